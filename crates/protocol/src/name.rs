@@ -1,0 +1,82 @@
+//! Who is who: nodes and caches by their proven names, and one life of a cache.
+
+use std::fmt;
+use std::str::FromStr;
+
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+/// A name is one DNS label, so that a certificate can carry it.
+const MAX_NAME_BYTES: usize = 63;
+
+/// A string that cannot name a node or a cache.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0:?} is not a name: use 1 to {MAX_NAME_BYTES} lowercase letters, digits and inner hyphens"
+)]
+pub struct BadName(String);
+
+fn label(text: &str) -> Result<ArrayString<MAX_NAME_BYTES>, BadName> {
+    let allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
+    let well_formed =
+        !text.is_empty() && text.bytes().all(allowed) && text.trim_matches('-') == text;
+    ArrayString::from(text).ok().filter(|_| well_formed).ok_or_else(|| BadName(text.to_owned()))
+}
+
+macro_rules! name {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(try_from = "String")]
+        pub struct $name(ArrayString<MAX_NAME_BYTES>);
+
+        impl $name {
+            /// The name as text.
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = BadName;
+
+            fn from_str(text: &str) -> Result<Self, BadName> {
+                label(text).map(Self)
+            }
+        }
+
+        impl TryFrom<String> for $name {
+            type Error = BadName;
+
+            fn try_from(text: String) -> Result<Self, BadName> {
+                text.parse()
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&self.0)
+            }
+        }
+    };
+}
+
+name! {
+    /// A member of the consensus group. Leases and vouches count by this, never by address (C2).
+    NodeName
+}
+
+name! {
+    /// The server that a cache runs on. Its private caches all share the name.
+    CacheName
+}
+
+/// One life of a cache, named at random. A restart starts a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub [u8; 16]);

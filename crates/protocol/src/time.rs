@@ -1,0 +1,73 @@
+//! Readings of a clock, and the lengths that a lease may have.
+
+use std::ops::Add;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// No lease is longer, so a node that has forgotten its leases knows how long to wait (N4).
+pub const MAX_LEASE: Duration = Duration::from_secs(2);
+
+/// Shorter leases would be spent on their own round trip.
+const MIN_LEASE: Duration = Duration::from_millis(20);
+
+/// A time daemon may slow the holder's clock by 10%; the rest is for the two oscillators.
+const USABLE_PERCENT: u32 = 88;
+
+/// A reading of one party's own clock, in nanoseconds.
+///
+/// No clock has to agree with another, so a moment is deliberately not serializable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Moment(pub u64);
+
+impl Moment {
+    /// Earlier than every reading: as a deadline, it refuses every check.
+    pub const ZERO: Self = Self(0);
+
+    /// The time that has passed since `earlier`, or none if that is later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+/// How long a lease lasts at the node that grants it: never more than [`MAX_LEASE`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "Duration")]
+pub struct LeaseLength(Duration);
+
+/// A length that no lease may have.
+#[derive(Debug, thiserror::Error)]
+#[error("a lease lasts between {MIN_LEASE:?} and {MAX_LEASE:?}, not {0:?}")]
+pub struct BadLeaseLength(Duration);
+
+impl LeaseLength {
+    /// The length that a cache asks for unless told otherwise.
+    pub const DEFAULT: Self = Self(Duration::from_millis(500));
+
+    /// The whole length, which the granting node waits out.
+    pub const fn get(self) -> Duration {
+        self.0
+    }
+
+    /// The part of the length that the holder may answer in (C2).
+    pub fn usable(self) -> Duration {
+        self.0 * USABLE_PERCENT / 100
+    }
+}
+
+impl TryFrom<Duration> for LeaseLength {
+    type Error = BadLeaseLength;
+
+    fn try_from(length: Duration) -> Result<Self, BadLeaseLength> {
+        let allowed = (MIN_LEASE..=MAX_LEASE).contains(&length);
+        allowed.then_some(Self(length)).ok_or(BadLeaseLength(length))
+    }
+}

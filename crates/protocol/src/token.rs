@@ -1,0 +1,60 @@
+//! Version tokens: what a write returns and a check can demand with `at_least`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// Tells one cluster's log from another's. A restored backup starts a new origin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin(pub u64);
+
+/// A position together with the log that it is a position in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Token {
+    /// The log that the write went to.
+    pub origin: Origin,
+    /// The write's place in it.
+    pub position: Position,
+}
+
+/// A string that no write returned.
+#[derive(Debug, thiserror::Error)]
+#[error("not a version token: pass the `token` of a write's reply unchanged")]
+pub struct BadToken;
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.position, self.origin.0)
+    }
+}
+
+impl FromStr for Token {
+    type Err = BadToken;
+
+    fn from_str(text: &str) -> Result<Self, BadToken> {
+        let (position, origin) =
+            text.split_once('-').filter(|(_, hex)| hex.len() == 16).ok_or(BadToken)?;
+        Ok(Self {
+            origin: Origin(u64::from_str_radix(origin, 16).map_err(|_| BadToken)?),
+            position: Position(position.parse().map_err(|_| BadToken)?),
+        })
+    }
+}
+
+impl TryFrom<String> for Token {
+    type Error = BadToken;
+
+    fn try_from(text: String) -> Result<Self, BadToken> {
+        text.parse()
+    }
+}
+
+impl From<Token> for String {
+    fn from(token: Token) -> Self {
+        token.to_string()
+    }
+}
