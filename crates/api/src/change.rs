@@ -1,0 +1,185 @@
+//! The changes that an administrator can make, and the conditions that a batch can depend on.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::ToSchema;
+
+use crate::{BadText, Name, bounded};
+
+/// The most actions that one `define_role` may list.
+pub const MAX_ROLE_ACTIONS: usize = 10_000;
+
+/// Who may do what to which resource: a row of a grants file, or what a check asks.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// A person, a service or a group.
+    pub subject: Name,
+    /// An action or a role.
+    pub action: Name,
+    /// The thing acted on.
+    pub resource: Name,
+}
+
+impl Grant {
+    /// Validates three names.
+    pub fn new(subject: &str, action: &str, resource: &str) -> Result<Self, BadText> {
+        Ok(Self { subject: subject.parse()?, action: action.parse()?, resource: resource.parse()? })
+    }
+
+    /// The change that makes this grant, with no expiry.
+    pub fn grant(self) -> Change {
+        let Self { subject, action, resource } = self;
+        Change::Grant { subject, action, resource, expires_at: None }
+    }
+
+    /// The change that takes this grant away.
+    pub fn revoke(self) -> Change {
+        let Self { subject, action, resource } = self;
+        Change::Revoke { subject, action, resource }
+    }
+}
+
+/// One change to who may do what. Making a change that is already so is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "op", rename_all = "snake_case", try_from = "Fields")]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum Change {
+    /// Lets `subject` do `action` to `resource` and all below it, until `expires_at` if given.
+    Grant {
+        subject: Name,
+        action: Name,
+        resource: Name,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>, format = DateTime)]
+        expires_at: Option<Timestamp>,
+    },
+    /// Takes exactly that grant away.
+    Revoke { subject: Name, action: Name, resource: Name },
+    /// Removes every grant and membership of `subject`.
+    RevokeAll { subject: Name },
+    /// Locks `subject` out whatever it holds, and all its members too if it is a group.
+    Suspend { subject: Name },
+    /// Lifts a suspension.
+    Resume { subject: Name },
+    /// Makes `subject` a member of `group`, so that the group's grants reach it.
+    Join { subject: Name, group: Name },
+    /// Ends that membership.
+    Leave { subject: Name, group: Name },
+    /// Makes `role` stand for exactly `actions`, which may be roles themselves.
+    DefineRole { role: Name, actions: Vec<Name> },
+    /// Puts `resource` under `parent`, so that grants on the parent reach it.
+    SetParent { resource: Name, parent: Name },
+    /// Takes `resource` out from under `parent`.
+    UnsetParent { resource: Name, parent: Name },
+}
+
+/// A change as JSON spells it. Serde's own reading of a tagged enum first copies the whole object,
+/// whatever it holds, which lets a hostile body take many times its size in memory.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a change")]
+struct Fields {
+    op: Op,
+    subject: Option<Name>,
+    action: Option<Name>,
+    resource: Option<Name>,
+    expires_at: Option<Timestamp>,
+    group: Option<Name>,
+    role: Option<Name>,
+    #[serde(default, deserialize_with = "actions")]
+    actions: Option<Vec<Name>>,
+    parent: Option<Name>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Op {
+    Grant,
+    Revoke,
+    RevokeAll,
+    Suspend,
+    Resume,
+    Join,
+    Leave,
+    DefineRole,
+    SetParent,
+    UnsetParent,
+}
+
+fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
+    bounded::list::<MAX_ROLE_ACTIONS, _, _>(from).map(Some)
+}
+
+impl Fields {
+    /// A field that the op did not take. Ignoring it could widen the change: a `revoke_all` with a
+    /// `resource` would revoke far more than its sender meant.
+    fn left_over(&self) -> Option<&'static str> {
+        let fields = [
+            ("subject", self.subject.is_some()),
+            ("action", self.action.is_some()),
+            ("resource", self.resource.is_some()),
+            ("expires_at", self.expires_at.is_some()),
+            ("group", self.group.is_some()),
+            ("role", self.role.is_some()),
+            ("actions", self.actions.is_some()),
+            ("parent", self.parent.is_some()),
+        ];
+        fields.into_iter().find_map(|(name, given)| given.then_some(name))
+    }
+}
+
+impl TryFrom<Fields> for Change {
+    type Error = String;
+
+    fn try_from(mut fields: Fields) -> Result<Self, String> {
+        macro_rules! take {
+            ($op:ident { $($field:ident),+ $(; $optional:ident)? }) => {
+                Self::$op {
+                    $($field: fields.$field.take()
+                        .ok_or(concat!("missing field `", stringify!($field), "`"))?,)+
+                    $($optional: fields.$optional.take())?
+                }
+            };
+        }
+        let change = match fields.op {
+            Op::Grant => take!(Grant { subject, action, resource; expires_at }),
+            Op::Revoke => take!(Revoke { subject, action, resource }),
+            Op::RevokeAll => take!(RevokeAll { subject }),
+            Op::Suspend => take!(Suspend { subject }),
+            Op::Resume => take!(Resume { subject }),
+            Op::Join => take!(Join { subject, group }),
+            Op::Leave => take!(Leave { subject, group }),
+            Op::DefineRole => take!(DefineRole { role, actions }),
+            Op::SetParent => take!(SetParent { resource, parent }),
+            Op::UnsetParent => take!(UnsetParent { resource, parent }),
+        };
+        match fields.left_over() {
+            Some(field) => Err(format!("this op takes no field `{field}`")),
+            None => Ok(change),
+        }
+    }
+}
+
+/// What must hold, just before a batch's own position, for the batch to apply.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Precondition {
+    /// Whether exactly this grant must be there, or must not.
+    pub must: Must,
+    /// The grant's subject.
+    pub subject: Name,
+    /// The grant's action.
+    pub action: Name,
+    /// The grant's resource.
+    pub resource: Name,
+}
+
+/// What a precondition demands of its grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Must {
+    /// The grant is there.
+    Exist,
+    /// The grant is not there.
+    NotExist,
+}

@@ -1,0 +1,89 @@
+//! `POST /v1/check` and `POST /v1/checks` on an agent.
+
+use inforce_protocol::{Position, Token};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Grant, Name, bounded};
+
+/// The most checks in one request.
+pub const MAX_CHECKS: usize = 1_000;
+
+/// May this subject do this action to this resource?
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CheckRequest {
+    /// Who acts.
+    pub subject: Name,
+    /// What they do.
+    pub action: Name,
+    /// What they do it to.
+    pub resource: Name,
+    /// A write's token: the check is refused unless it reflects that write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub at_least: Option<Token>,
+    /// How long to wait for the cache to become current before refusing; at most 30 s is honoured.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait_ms: Option<u32>,
+}
+
+impl From<Grant> for CheckRequest {
+    fn from(Grant { subject, action, resource }: Grant) -> Self {
+        Self { subject, action, resource, at_least: None, wait_ms: None }
+    }
+}
+
+/// Many checks, all answered at one position or all refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChecksRequest {
+    /// What to check.
+    #[serde(deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")]
+    #[schema(max_items = 1_000)]
+    pub checks: Vec<Grant>,
+    /// A write's token: the checks are refused unless they reflect that write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub at_least: Option<Token>,
+    /// How long to wait for the cache to become current before refusing; at most 30 s is honoured.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait_ms: Option<u32>,
+}
+
+/// An answer. A refusal is not one: it is an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// The subject may.
+    Allow,
+    /// The subject may not.
+    Deny,
+}
+
+impl Verdict {
+    /// The verdict that says `allowed`.
+    pub const fn of(allowed: bool) -> Self {
+        if allowed { Self::Allow } else { Self::Deny }
+    }
+}
+
+/// The answer to one check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckReply {
+    /// The answer.
+    pub decision: Verdict,
+    /// The position that it was answered at.
+    #[schema(value_type = u64)]
+    pub position: Position,
+}
+
+/// The answers to many checks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChecksReply {
+    /// The answers, in the order of the checks.
+    pub decisions: Vec<Verdict>,
+    /// The position that all of them were answered at.
+    #[schema(value_type = u64)]
+    pub position: Position,
+}

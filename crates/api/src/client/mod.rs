@@ -1,0 +1,200 @@
+//! An administrator's client. It fails over between nodes, and retries a write under its one id.
+//!
+//! All requests to a node share one HTTP/2 connection, so tens of thousands can be in flight. A
+//! write may rightly wait for a whole lease, so a late reply says nothing about its node. An
+//! unanswered ping does: that is how the client leaves a frozen node within a second.
+
+mod error;
+mod reads;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout_at};
+
+pub use self::error::{BadConfig, Error};
+pub use self::reads::Export;
+use crate::{Outcome, WriteReply, WriteRequest};
+
+/// A node that has sent nothing for this long, while a request waits, is pinged.
+const PING_AFTER: Duration = Duration::from_millis(200);
+
+/// A node that takes longer than this to answer a ping, or to accept a connection, is given up.
+const SILENCE: Duration = Duration::from_millis(600);
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// A client of one cluster. Clones share its connections.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    nodes: Arc<[Url]>,
+    /// The node to try first. Requests that saw it fail agree on the next one.
+    preferred: Arc<AtomicUsize>,
+    patience: Duration,
+}
+
+impl Client {
+    /// A client of the nodes at `urls`, which trusts the system's certificate authorities.
+    pub fn new(urls: impl IntoIterator<Item: AsRef<str>>, token: &str) -> Result<Self, BadConfig> {
+        Self::with_authority(urls, token, None)
+    }
+
+    /// The same, trusting only the certificate authorities in `pem`, if given.
+    pub fn with_authority(
+        urls: impl IntoIterator<Item: AsRef<str>>,
+        token: &str,
+        pem: Option<&[u8]>,
+    ) -> Result<Self, BadConfig> {
+        let nodes: Arc<[Url]> =
+            urls.into_iter().map(|url| node_url(url.as_ref())).collect::<Result<_, _>>()?;
+        if nodes.is_empty() {
+            return Err(BadConfig::NoNodes);
+        }
+        let mut http = transport(token)?;
+        if pem.is_some() || nodes.iter().all(|url| url.scheme() == "http") {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(pem.unwrap_or_default())?);
+        }
+        let preferred = Arc::default();
+        Ok(Self { http: http.build()?, nodes, preferred, patience: DEFAULT_PATIENCE })
+    }
+
+    /// Gives up on a call after `patience`, retries included, instead of after 30 s.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// A client that talks only to the node at this place in `urls`, counting round and round.
+    #[must_use]
+    pub fn only(&self, node: usize) -> Self {
+        Self { nodes: Arc::new([self.node(node).clone()]), ..self.clone() }
+    }
+
+    /// Makes the changes, and returns once they are in force.
+    pub async fn write(&self, request: &WriteRequest) -> Result<WriteReply, Error> {
+        self.post("/v1/changes", request).await
+    }
+
+    /// Sends the request exactly once, to [`only(node)`](Self::only), for callers that record
+    /// every attempt.
+    pub async fn write_once(
+        &self,
+        node: usize,
+        request: &WriteRequest,
+    ) -> Result<WriteReply, Error> {
+        let deadline = Instant::now() + self.patience;
+        within(deadline, self.post_to(node, "/v1/changes", json(request))).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T, Error> {
+        let body = json(request);
+        self.retry(|node| self.post_to(node, path, body.clone())).await
+    }
+
+    async fn post_to<T: DeserializeOwned>(
+        &self,
+        node: usize,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, Error> {
+        let request = self.request(node, Method::POST, path);
+        Ok(send(request.header(CONTENT_TYPE, "application/json").body(body)).await?.json().await?)
+    }
+
+    /// Tries node after node until one gives a final answer, or patience runs out.
+    async fn retry<T, F>(&self, attempt: impl Fn(usize) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let deadline = Instant::now() + self.patience;
+        let (mut pause, mut in_doubt, mut failures) = (FIRST_PAUSE, false, 0);
+        loop {
+            let node = self.preferred.load(Ordering::Relaxed);
+            let error = match within(deadline, attempt(node)).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            };
+            in_doubt |= error.outcome() == Outcome::Unknown;
+            if !error.is_retryable() || Instant::now() + pause >= deadline {
+                return Err(if in_doubt { error.after_doubt() } else { error });
+            }
+            self.preferred.fetch_max(node + 1, Ordering::Relaxed);
+            failures += 1;
+            if failures >= self.nodes.len() {
+                sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+                pause = LONGEST_PAUSE.min(pause * 2);
+            }
+        }
+    }
+
+    fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        let mut url = self.node(node).clone();
+        url.set_path(path);
+        self.http.request(method, url)
+    }
+
+    fn node(&self, node: usize) -> &Url {
+        &self.nodes[node % self.nodes.len()]
+    }
+}
+
+fn transport(token: &str) -> Result<reqwest::ClientBuilder, BadConfig> {
+    // This fails only if the process has chosen a provider already, which serves as well.
+    #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let mut bearer =
+        HeaderValue::try_from(format!("Bearer {}", token.trim())).or(Err(BadConfig::Token))?;
+    bearer.set_sensitive(true);
+    Ok(reqwest::Client::builder()
+        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .http2_prior_knowledge()
+        .http2_keep_alive_interval(PING_AFTER)
+        .http2_keep_alive_timeout(SILENCE)
+        .connect_timeout(SILENCE))
+}
+
+fn node_url(text: &str) -> Result<Url, BadConfig> {
+    let url = Url::parse(text).map_err(|_| BadConfig::Url(text.to_owned()))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let loopback =
+        host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+    match url.scheme() {
+        "https" => Ok(url),
+        "http" if loopback => Ok(url),
+        "http" => Err(BadConfig::Unencrypted(text.to_owned())),
+        _ => Err(BadConfig::Url(text.to_owned())),
+    }
+}
+
+fn json(request: &impl Serialize) -> Bytes {
+    serde_json::to_vec(request).expect("requests hold only what JSON can say").into()
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, Error> {
+    let response = request.send().await?;
+    let Err(not_a_success) = response.error_for_status_ref() else { return Ok(response) };
+    // A reply that is no problem document comes from a proxy, which cannot know the outcome.
+    Err(response.json().await.map_or_else(|_| not_a_success.into(), Error::Problem))
+}
+
+async fn within<T>(
+    deadline: Instant,
+    attempt: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    timeout_at(deadline, attempt).await.unwrap_or(Err(Error::TimedOut))
+}

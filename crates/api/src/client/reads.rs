@@ -1,0 +1,55 @@
+//! The calls that change nothing.
+
+use bytes::Bytes;
+use inforce_protocol::Position;
+use reqwest::{Method, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Client, Error, send};
+use crate::{POSITION_HEADER, Problem, ProblemKind, Status};
+
+/// Every grant at one position, arriving as CSV.
+pub struct Export {
+    /// The position.
+    pub position: Position,
+    body: Response,
+}
+
+impl Export {
+    /// The next piece of the file, or none at its end. A file that is cut short is an error.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        Ok(self.body.chunk().await?)
+    }
+}
+
+impl Client {
+    /// The cluster and its caches, as the first node that answers sees them.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("/v1/status", &()).await
+    }
+
+    /// Starts to download every grant.
+    pub async fn export(&self) -> Result<Export, Error> {
+        let body = self.retry(|node| send(self.request(node, Method::GET, "/v1/export"))).await?;
+        let header = body.headers().get(POSITION_HEADER);
+        let position = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        let missing = || Problem::new(ProblemKind::Internal, "the export names no position");
+        Ok(Export {
+            position: Position(position.ok_or_else(missing).map_err(Error::Problem)?),
+            body,
+        })
+    }
+
+    pub(super) async fn get<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &(impl Serialize + Sync),
+    ) -> Result<T, Error> {
+        self.retry(|node| {
+            let request = self.request(node, Method::GET, path).query(query);
+            async { Ok(send(request).await?.json().await?) }
+        })
+        .await
+    }
+}

@@ -1,0 +1,27 @@
+//! The types of the HTTP API and, with the feature `client`, an administrator's client for it.
+//!
+//! A value of one of these types has been validated: nothing behind the API checks a name again.
+//! They are shaped for JSON. The log and the links between processes have formats of their own.
+
+mod bounded;
+mod change;
+mod check;
+#[cfg(feature = "client")]
+pub mod client;
+mod grants_file;
+mod name;
+mod problem;
+mod status;
+mod write;
+
+pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
+pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
+pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
+pub use jiff::Timestamp;
+pub use name::{BadText, Name, Reason, RequestId};
+pub use problem::{Outcome, Problem, ProblemKind};
+pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
+pub use write::{MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, WriteReply, WriteRequest};
+
+/// The header that carries the position of an export.
+pub const POSITION_HEADER: &str = "inforce-position";

@@ -1,0 +1,127 @@
+//! Errors, as `application/problem+json` (RFC 9457), each saying whether anything was changed.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::bounded::TOO_MANY;
+
+/// Details can quote the request, which may be huge.
+const MAX_DETAIL_BYTES: usize = 2_048;
+
+/// What became of a request that did not succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// This request changed nothing, and never will.
+    NotApplied,
+    /// It may have been applied, or may yet be. Send it again under the same id.
+    Unknown,
+}
+
+/// What went wrong, for programs to match on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    /// The request is malformed.
+    BadRequest,
+    /// The bearer token is missing, wrong, expired or revoked.
+    Unauthenticated,
+    /// The administrator lacks the right.
+    Forbidden,
+    /// There is no such endpoint or thing.
+    NotFound,
+    /// The endpoint does not take this method.
+    MethodNotAllowed,
+    /// The request's body arrived too slowly.
+    TooSlow,
+    /// The id was used before, for other changes.
+    IdReused,
+    /// What was asked for is no longer kept.
+    Gone,
+    /// A precondition did not hold.
+    PreconditionFailed,
+    /// The request is past a limit on size.
+    TooLarge,
+    /// The answer needs a longer walk through groups, roles or parents than is allowed.
+    TooComplex,
+    /// Too many requests are waiting.
+    Overloaded,
+    /// The node cannot serve this now: no leader, no majority, or it is starting or stopping.
+    Unavailable,
+    /// The cache cannot prove that it is current, so it refuses the check.
+    NotCurrent,
+    /// A fault in the server, or a kind that this version does not know.
+    #[serde(other)]
+    Internal,
+}
+
+impl ProblemKind {
+    /// Whether the very same request may succeed later, or on another node.
+    pub const fn is_retryable(self) -> bool {
+        matches!(self, Self::TooSlow | Self::Overloaded | Self::Unavailable | Self::NotCurrent)
+    }
+
+    const fn status_and_title(self) -> (u16, &'static str) {
+        match self {
+            Self::BadRequest => (400, "Bad request"),
+            Self::Unauthenticated => (401, "Not authenticated"),
+            Self::Forbidden => (403, "Not permitted"),
+            Self::NotFound => (404, "Not found"),
+            Self::MethodNotAllowed => (405, "Method not allowed"),
+            Self::TooSlow => (408, "Request too slow"),
+            Self::IdReused => (409, "Id already used"),
+            Self::Gone => (410, "No longer kept"),
+            Self::PreconditionFailed => (412, "Precondition failed"),
+            Self::TooLarge => (413, "Request too large"),
+            Self::TooComplex => (422, "Too complex to answer"),
+            Self::Overloaded => (429, "Too many requests"),
+            Self::Internal => (500, "Internal error"),
+            Self::Unavailable => (503, "Unavailable"),
+            Self::NotCurrent => (503, "Check refused"),
+        }
+    }
+}
+
+/// The body of every reply that is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{title}: {detail}")]
+pub struct Problem {
+    /// What went wrong.
+    #[serde(rename = "type")]
+    pub kind: ProblemKind,
+    /// The kind, for people.
+    pub title: String,
+    /// The HTTP status.
+    pub status: u16,
+    /// What exactly went wrong, and what to do about it.
+    pub detail: String,
+    /// Whether anything may have changed.
+    pub outcome: Outcome,
+}
+
+impl Problem {
+    /// The media type of a problem.
+    pub const CONTENT_TYPE: &str = "application/problem+json";
+
+    /// A problem with a request that changed nothing.
+    pub fn new(kind: ProblemKind, detail: impl ToString) -> Self {
+        let (status, title) = kind.status_and_title();
+        let mut detail = detail.to_string();
+        detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));
+        Self { kind, title: title.to_owned(), status, detail, outcome: Outcome::NotApplied }
+    }
+
+    /// A problem with a request that may have been applied all the same.
+    pub fn unknown(kind: ProblemKind, detail: impl ToString) -> Self {
+        Self { outcome: Outcome::Unknown, ..Self::new(kind, detail) }
+    }
+}
+
+impl From<serde_json::Error> for Problem {
+    /// The problem with a request whose body could not be read.
+    fn from(error: serde_json::Error) -> Self {
+        let detail = error.to_string();
+        let too_many = detail.starts_with(TOO_MANY);
+        Self::new(if too_many { ProblemKind::TooLarge } else { ProblemKind::BadRequest }, detail)
+    }
+}

@@ -1,0 +1,108 @@
+//! `GET /v1/status`: the cluster and its caches, as one node sees them.
+
+use inforce_protocol::{CacheName, NodeName, Position};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The cluster and its caches, as one node sees them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node that answered.
+    #[schema(value_type = String)]
+    pub node: NodeName,
+    /// What that node is doing.
+    pub state: NodeState,
+    /// The nodes that it must hear from before its disk counts as repaired (D4).
+    #[schema(value_type = Vec<String>)]
+    pub waiting_for: Vec<NodeName>,
+    /// The leader, if it knows one.
+    #[schema(value_type = Option<String>)]
+    pub leader: Option<NodeName>,
+    /// The leader's term.
+    pub term: u64,
+    /// The last position that is durable on a majority.
+    #[schema(value_type = u64)]
+    pub committed: Position,
+    /// The last position that every check reflects.
+    #[schema(value_type = u64)]
+    pub in_force: Position,
+    /// Every node, the answering one included.
+    pub nodes: Vec<NodeStatus>,
+    /// Every cache that it has heard from lately.
+    pub caches: Vec<CacheStatus>,
+    /// The caches that a write is waiting for right now.
+    pub delaying: Vec<Delay>,
+}
+
+/// One node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// Its name.
+    #[schema(value_type = String)]
+    pub name: NodeName,
+    /// Where nodes and caches reach it.
+    pub address: String,
+    /// Whether it is on the roster, rather than joining or leaving.
+    pub voter: bool,
+    /// What it is doing.
+    pub state: NodeState,
+    /// The last position that it has vouched for.
+    #[schema(value_type = u64)]
+    pub vouched: Position,
+}
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It is making sure that its disk has forgotten nothing (D1, D2), or waiting for `init`.
+    Repairing,
+    /// It takes part in the log, but does not yet both grant leases and vouch (N4).
+    Starting,
+    /// It grants leases and vouches.
+    Serving,
+    /// The answering node does not hear from it.
+    Unreachable,
+}
+
+/// One incarnation of a cache.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CacheStatus {
+    /// The server that it runs on. Private caches on one server share the name.
+    #[schema(value_type = String)]
+    pub name: CacheName,
+    /// Whether it answers checks.
+    pub state: CacheState,
+    /// The last position that it has reported.
+    #[schema(value_type = u64)]
+    pub applied: Position,
+    /// The time left on its longest lease from the answering node.
+    pub lease_left_ms: u64,
+}
+
+/// Whether a cache answers checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CacheState {
+    /// It has not held a lease yet. It refuses checks and delays nobody.
+    Loading,
+    /// It holds a lease and keeps up.
+    Current,
+    /// It holds a lease but has fallen behind, so writes wait for it.
+    Lagging,
+    /// Its lease has run out. It refuses checks and delays nobody.
+    Refusing,
+}
+
+/// A cache that keeps a committed change from being in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Delay {
+    /// The server that it runs on.
+    #[schema(value_type = String)]
+    pub name: CacheName,
+    /// The last position that it has reported.
+    #[schema(value_type = u64)]
+    pub applied: Position,
+    /// The longest that it can still delay the change: after that, it is fenced out.
+    pub lease_left_ms: u64,
+}

@@ -1,0 +1,60 @@
+//! `POST /v1/changes`: a batch of changes, and the reply that says it is in force.
+
+use inforce_protocol::{Position, Token};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Change, Precondition, Reason, RequestId, bounded};
+
+/// The most changes in one request.
+pub const MAX_CHANGES: usize = 250_000;
+
+/// The most preconditions in one request.
+pub const MAX_PRECONDITIONS: usize = 10_000;
+
+/// The largest body of a request.
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
+
+/// Changes that apply in order, all at one position or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteRequest {
+    /// The same id again, within an hour, returns the first position and applies nothing.
+    pub id: RequestId,
+    /// Kept in the audit trail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    /// If any of these fails, nothing changes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "bounded::list::<MAX_PRECONDITIONS, _, _>")]
+    #[schema(max_items = 10_000)]
+    pub preconditions: Vec<Precondition>,
+    /// The changes. With none, the reply says that everything before it is in force.
+    #[serde(deserialize_with = "bounded::list::<MAX_CHANGES, _, _>")]
+    #[schema(max_items = 250_000)]
+    pub changes: Vec<Change>,
+}
+
+impl WriteRequest {
+    /// An unconditional request under a fresh id.
+    pub fn new(changes: Vec<Change>) -> Self {
+        Self { id: RequestId::random(), reason: None, preconditions: Vec::new(), changes }
+    }
+}
+
+/// The changes are in force: every check that starts from now on reflects them, or is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WriteReply {
+    /// The changes' place in the log.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// What a check can demand with `at_least`.
+    #[schema(value_type = String)]
+    pub token: Token,
+    /// The time from the request's arrival until it was in force.
+    pub waited_ms: u64,
+    /// The caches that have applied the changes.
+    pub caches: u32,
+    /// The caches that have not, and refuse every check until they have.
+    pub fenced: u32,
+}
