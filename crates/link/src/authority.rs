@@ -1,0 +1,185 @@
+//! A small certificate authority, for operators who have none of their own.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams, SerialNumber,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use time::OffsetDateTime;
+
+use crate::{CA_FILE, CERT_FILE, CRL_FILE, Identity, KEY_FILE};
+
+const CA_KEY_FILE: &str = "ca-key.pem";
+/// Every revoked certificate, from which the revocation list is made anew each time.
+const REVOKED_FILE: &str = "revoked.pem";
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(10 * 365);
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+/// Why a certificate could not be issued or revoked.
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    /// A file could not be read or written.
+    #[error("{0}: {1}")]
+    File(PathBuf, io::Error),
+    /// A new authority would orphan every certificate of the one that is there.
+    #[error("{0} already holds an authority")]
+    Exists(PathBuf),
+    /// The file holds no certificate that this authority issued.
+    #[error("{0} holds no certificate from this authority")]
+    Foreign(PathBuf),
+    /// A key or certificate could not be parsed or made.
+    #[error(transparent)]
+    Certificate(#[from] rcgen::Error),
+}
+
+/// A folder with an authority's certificate, `ca.pem`, and its key, `ca-key.pem`.
+#[derive(Debug)]
+pub struct Authority {
+    folder: PathBuf,
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// How long a member's certificate lasts unless the operator says otherwise.
+    pub const DEFAULT_LIFETIME: Duration = DAY.saturating_mul(365);
+
+    /// Makes a new authority in `folder`.
+    pub fn create(folder: &Path) -> Result<Self, AuthorityError> {
+        if folder.join(CA_FILE).exists() {
+            return Err(AuthorityError::Exists(folder.to_owned()));
+        }
+        let key = KeyPair::generate()?;
+        let mut params = params(Vec::new(), "inforce authority", AUTHORITY_LIFETIME)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        write(folder, CA_KEY_FILE, &key.serialize_pem(), SECRET)?;
+        write(folder, CA_FILE, &params.self_signed(&key)?.pem(), PUBLIC)?;
+        Self::open(folder)
+    }
+
+    /// Opens the authority in `folder`.
+    pub fn open(folder: &Path) -> Result<Self, AuthorityError> {
+        let certificate = read(&folder.join(CA_FILE))?;
+        let key = KeyPair::from_pem(&read(&folder.join(CA_KEY_FILE))?)?;
+        let issuer = Issuer::from_ca_cert_pem(&certificate, key)?;
+        Ok(Self { folder: folder.to_owned(), certificate, issuer })
+    }
+
+    /// Fills `folder` with new credentials for `identity`. A member running on it takes them up.
+    pub fn issue(
+        &self,
+        identity: &Identity,
+        lifetime: Duration,
+        folder: &Path,
+    ) -> Result<(), AuthorityError> {
+        let name = identity.to_string();
+        let mut params = params(vec![name.clone()], &name, lifetime)?;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if matches!(identity, Identity::Node(_)) {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &self.issuer)?;
+        // One that is there may trust further authorities, as during a change of authority.
+        if !read(&folder.join(CA_FILE)).is_ok_and(|trusted| trusted.contains(&self.certificate)) {
+            write(folder, CA_FILE, &self.certificate, PUBLIC)?;
+        }
+        self.publish_revocations(folder)?;
+        write(folder, KEY_FILE, &key.serialize_pem(), SECRET)?;
+        write(folder, CERT_FILE, &certificate.pem(), PUBLIC)
+    }
+
+    /// Adds the certificate in the file `certificate` to the authority's own revocation list.
+    pub fn revoke(&self, certificate: &Path) -> Result<(), AuthorityError> {
+        let pem = read(certificate)?;
+        if self.serials(&pem).next().is_none() {
+            return Err(AuthorityError::Foreign(certificate.to_owned()));
+        }
+        let revoked = read_if_there(&self.folder.join(REVOKED_FILE))?.unwrap_or_default() + &pem;
+        let now = OffsetDateTime::now_utc();
+        let entry = |serial_number| RevokedCertParams {
+            serial_number,
+            revocation_time: now,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let revoked_certs: Vec<_> = self.serials(&revoked).map(entry).collect();
+        let list = CertificateRevocationListParams {
+            this_update: now,
+            next_update: now + AUTHORITY_LIFETIME,
+            crl_number: SerialNumber::from(revoked_certs.len() as u64),
+            issuing_distribution_point: None,
+            revoked_certs,
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let list = list.signed_by(&self.issuer)?.pem()?;
+        write(&self.folder, REVOKED_FILE, &revoked, PUBLIC)?;
+        write(&self.folder, CRL_FILE, &list, PUBLIC)
+    }
+
+    /// Copies the revocation list, if there is one, into a member's `folder`.
+    pub fn publish_revocations(&self, folder: &Path) -> Result<(), AuthorityError> {
+        let list = read_if_there(&self.folder.join(CRL_FILE))?;
+        list.map_or(Ok(()), |list| write(folder, CRL_FILE, &list, PUBLIC))
+    }
+
+    /// The serial numbers of those certificates in `pem` that name this authority as issuer.
+    fn serials(&self, pem: &str) -> impl Iterator<Item = SerialNumber> {
+        let own = CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok();
+        CertificateDer::pem_slice_iter(pem.as_bytes()).filter_map(move |der| {
+            let der = der.ok()?;
+            let anchor = webpki::anchor_from_trusted_cert(own.as_ref()?).ok()?;
+            let certificate = webpki::EndEntityCert::try_from(&der).ok()?;
+            let ours = certificate.issuer() == anchor.subject.as_ref();
+            ours.then(|| SerialNumber::from_slice(certificate.serial()))
+        })
+    }
+}
+
+fn params(
+    dns_names: Vec<String>,
+    common_name: &str,
+    lifetime: Duration,
+) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(dns_names)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    // Backdated, because no two clocks have to agree.
+    params.not_before = OffsetDateTime::now_utc() - DAY;
+    params.not_after = OffsetDateTime::now_utc() + lifetime.min(AUTHORITY_LIFETIME);
+    Ok(params)
+}
+
+fn read(path: &Path) -> Result<String, AuthorityError> {
+    fs::read_to_string(path).map_err(|error| AuthorityError::File(path.to_owned(), error))
+}
+
+fn read_if_there(path: &Path) -> Result<Option<String>, AuthorityError> {
+    path.exists().then(|| read(path)).transpose()
+}
+
+/// Replaces a file in one step, since a running member may be reading it.
+fn write(folder: &Path, name: &str, text: &str, mode: u32) -> Result<(), AuthorityError> {
+    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.new")));
+    fs::create_dir_all(folder)
+        .and_then(|()| {
+            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)
+        })
+        .and_then(|mut file| file.write_all(text.as_bytes()))
+        .and_then(|()| fs::rename(&draft, &path))
+        .map_err(|error| AuthorityError::File(path, error))
+}

@@ -1,0 +1,151 @@
+//! Reading a folder of PEM files into rustls configurations.
+
+use std::fmt::Display;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
+
+use crate::{Identity, Purpose};
+
+/// The authorities whose certificates are trusted.
+pub const CA_FILE: &str = "ca.pem";
+/// The member's certificate, followed by any intermediate ones.
+pub const CERT_FILE: &str = "cert.pem";
+/// The member's private key.
+pub const KEY_FILE: &str = "key.pem";
+/// The authorities' lists of revoked certificates.
+pub const CRL_FILE: &str = "crl.pem";
+
+/// A file of credentials that is missing or wrong.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}: {problem}", path.display())]
+pub struct CredentialsError {
+    path: PathBuf,
+    problem: String,
+}
+
+fn blame<E: Display>(path: &Path) -> impl Fn(E) -> CredentialsError {
+    move |problem| CredentialsError { path: path.to_owned(), problem: problem.to_string() }
+}
+
+/// Differs after any of the files has been written or replaced.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Stamps([Option<(u64, i64, i64)>; 4]);
+
+impl Stamps {
+    pub(super) fn of(folder: &Path) -> Self {
+        Self([CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| {
+            let file = folder.join(name).metadata().ok()?;
+            Some((file.ino(), file.ctime(), file.ctime_nsec()))
+        }))
+    }
+}
+
+/// The folder as it was at one time.
+#[derive(Debug)]
+pub(super) struct Loaded {
+    pub(super) identity: Identity,
+    pub(super) client: Arc<ClientConfig>,
+    pub(super) server: Arc<ServerConfig>,
+    revoked: Vec<CertRevocationList<'static>>,
+}
+
+impl Loaded {
+    pub(super) fn read(folder: &Path) -> Result<Self, CredentialsError> {
+        let provider = Arc::new(provider());
+        let (identity, key) = read_own(folder, &provider)?;
+        let roots = Arc::new(read_roots(&folder.join(CA_FILE))?);
+        let crl_path = folder.join(CRL_FILE);
+        let lists: Vec<CertificateRevocationListDer> =
+            if crl_path.exists() { read_all(&crl_path)? } else { Vec::new() };
+        let revoked = lists
+            .iter()
+            .map(|list| OwnedCertRevocationList::from_der(list).map(Into::into))
+            .collect::<Result<_, _>>()
+            .map_err(blame(&crl_path))?;
+        let (client, server) = configure(provider, roots, lists, key).map_err(blame(folder))?;
+        Ok(Self { identity, client: Arc::new(client), server: Arc::new(server), revoked })
+    }
+
+    pub(super) fn revokes(&self, issuer: &[u8], serial: &[u8]) -> bool {
+        let mut lists = self.revoked.iter().filter(|list| list.issuer() == issuer);
+        lists.any(|list| matches!(list.find_serial(serial), Ok(Some(_))))
+    }
+}
+
+/// Only inforce is ever at the other end, so one suite will do, and this is the fastest.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
+fn provider() -> CryptoProvider {
+    use rustls::crypto::ring;
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    CryptoProvider { cipher_suites, ..ring::default_provider() }
+}
+
+fn read_all<T: PemObject>(path: &Path) -> Result<Vec<T>, CredentialsError> {
+    let items: Vec<T> = T::pem_file_iter(path).and_then(Iterator::collect).map_err(blame(path))?;
+    if items.is_empty() { Err(blame(path)("it holds no PEM of the right kind")) } else { Ok(items) }
+}
+
+fn read_roots(path: &Path) -> Result<RootCertStore, CredentialsError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_all(path)? {
+        roots.add(certificate).map_err(blame(path))?;
+    }
+    Ok(roots)
+}
+
+fn read_own(
+    folder: &Path,
+    provider: &CryptoProvider,
+) -> Result<(Identity, CertifiedKey), CredentialsError> {
+    let (cert_path, key_path) = (folder.join(CERT_FILE), folder.join(KEY_FILE));
+    let chain: Vec<CertificateDer> = read_all(&cert_path)?;
+    let leaf = EndEntityCert::try_from(&chain[0]).map_err(blame(&cert_path))?;
+    let identity = Identity::of(&leaf)
+        .ok_or("it must have exactly one DNS name like NAME.ROLE.inforce")
+        .map_err(blame(&cert_path))?;
+    let pem = std::fs::read(&key_path).map_err(blame(&key_path))?;
+    // The parser's own error may quote the file, which is secret.
+    let key = PrivateKeyDer::from_pem_slice(&pem)
+        .map_err(|_| blame(&key_path)("it holds no private key in PEM"))?;
+    Ok((identity, CertifiedKey::from_der(chain, key, provider).map_err(blame(&key_path))?))
+}
+
+/// Resumption is off on both ends: a resumed session would skip the revocation lists.
+fn configure(
+    provider: Arc<CryptoProvider>,
+    roots: Arc<RootCertStore>,
+    lists: Vec<CertificateRevocationListDer<'static>>,
+    key: CertifiedKey,
+) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let key = Arc::new(SingleCertAndKey::from(key));
+    let nodes = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+        .with_crls(lists.clone())
+        .allow_unknown_revocation_status();
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_webpki_verifier(nodes.build()?)
+        .with_client_cert_resolver(key.clone());
+    client.resumption = Resumption::disabled();
+
+    let dialers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+        .with_crls(lists)
+        .allow_unknown_revocation_status();
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(dialers.build()?)
+        .with_cert_resolver(key);
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+    server.send_tls13_tickets = 0;
+    server.alpn_protocols = Purpose::ALL.map(Purpose::alpn).into();
+    Ok((client, server))
+}

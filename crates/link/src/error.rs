@@ -1,0 +1,74 @@
+//! Why a link could not be made, or has ended.
+
+use std::io;
+
+use rustls::{AlertDescription, CertificateError};
+
+use crate::{HANDSHAKE_TIMEOUT, Identity, Purpose, WIRE_VERSION};
+
+/// Why a link could not be made, or has ended. After any of these, drop the link.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    /// The peer hung up. This proves nothing about the peer (C5).
+    #[error("the peer closed the link")]
+    Closed,
+    /// The handshake took too long.
+    #[error("no handshake within {HANDSHAKE_TIMEOUT:?}")]
+    TimedOut,
+    /// The two ends have no wire version in common.
+    #[error(
+        "the peer does not speak wire version {WIRE_VERSION}: run matching releases of inforce"
+    )]
+    WireVersion,
+    /// The dialer's role may not use the purpose.
+    #[error("{identity} may not open a {purpose} link: use a certificate of the right role")]
+    Forbidden {
+        /// The dialer.
+        identity: Identity,
+        /// What it asked for.
+        purpose: Purpose,
+    },
+    /// The peer's certificate is genuine, but does not carry exactly one [`Identity`].
+    #[error("the peer's certificate must have exactly one DNS name like NAME.ROLE.inforce")]
+    NoIdentity,
+    /// The certificate of one of the two ends is on the other's revocation list.
+    #[error("the certificate of one end has been revoked")]
+    Revoked,
+    /// A frame is larger than its sender may send for this purpose.
+    #[error("a frame of {bytes} bytes is over this link's limit of {limit}")]
+    TooLarge {
+        /// The frame's size.
+        bytes: usize,
+        /// The largest size allowed.
+        limit: usize,
+    },
+    /// A frame does not hold the message that was expected.
+    #[error("malformed message: {0}")]
+    Malformed(postcard::Error),
+    /// TLS failed, most often over a certificate.
+    #[error("TLS: {0}")]
+    Tls(rustls::Error),
+    /// The socket failed.
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<rustls::Error> for LinkError {
+    fn from(error: rustls::Error) -> Self {
+        use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
+        match error {
+            NoApplicationProtocol | AlertReceived(AlertDescription::NoApplicationProtocol) => {
+                Self::WireVersion
+            }
+            InvalidCertificate(CertificateError::Revoked)
+            | AlertReceived(AlertDescription::CertificateRevoked) => Self::Revoked,
+            other => Self::Tls(other),
+        }
+    }
+}
+
+impl From<io::Error> for LinkError {
+    fn from(error: io::Error) -> Self {
+        error.downcast::<rustls::Error>().map_or_else(Self::Io, Self::from)
+    }
+}

@@ -1,0 +1,60 @@
+//! Who a certificate says that its holder is.
+
+use std::fmt;
+use std::str::FromStr;
+
+use inforce_protocol::{CacheName, NodeName};
+
+/// A role and a name, carried as a certificate's DNS name: `NAME.ROLE.inforce`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Identity {
+    /// A member of the consensus group.
+    Node(NodeName),
+    /// A server that holds caches.
+    Cache(CacheName),
+    /// A person or tool that creates and repairs the cluster.
+    Operator(String),
+}
+
+/// A DNS name that is no [`Identity`].
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0:?} is not NAME.node.inforce, NAME.cache.inforce or NAME.operator.inforce, with a NAME of \
+     lowercase letters, digits and inner hyphens"
+)]
+pub struct BadIdentity(String);
+
+impl Identity {
+    /// The one identity that `certificate` carries. Other DNS names may stand beside it, but with
+    /// two identities nobody could say whose leases and vouches these are.
+    pub(crate) fn of(certificate: &webpki::EndEntityCert<'_>) -> Option<Self> {
+        let mut identities = certificate.valid_dns_names().filter_map(|name| name.parse().ok());
+        identities.next().filter(|_| identities.next().is_none())
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(name) => write!(f, "{name}.node.inforce"),
+            Self::Cache(name) => write!(f, "{name}.cache.inforce"),
+            Self::Operator(name) => write!(f, "{name}.operator.inforce"),
+        }
+    }
+}
+
+impl FromStr for Identity {
+    type Err = BadIdentity;
+
+    fn from_str(text: &str) -> Result<Self, BadIdentity> {
+        let identity = match text.split_once('.') {
+            Some((name, "node.inforce")) => name.parse().map(Self::Node).ok(),
+            Some((name, "cache.inforce")) => name.parse().map(Self::Cache).ok(),
+            Some((name, "operator.inforce")) => {
+                name.parse::<NodeName>().map(|_| Self::Operator(name.to_owned())).ok()
+            }
+            _ => None,
+        };
+        identity.ok_or_else(|| BadIdentity(text.to_owned()))
+    }
+}

@@ -1,0 +1,31 @@
+//! Mutually authenticated, framed connections between nodes, caches and operators.
+//!
+//! A [`Dialer`] and an [`Acceptor`] make a [`Link`] for one [`Purpose`]. Each end has proven its
+//! [`Identity`] by then, and a role that may not use the purpose has been turned away. What the
+//! frames mean is no business of this crate.
+
+mod address;
+#[cfg(feature = "authority")]
+mod authority;
+mod credentials;
+mod error;
+mod frame;
+mod handshake;
+mod identity;
+mod link;
+mod purpose;
+mod receiver;
+mod sender;
+
+pub use address::{BadAddress, NodeAddress};
+#[cfg(feature = "authority")]
+pub use authority::{Authority, AuthorityError};
+pub use credentials::{CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE};
+pub use error::LinkError;
+pub use frame::Frame;
+pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};
+pub use identity::{BadIdentity, Identity};
+pub use link::Link;
+pub use purpose::{MAX_FRAME_BYTES, Purpose, WIRE_VERSION};
+pub use receiver::Receiver;
+pub use sender::Sender;

@@ -1,0 +1,90 @@
+//! A connection whose handshake is over.
+//!
+//! It drives rustls itself, because the stock stream reads 4 KiB a system call, cannot finish a
+//! cancelled write, and cannot move to another runtime.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustls::Connection;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+
+use crate::credentials::Admission;
+use crate::{Frame, LinkError, Purpose, Receiver, Sender};
+
+/// The TLS state that a link's halves share. Neither holds it while waiting.
+pub(crate) type Session = Arc<Mutex<Connection>>;
+
+/// An authenticated connection that carries frames both ways. Every method is cancel-safe.
+#[derive(Debug)]
+pub struct Link {
+    sender: Sender,
+    receiver: Receiver,
+}
+
+impl Link {
+    pub(crate) fn new(
+        socket: TcpStream,
+        tls: Connection,
+        purpose: Purpose,
+        admission: Admission,
+    ) -> Result<Self, LinkError> {
+        let session = Arc::new(Mutex::new(tls));
+        let (read, write) = socket.into_split();
+        let outgoing = purpose.frame_limit(admission.host());
+        let incoming = purpose.frame_limit(admission.peer());
+        Ok(Self {
+            sender: Sender::new(write, session.clone(), outgoing),
+            receiver: Receiver::new(read, session, incoming, admission)?,
+        })
+    }
+
+    /// See [`Sender::send`].
+    pub async fn send(&mut self, message: &impl Serialize) -> Result<(), LinkError> {
+        self.sender.send(message).await
+    }
+
+    /// See [`Sender::send_frame`].
+    pub async fn send_frame(&mut self, frame: &Frame) -> Result<(), LinkError> {
+        self.sender.send_frame(frame).await
+    }
+
+    /// See [`Sender::send_frames`].
+    pub async fn send_frames(&mut self, frames: &[Frame]) -> Result<(), LinkError> {
+        self.sender.send_frames(frames).await
+    }
+
+    /// See [`Receiver::receive`].
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, LinkError> {
+        self.receiver.receive().await
+    }
+
+    /// See [`Receiver::receive_buffered`].
+    pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, LinkError> {
+        self.receiver.receive_buffered()
+    }
+
+    /// See [`Receiver::receive_frame`].
+    pub async fn receive_frame(&mut self) -> Result<Frame, LinkError> {
+        self.receiver.receive_frame().await
+    }
+
+    /// Parts the link, so that sending and receiving need not wait for each other.
+    pub fn split(self) -> (Sender, Receiver) {
+        (self.sender, self.receiver)
+    }
+
+    /// Moves the socket to the caller's runtime, so that the one that accepted it, however busy,
+    /// has no further part in it.
+    pub fn rehome(&mut self) -> Result<(), LinkError> {
+        let duplicate = self.receiver.socket.as_ref().as_fd().try_clone_to_owned()?;
+        let (read, write) = TcpStream::from_std(duplicate.into())?.into_split();
+        self.receiver.socket = read;
+        // Dropping a write half would shut the shared socket down.
+        std::mem::replace(&mut self.sender.socket, write).forget();
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! What a link is for, who may use it for that, and how much they may say at once.
+
+use std::fmt;
+
+use crate::Identity;
+
+/// Raised whenever a message changes shape. Peers of different versions refuse each other.
+pub const WIRE_VERSION: u32 = 1;
+
+/// The largest frame of all: room for a request of 64 MiB and its envelope.
+pub const MAX_FRAME_BYTES: usize = 96 << 20;
+
+/// Room for the reports of a hundred thousand caches.
+const MAX_CONTROL_FRAME_BYTES: usize = 8 << 20;
+
+/// A cache only asks and reports, and a node listens to thousands of them.
+const MAX_CACHE_FRAME_BYTES: usize = 16 << 10;
+
+/// What a link carries. Each has its own connection, so that leases never queue behind data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    /// Consensus and disk repair, between nodes.
+    Raft,
+    /// An operator's commands to a node's log.
+    Operate,
+    /// Vouches and passed-on reports, between nodes.
+    Vouch,
+    /// A cache's leases and reports.
+    Lease,
+    /// Snapshots and log ranges, for a cache.
+    Feed,
+}
+
+impl Purpose {
+    /// Every purpose.
+    pub const ALL: [Self; 5] = [Self::Raft, Self::Operate, Self::Vouch, Self::Lease, Self::Feed];
+
+    /// Whether `dialer` may open a link for this purpose.
+    pub fn admits(self, dialer: &Identity) -> bool {
+        match self {
+            Self::Raft | Self::Vouch => matches!(dialer, Identity::Node(_)),
+            Self::Operate => matches!(dialer, Identity::Node(_) | Identity::Operator(_)),
+            Self::Lease | Self::Feed => matches!(dialer, Identity::Cache(_)),
+        }
+    }
+
+    /// The largest frame that `sender` may send.
+    pub(crate) fn frame_limit(self, sender: &Identity) -> usize {
+        match (self, sender) {
+            (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
+            (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
+            (Self::Operate | Self::Vouch | Self::Lease, _) => MAX_CONTROL_FRAME_BYTES,
+        }
+    }
+
+    /// The application protocol that the TLS handshake agrees on.
+    pub(crate) fn alpn(self) -> Vec<u8> {
+        format!("inforce/{WIRE_VERSION}/{self}").into_bytes()
+    }
+}
+
+impl fmt::Display for Purpose {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Raft => "raft",
+            Self::Operate => "operate",
+            Self::Vouch => "vouch",
+            Self::Lease => "lease",
+            Self::Feed => "feed",
+        })
+    }
+}

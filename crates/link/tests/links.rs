@@ -1,0 +1,172 @@
+//! Links over real sockets: what gets through, and who is turned away.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use inforce_link::{
+    Acceptor, Authority, CERT_FILE, Credentials, Dialer, Frame, Identity, Link, LinkError,
+    NodeAddress, Purpose,
+};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+
+const NODE: &str = "a.node.inforce";
+const CACHE: &str = "web.cache.inforce";
+/// Longer than it takes a member to notice changed files, and a link to notice the member.
+const NOTICE: Duration = Duration::from_millis(1100);
+
+struct World {
+    folder: TempDir,
+    authority: Authority,
+}
+
+impl World {
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        Self { authority: Authority::create(&folder.path().join("ca")).unwrap(), folder }
+    }
+
+    fn tls(&self, identity: &str) -> PathBuf {
+        self.folder.path().join(identity)
+    }
+
+    fn member(&self, identity: &str) -> Credentials {
+        let folder = self.tls(identity);
+        self.authority.issue(&identity.parse().unwrap(), NOTICE * 1000, &folder).unwrap();
+        Credentials::load(folder).unwrap()
+    }
+}
+
+type Accepted = Result<(Identity, Purpose, Link), LinkError>;
+
+/// Dials the node called `a`, at an address where `acceptor` listens.
+async fn connect(
+    dialer: &Credentials,
+    acceptor: &Credentials,
+    purpose: Purpose,
+) -> (Result<Link, LinkError>, Accepted) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let route = format!("a={}", listener.local_addr().unwrap()).parse().unwrap();
+    let dialer = Dialer::new(dialer.clone(), vec![route]);
+    let node: NodeAddress = "a=127.0.0.1:1".parse().unwrap();
+    let acceptor = Acceptor::new(acceptor.clone());
+    tokio::join!(dialer.dial(&node, purpose), async {
+        acceptor.accept(listener.accept().await.unwrap().0).await
+    })
+}
+
+async fn feed(world: &World) -> (Link, Link) {
+    let (cache, node) = connect(&world.member(CACHE), &world.member(NODE), Purpose::Feed).await;
+    (cache.unwrap(), node.unwrap().2)
+}
+
+#[tokio::test]
+async fn frames_of_every_size_arrive_in_order() {
+    let (mut cache, mut node) = feed(&World::new()).await;
+    cache.rehome().unwrap();
+    node.rehome().unwrap();
+    let sizes = (0..100).chain([16_380, 16_384, 65_536, 3, 70 << 20, 1]);
+    let messages: Vec<String> = sizes.map(|size| "x".repeat(size)).collect();
+    let frames: Vec<Frame> = messages.iter().map(Frame::encode).collect();
+    let send = async move { node.send_frames(&frames).await.unwrap() };
+    tokio::join!(send, async {
+        for message in &messages {
+            assert!(cache.receive::<String>().await.unwrap() == *message);
+        }
+        assert!(matches!(cache.receive::<String>().await, Err(LinkError::Closed)));
+    });
+}
+
+#[tokio::test]
+async fn cancelled_calls_lose_nothing() {
+    let (mut cache, mut node) = feed(&World::new()).await;
+    let (big, moment) = ("x".repeat(32 << 20), Duration::from_millis(50));
+    tokio::time::timeout(moment, node.send(&big)).await.unwrap_err();
+    tokio::time::timeout(moment, cache.receive::<String>()).await.unwrap_err();
+    tokio::join!(async { node.send(&7_u8).await.unwrap() }, async {
+        assert!(cache.receive::<String>().await.unwrap() == big);
+        assert_eq!(cache.receive::<u8>().await.unwrap(), 7);
+    });
+}
+
+#[tokio::test]
+async fn a_cache_may_not_send_a_large_frame() {
+    let (mut cache, _node) = feed(&World::new()).await;
+    assert!(matches!(cache.send(&"x".repeat(1 << 20)).await, Err(LinkError::TooLarge { .. })));
+}
+
+#[tokio::test]
+async fn each_role_gets_only_its_own_purposes() {
+    use Purpose::{Feed, Lease, Operate, Raft, Vouch};
+    let world = World::new();
+    let node = world.member(NODE);
+    let roles: [(&str, &[Purpose]); 3] = [
+        ("b.node.inforce", &[Raft, Operate, Vouch]),
+        (CACHE, &[Lease, Feed]),
+        ("ana.operator.inforce", &[Operate]),
+    ];
+    for (name, allowed) in roles {
+        let dialer = world.member(name);
+        for purpose in Purpose::ALL {
+            match connect(&dialer, &node, purpose).await {
+                (Ok(_), Ok((identity, agreed, _))) if allowed.contains(&purpose) => {
+                    assert_eq!((&identity, agreed), (dialer.identity(), purpose));
+                }
+                (Err(LinkError::Forbidden { .. }), Err(LinkError::Forbidden { .. }))
+                    if !allowed.contains(&purpose) => {}
+                other => panic!("{name} for {purpose}: {other:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_impostor_at_a_nodes_address_is_found_out() {
+    let (world, elsewhere) = (World::new(), World::new());
+    let cache = world.member(CACHE);
+    for impostor in
+        [world.member("b.node.inforce"), world.member("a.cache.inforce"), elsewhere.member(NODE)]
+    {
+        assert!(matches!(
+            connect(&cache, &impostor, Purpose::Lease).await.0,
+            Err(LinkError::Tls(_))
+        ));
+    }
+}
+
+#[tokio::test]
+async fn a_dialer_from_another_authority_is_refused() {
+    let (world, elsewhere) = (World::new(), World::new());
+    let node = world.member(NODE);
+    elsewhere.member(CACHE);
+    std::fs::copy(world.tls(NODE).join("ca.pem"), elsewhere.tls(CACHE).join("ca.pem")).unwrap();
+    let stranger = Credentials::load(elsewhere.tls(CACHE)).unwrap();
+    let (dialed, accepted) = connect(&stranger, &node, Purpose::Lease).await;
+    assert!(dialed.is_err() && matches!(accepted, Err(LinkError::Tls(_))));
+}
+
+#[tokio::test]
+async fn revoking_ends_open_links_and_renewing_needs_no_restart() {
+    let world = World::new();
+    let (cache, node) = (world.member(CACHE), world.member(NODE));
+    let (dialed, accepted) = connect(&cache, &node, Purpose::Lease).await;
+    world.authority.revoke(&world.tls(CACHE).join(CERT_FILE)).unwrap();
+    world.authority.publish_revocations(&world.tls(NODE)).unwrap();
+    tokio::time::sleep(NOTICE).await;
+    dialed.unwrap().send(&1_u8).await.unwrap();
+    assert!(matches!(accepted.unwrap().2.receive::<u8>().await, Err(LinkError::Revoked)));
+    assert!(matches!(connect(&cache, &node, Purpose::Lease).await.1, Err(LinkError::Revoked)));
+
+    world.member(CACHE);
+    tokio::time::sleep(NOTICE).await;
+    connect(&cache, &node, Purpose::Lease).await.0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_dialer_is_given_up_on() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _silent = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let acceptor = Acceptor::new(World::new().member(NODE));
+    let accepted = acceptor.accept(listener.accept().await.unwrap().0).await;
+    assert!(matches!(accepted, Err(LinkError::TimedOut)));
+}
