@@ -125,3 +125,18 @@ impl From<serde_json::Error> for Problem {
         Self::new(if too_many { ProblemKind::TooLarge } else { ProblemKind::BadRequest }, detail)
     }
 }
+
+#[cfg(feature = "server")]
+impl axum::response::IntoResponse for Problem {
+    fn into_response(self) -> axum::response::Response {
+        use axum::http::StatusCode;
+        use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let retry = self.kind.is_retryable().then_some([(RETRY_AFTER, "1")]);
+        let challenge =
+            (self.kind == ProblemKind::Unauthenticated).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (status, [(CONTENT_TYPE, Self::CONTENT_TYPE)], retry, challenge, axum::Json(self))
+            .into_response()
+    }
+}

@@ -1,0 +1,128 @@
+//! Reads JSON bodies within limits on their size, their pace, and the memory that all take together.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use http_body_util::BodyExt;
+use inforce_api::{Problem, ProblemKind};
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+/// Parsing this much takes some tens of microseconds, which an async thread can spare.
+const SMALL_BYTES: usize = 16 << 10;
+
+/// A body may pause for this long, and must otherwise keep up [`MIN_BYTES_PER_SECOND`].
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+const MIN_BYTES_PER_SECOND: u32 = 64 << 10;
+
+/// Large bodies that are parsed at once. More would take cores from the leases.
+const PARSERS: usize = 2;
+
+/// The reader of one kind of body, and the memory that such bodies share.
+pub struct Bodies {
+    max_bytes: usize,
+    memory: Arc<Semaphore>,
+    parsers: Arc<Semaphore>,
+}
+
+/// A body's share of the memory. Keep it for as long as what was made of the body.
+pub struct Held(OwnedSemaphorePermit);
+
+impl Bodies {
+    /// Reads bodies of up to `max_bytes` each, and `total_bytes` together.
+    pub fn new(max_bytes: usize, total_bytes: usize) -> Self {
+        let [memory, parsers] = [total_bytes, PARSERS].map(Semaphore::new).map(Arc::new);
+        Self { max_bytes, memory, parsers }
+    }
+
+    /// Reads and parses a body.
+    pub async fn json<T>(&self, body: Body) -> Result<(T, Held), Problem>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        self.json_into(body, Ok).await
+    }
+
+    /// Reads and parses a body, and runs `prepare` on it: off the async threads, if it is large.
+    pub async fn json_into<T: DeserializeOwned, U: Send + 'static>(
+        &self,
+        body: Body,
+        prepare: impl FnOnce(T) -> Result<U, Problem> + Send + 'static,
+    ) -> Result<(U, Held), Problem> {
+        let (bytes, held) = self.bytes(body).await?;
+        let small = bytes.len() <= SMALL_BYTES;
+        let parse = move || {
+            let value = serde_json::from_slice(&bytes)?;
+            drop(bytes);
+            Ok((prepare(value)?, held))
+        };
+        if small {
+            return parse();
+        }
+        let parser = Arc::clone(&self.parsers).acquire_owned().await;
+        let parsing = tokio::task::spawn_blocking(move || (parse(), parser).0);
+        parsing.await.map_err(|error| Problem::new(ProblemKind::Internal, error))?
+    }
+
+    /// Memory is taken as bytes arrive, so that a client cannot reserve it by promising them.
+    async fn bytes(&self, body: Body) -> Result<(Vec<u8>, Held), Problem> {
+        let mut body = Paced { body, due: Instant::now() + MAX_PAUSE };
+        let (mut bytes, mut held) = (Vec::new(), self.hold(0, 0)?);
+        while let Some(chunk) = body.next().await? {
+            match self.hold(bytes.len(), chunk.len()) {
+                Ok(more) => held.0.merge(more.0),
+                Err(problem) => {
+                    drop((bytes, held));
+                    body.discard(self.max_bytes).await;
+                    return Err(problem);
+                }
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((bytes, held))
+    }
+
+    /// Never waits: bodies that each held a part and waited for the rest would wait for ever.
+    fn hold(&self, held: usize, more: usize) -> Result<Held, Problem> {
+        if held + more > self.max_bytes {
+            let detail = format!("a body may be at most {} bytes", self.max_bytes);
+            return Err(Problem::new(ProblemKind::TooLarge, detail));
+        }
+        // Small bodies go free, so that large ones cannot keep an urgent revocation out.
+        let charge = (held + more).saturating_sub(SMALL_BYTES.max(held));
+        let memory = Arc::clone(&self.memory).try_acquire_many_owned(charge as u32);
+        let full = "too many large requests are in progress: try again shortly";
+        memory.map(Held).map_err(|_| Problem::new(ProblemKind::Overloaded, full))
+    }
+}
+
+struct Paced {
+    body: Body,
+    /// When the next bytes must have arrived.
+    due: Instant,
+}
+
+impl Paced {
+    async fn next(&mut self) -> Result<Option<Bytes>, Problem> {
+        let late = |_| Problem::new(ProblemKind::TooSlow, "the body arrived too slowly");
+        let frame = timeout_at(self.due, self.body.frame()).await.map_err(late)?;
+        let Some(frame) = frame else { return Ok(None) };
+        let frame = frame.map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
+        let chunk = frame.into_data().unwrap_or_default();
+        let earned = Duration::from_secs(chunk.len() as u64) / MIN_BYTES_PER_SECOND;
+        self.due = (self.due + earned).min(Instant::now() + MAX_PAUSE);
+        Ok(Some(chunk))
+    }
+
+    /// Most clients send their whole body before they look for a reply. Hanging up on them would
+    /// replace a clear error with a broken pipe.
+    async fn discard(&mut self, mut at_most: usize) {
+        while at_most > 0
+            && let Ok(Some(chunk)) = self.next().await
+        {
+            at_most = at_most.saturating_sub(chunk.len());
+        }
+    }
+}

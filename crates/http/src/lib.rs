@@ -1,0 +1,18 @@
+//! What the HTTP servers of nodes and agents share: listeners, limits and errors.
+//!
+//! Whatever a client can hold here is bounded: connections, time, and bytes of bodies in memory.
+//! Every failure is an [`inforce_api::Problem`].
+
+mod activity;
+mod body;
+mod listener;
+mod routes;
+mod secret;
+mod server;
+mod tls;
+
+pub use body::{Bodies, Held};
+pub use listener::{Endpoint, ListenError, Listener};
+pub use routes::{Failures, Path, Query, finish, metrics};
+pub use secret::{BadSecret, Secret, bearer};
+pub use tls::TlsFiles;

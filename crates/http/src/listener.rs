@@ -1,0 +1,149 @@
+//! Where a server listens. Plain HTTP never leaves the machine.
+
+use std::fs::{self, Permissions};
+use std::net::{AddrParseError, SocketAddr};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::{fmt, io};
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
+use tokio_util::either::Either;
+
+use crate::tls::{Tls, TlsFiles};
+
+/// Room for a burst of new connections, which the kernel would otherwise make wait a second.
+const BACKLOG: u32 = 4_096;
+
+/// A Unix socket is for its owner and the workers' group, like the region.
+const SOCKET_MODE: u32 = 0o660;
+
+/// An address to listen on: `IP:PORT` or `unix:PATH`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// A TCP port.
+    Tcp(SocketAddr),
+    /// A Unix socket.
+    Unix(PathBuf),
+}
+
+impl Endpoint {
+    /// Whether only this machine can connect.
+    pub fn is_local(&self) -> bool {
+        match self {
+            Self::Tcp(address) => address.ip().to_canonical().is_loopback(),
+            Self::Unix(_) => true,
+        }
+    }
+}
+
+impl FromStr for Endpoint {
+    type Err = AddrParseError;
+
+    fn from_str(text: &str) -> Result<Self, AddrParseError> {
+        match text.strip_prefix("unix:") {
+            Some(path) => Ok(Self::Unix(path.into())),
+            None => text.parse().map(Self::Tcp),
+        }
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Tcp(address) => address.fmt(f),
+            Self::Unix(path) => write!(f, "unix:{}", path.display()),
+        }
+    }
+}
+
+/// Why a server cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum ListenError {
+    /// Tokens and names would cross the network in the clear.
+    #[error("plain HTTP is served only on loopback: give --http-cert and --http-key for {0}")]
+    Unencrypted(Endpoint),
+    /// The address is taken, or not this machine's.
+    #[error("cannot listen on {0}")]
+    Bind(Endpoint, #[source] io::Error),
+    /// The certificate or its key is unusable. The reason never quotes the file.
+    #[error("cannot serve TLS from {}: {why}", file.display())]
+    Tls {
+        /// The file at fault.
+        file: PathBuf,
+        /// What is wrong with it.
+        why: String,
+    },
+}
+
+/// A bound socket that is not serving yet.
+pub struct Listener {
+    socket: Either<TcpListener, UnixListener>,
+    endpoint: Endpoint,
+    pub(crate) tls: Option<Tls>,
+    pub(crate) max_connections: usize,
+}
+
+impl Listener {
+    /// Binds `endpoint`, within a tokio runtime. Without `tls`, the endpoint must be local.
+    pub fn bind(endpoint: &Endpoint, tls: Option<TlsFiles>) -> Result<Self, ListenError> {
+        if tls.is_none() && !endpoint.is_local() {
+            return Err(ListenError::Unencrypted(endpoint.clone()));
+        }
+        let tls = tls.map(Tls::load).transpose()?;
+        let bound = match endpoint {
+            Endpoint::Tcp(address) => bind_tcp(*address)
+                .and_then(|socket| Ok((Endpoint::Tcp(socket.local_addr()?), Either::Left(socket)))),
+            Endpoint::Unix(path) => {
+                bind_unix(path).map(|socket| (endpoint.clone(), Either::Right(socket)))
+            }
+        };
+        let (endpoint, socket) = bound.map_err(|why| ListenError::Bind(endpoint.clone(), why))?;
+        Ok(Self { socket, endpoint, tls, max_connections: share_of_files() })
+    }
+
+    /// Serves at most this many connections at once.
+    #[must_use]
+    pub fn with_max_connections(self, max_connections: usize) -> Self {
+        Self { max_connections, ..self }
+    }
+
+    /// Where it listens, with the port that the system chose if none was asked for.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    pub(crate) async fn accept(&self) -> io::Result<Either<TcpStream, UnixStream>> {
+        match &self.socket {
+            Either::Left(socket) => Ok(Either::Left(socket.accept().await?.0)),
+            Either::Right(socket) => Ok(Either::Right(socket.accept().await?.0)),
+        }
+    }
+}
+
+/// HTTP clients get a third of the process's files, so that they cannot starve its leases and log.
+fn share_of_files() -> usize {
+    const MAX_CONNECTIONS: u64 = 16_384;
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    files.map_or(MAX_CONNECTIONS, |files| MAX_CONNECTIONS.min(files / 3)) as usize
+}
+
+fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit this.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn bind_unix(path: &Path) -> io::Result<UnixListener> {
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
+    if is_socket && std::os::unix::net::UnixStream::connect(path).is_err() {
+        // It was left by a process that is gone.
+        fs::remove_file(path)?;
+    }
+    let socket = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
+    Ok(socket)
+}

@@ -1,0 +1,111 @@
+//! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each until it falls idle.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use http_body_util::BodyExt;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
+
+use crate::Listener;
+use crate::activity::Activity;
+use crate::tls::Tls;
+
+/// Enough for an identity provider's token that lists many groups.
+const MAX_HEADER_BYTES: u32 = 32 << 10;
+
+/// A whole burst of single writes fits on one HTTP/2 connection.
+const MAX_STREAMS: u32 = 32_768;
+
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
+
+struct Server {
+    router: TowerToHyperService<Router>,
+    http: Builder<TokioExecutor>,
+    places: Arc<Semaphore>,
+}
+
+impl Listener {
+    /// Serves `router` until the future is dropped.
+    pub async fn serve(self, router: Router) -> Infallible {
+        let server = Arc::new(Server::new(router, self.max_connections));
+        loop {
+            let place = Arc::clone(&server.places).acquire_owned().await;
+            match self.accept().await {
+                Ok(stream) => {
+                    let (server, tls) = (Arc::clone(&server), self.tls.as_ref().map(Tls::acceptor));
+                    tokio::spawn(async move {
+                        server.greet(stream, tls).await;
+                        drop(place);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                }
+            }
+        }
+    }
+}
+
+impl Server {
+    fn new(router: Router, max_connections: usize) -> Self {
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().max_buf_size(MAX_HEADER_BYTES as usize);
+        http.http2().max_header_list_size(MAX_HEADER_BYTES).max_concurrent_streams(MAX_STREAMS);
+        let places = Arc::new(Semaphore::new(max_connections));
+        Self { router: TowerToHyperService::new(router), http, places }
+    }
+
+    async fn greet<S>(&self, stream: S, tls: Option<TlsAcceptor>)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let activity = Activity::new();
+        let Some(tls) = tls else { return self.converse(stream, &activity).await };
+        let stream = tokio::select! {
+            stream = tls.accept(stream) => stream,
+            () = activity.idle(&self.places) => return,
+        };
+        if let Ok(stream) = stream {
+            self.converse(stream, &activity).await;
+        }
+    }
+
+    /// A client's failures are its own affair: logging them would let anyone fill the log.
+    async fn converse<S>(&self, stream: S, activity: &Activity)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let service = service_fn(|request| {
+            let (handling, activity) = (activity.handle(), activity.clone());
+            let reply = self.router.call(request);
+            async move {
+                let reply = reply.await?;
+                drop(handling);
+                let touch = move |frame| {
+                    activity.touch();
+                    frame
+                };
+                Ok::<_, Infallible>(reply.map(|body| body.map_frame(touch)))
+            }
+        });
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        // First ask the client to go, so that a request already on its way is not lost.
+        for _ in 0..2 {
+            tokio::select! {
+                _ = connection.as_mut() => return,
+                () = activity.idle(&self.places) => connection.as_mut().graceful_shutdown(),
+            }
+        }
+    }
+}
