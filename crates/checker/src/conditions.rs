@@ -1,0 +1,139 @@
+//! The preconditions of the rules about time: which faults were on, and whether the machine ran.
+//!
+//! A promise about time cannot hold while the machine gives a process no core. Slack would hide
+//! real lateness along with that, so there is none. Bystanders measure the stalls instead, and only
+//! time that one of them lost is taken off the product's account.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::history::{Bystander, Event, Fault, Moment, Reach, Server, Span, Stage};
+
+/// A server is healthy again this long after a fault on it has ended.
+pub(crate) const CONVALESCENCE: Duration = Duration::from_secs(5);
+/// With a leader, an expiry commits within this time.
+const EXPIRY_BOUND: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Conditions<'a> {
+    pub(crate) stage: Option<&'a Stage>,
+    pub(crate) faults: Vec<&'a Fault>,
+    stalls: BTreeMap<Bystander, Spans>,
+    node_trouble: Spans,
+    /// When a core stalled for so much of a lease that a healthy cache may have lost its own.
+    pub(crate) starved: Spans,
+}
+
+impl<'a> Conditions<'a> {
+    pub(crate) fn gather(events: &'a [Event]) -> Self {
+        let mut this = Self::default();
+        let mut stalls = BTreeMap::<_, Vec<_>>::new();
+        for event in events {
+            match event {
+                Event::Staged(stage) => this.stage = Some(stage),
+                Event::Fault(fault) => this.faults.push(fault),
+                Event::Stall(bystander, span) => stalls.entry(*bystander).or_default().push(*span),
+                _ => {}
+            }
+        }
+        this.stalls = stalls.into_iter().map(|(who, spans)| (who, Spans::of(spans))).collect();
+        this.node_trouble = this
+            .during(|reach| matches!(reach, Reach::Minority | Reach::Leaderless | Reach::Outage));
+        this.starved = this.stage.map(|stage| this.starvation(stage.lease)).unwrap_or_default();
+        this
+    }
+
+    pub(crate) fn during(&self, wanted: impl Fn(&Reach) -> bool) -> Spans {
+        Spans::of(self.faults.iter().filter(|fault| wanted(&fault.reach)).map(|fault| fault.span))
+    }
+
+    /// When a server has leave to refuse.
+    pub(crate) fn unhealthy(&self, server: Server) -> Spans {
+        let hit = self.faults.iter().filter(|fault| match &fault.reach {
+            Reach::Silenced(servers) | Reach::Hampered(servers) => servers.contains(&server),
+            reach => *reach == Reach::Outage,
+        });
+        Spans::of(hit.map(|fault| Span { to: fault.span.to + CONVALESCENCE, ..fault.span }))
+    }
+
+    /// When every lease that a server ever got has run out.
+    pub(crate) fn leaseless(&self, server: Server) -> Spans {
+        let Some(stage) = self.stage else { return Spans::default() };
+        let hit = self.faults.iter().filter(|fault| match &fault.reach {
+            Reach::Silenced(servers) => servers.contains(&server),
+            reach => *reach == Reach::Outage,
+        });
+        Spans::of(hit.map(|fault| Span { from: fault.held.from + stage.lease, ..fault.held }))
+    }
+
+    pub(crate) fn nodes_are_well(&self, span: Span) -> bool {
+        self.node_trouble.meeting(span).is_empty()
+    }
+
+    /// The part of a span in which the machine ran: less what its worst core and its disk lost.
+    pub(crate) fn running_time(&self, span: Span) -> Duration {
+        let disk = self.stalls.get(&Bystander::Disk).map(|stalls| stalls.within(span));
+        let core = self.cores().map(|stalls| stalls.within(span)).max();
+        span.length().saturating_sub(disk.unwrap_or_default() + core.unwrap_or_default())
+    }
+
+    /// The moment by which an expiry that was due at another must have committed.
+    pub(crate) fn expired_by(&self, due: Moment) -> Option<Moment> {
+        const STEP: Duration = Duration::from_millis(10);
+        self.stage?;
+        let mut span = Span { from: due, to: due + EXPIRY_BOUND };
+        loop {
+            match self.node_trouble.meeting(span).last() {
+                Some(trouble) => span = Span { from: trouble.to + STEP, to: trouble.to + STEP },
+                None if self.running_time(span) >= EXPIRY_BOUND => return Some(span.to),
+                None => span.to = span.to + STEP,
+            }
+        }
+    }
+
+    fn cores(&self) -> impl Iterator<Item = &Spans> {
+        self.stalls.iter().filter(|(who, _)| **who != Bystander::Disk).map(|(_, stalls)| stalls)
+    }
+
+    /// A slow disk is no excuse here: leases are promised never to queue behind a sync.
+    fn starvation(&self, lease: Duration) -> Spans {
+        Spans::of(self.cores().flat_map(|stalls| {
+            stalls.0.iter().filter_map(move |stall| {
+                let last_lease = Span { from: stall.to.less(lease), to: stall.to };
+                let excused = Span { from: stall.from, to: stall.to + CONVALESCENCE };
+                (stalls.within(last_lease) >= lease / 4).then_some(excused)
+            })
+        }))
+    }
+}
+
+/// Spans in order, none touching another.
+#[derive(Default)]
+pub(crate) struct Spans(Vec<Span>);
+
+impl Spans {
+    fn of(spans: impl IntoIterator<Item = Span>) -> Self {
+        let mut spans: Vec<_> = spans.into_iter().filter(|span| span.from <= span.to).collect();
+        spans.sort_unstable_by_key(|span| span.from);
+        spans.dedup_by(|next, kept| {
+            let joined = next.meets(*kept);
+            if joined {
+                kept.to = kept.to.max(next.to);
+            }
+            joined
+        });
+        Self(spans)
+    }
+
+    pub(crate) fn meeting(&self, span: Span) -> &[Span] {
+        let later = &self.0[self.0.partition_point(|it| it.to < span.from)..];
+        &later[..later.partition_point(|it| it.from <= span.to)]
+    }
+
+    pub(crate) fn cover(&self, span: Span) -> bool {
+        self.meeting(span).iter().any(|it| it.contains(span))
+    }
+
+    fn within(&self, span: Span) -> Duration {
+        self.meeting(span).iter().map(|it| it.shared_with(span)).sum()
+    }
+}

@@ -1,0 +1,262 @@
+//! What is recorded: events by the administrator and the saboteur, rounds of checks by workers.
+
+use std::{fmt, ops, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::ward::{Op, Triple, Ward};
+
+/// A place in the log, as replies name it.
+pub type Position = u64;
+/// A server's number, from zero.
+pub type Server = usize;
+
+/// Microseconds since the run began, on a monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Moment(pub u64);
+
+impl Moment {
+    /// The moment this much earlier, or the beginning of the run.
+    pub fn less(self, time: Duration) -> Self {
+        Self(self.0.saturating_sub(time.as_micros() as u64))
+    }
+}
+
+impl ops::Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, time: Duration) -> Self {
+        Self(self.0 + time.as_micros() as u64)
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.3}s", self.0 as f64 / 1e6)
+    }
+}
+
+/// A stretch of time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span {
+    /// Its beginning.
+    pub from: Moment,
+    /// Its end.
+    pub to: Moment,
+}
+
+impl Span {
+    /// How long it is.
+    pub fn length(self) -> Duration {
+        Duration::from_micros(self.to.0.saturating_sub(self.from.0))
+    }
+
+    pub(crate) fn meets(self, other: Self) -> bool {
+        self.from <= other.to && other.from <= self.to
+    }
+
+    pub(crate) fn contains(self, other: Self) -> bool {
+        self.from <= other.from && other.to <= self.to
+    }
+
+    pub(crate) fn shared_with(self, other: Self) -> Duration {
+        Self { from: self.from.max(other.from), to: self.to.min(other.to) }.length()
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} to {}", self.from, self.to)
+    }
+}
+
+/// Anything recorded that is not a check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// One clock timed every record, and every fault is recorded. Without this event, as when
+    /// the recorders ran on separate machines, the rules about time are not judged.
+    Staged(Stage),
+    /// The administrator made up a request. It is recorded before it is first sent.
+    Request(Request),
+    /// The administrator sent a request, and this came of it.
+    Attempt(Attempt),
+    /// The administrator read all grants.
+    Export(Export),
+    /// The saboteur did harm and undid it.
+    Fault(Fault),
+    /// A bystander was kept waiting by the machine itself.
+    Stall(Bystander, Span),
+    /// A member died unbidden, or did not come back by itself.
+    Casualty(Moment, String),
+}
+
+/// The setting of a run on one machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage {
+    /// The length of every cache's leases.
+    pub lease: Duration,
+    /// How many servers there are.
+    pub servers: usize,
+}
+
+/// A batch of changes under one retry id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Its number in the run.
+    pub id: u64,
+    /// Its changes, in order.
+    pub changes: Vec<(Ward, Op)>,
+    /// What must hold for it to apply.
+    pub precondition: Option<Precondition>,
+}
+
+/// A grant that must exist, or must not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Precondition {
+    /// Where.
+    pub ward: Ward,
+    /// Which grant.
+    pub grant: Triple,
+    /// Whether it must exist.
+    pub exists: bool,
+}
+
+/// One sending of a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The request's id.
+    pub request: u64,
+    /// Whether it carried other changes than the id was first used for.
+    pub altered: bool,
+    /// The highest position acknowledged before it was sent.
+    pub told: Position,
+    /// From before sending until after the reply.
+    pub span: Span,
+    /// The reply.
+    pub outcome: Outcome,
+}
+
+/// What the administrator learned from one attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Acknowledged.
+    InForce(Position),
+    /// This attempt changed nothing and never will.
+    NotApplied,
+    /// The request's precondition did not hold.
+    PreconditionFailed,
+    /// The id belongs to other changes.
+    Conflict,
+    /// It may apply, or have applied.
+    Unknown,
+    /// A reply that no well-formed request should get.
+    Absurd(String),
+}
+
+/// Every grant at one position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Export {
+    /// The highest position acknowledged before it was asked for.
+    pub told: Position,
+    /// The position it names.
+    pub position: Position,
+    /// Its rows.
+    pub grants: Vec<(Ward, Triple)>,
+    /// Its rows that belong to no ward.
+    pub strangers: Vec<String>,
+}
+
+/// One injury and its end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// Its kind, such as "kill the leader".
+    pub kind: String,
+    /// Whom it hit.
+    pub reach: Reach,
+    /// From before the first blow until its victims were back.
+    pub span: Span,
+    /// When it was certainly in full effect.
+    pub held: Span,
+    /// Whether the saboteur saw it take effect.
+    pub fired: bool,
+}
+
+/// Whom a fault hits, and so what is still owed while it lasts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// Workers that hold no lease. Nobody else may notice.
+    Workers,
+    /// Servers that can get no lease. They must refuse.
+    Silenced(Vec<Server>),
+    /// Servers that are slow or half connected. They may refuse.
+    Hampered(Vec<Server>),
+    /// A minority of the nodes, or the roster. Writes and checks must go on.
+    Minority,
+    /// The links between all nodes. No write may succeed, and checks must go on.
+    Leaderless,
+    /// A majority of the nodes. No write may succeed, and every server must refuse.
+    Outage,
+}
+
+/// A thread that has nothing to do with the product, and measures the machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bystander {
+    /// Sleeps on this core, and notes when it wakes late.
+    Core(usize),
+    /// Syncs a small file beside the nodes' logs, and notes when that is slow.
+    Disk,
+}
+
+/// One opened cache, in one life of one process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handle {
+    /// The server it is on.
+    pub server: Server,
+    /// Its name in reports.
+    pub name: String,
+}
+
+/// A few checks in a row. It takes about 12 bytes, and two more for each check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    /// A moment before the first check.
+    pub began: Moment,
+    /// Microseconds from then until after the last.
+    pub took: u64,
+    /// The highest position that the asker knew to be acknowledged before the first check.
+    pub told: Position,
+    /// The ward it asked about.
+    pub ward: Ward,
+    /// The first question. The others follow by [`Triple::onwards`].
+    pub first: Triple,
+    /// How it asked.
+    pub manner: Manner,
+    /// What it got, one for each question.
+    pub replies: Vec<Reply>,
+}
+
+/// The ways to ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    /// One plain check after another.
+    Singly,
+    /// Each with the token of the position this far past `told`.
+    AtLeast(u64),
+    /// All in one call.
+    Together,
+    /// Over the agent's HTTP API, behind which the handle may change.
+    Http,
+}
+
+/// What one check got. Positions count from the round's `told`, which keeps them to a byte.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Allowed, at this many positions past `told`.
+    Allow(i64),
+    /// Denied, at this many positions past `told`.
+    Deny(i64),
+    /// A retryable refusal. The reason is recorded only when it differs from the last.
+    Refused(Option<String>),
+    /// Any other error.
+    Failed(String),
+}

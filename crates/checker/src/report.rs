@@ -1,0 +1,186 @@
+//! The verdict: which rules were broken, and how much evidence there was for the rest.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use crate::history::{Moment, Server};
+
+/// How many breaches of one rule are spelled out.
+const EXAMPLES: usize = 8;
+
+/// What a history can break. `docs/guarantees.md` lists the promise behind each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// A write follows every write acknowledged before it was sent, at a position of its own.
+    Order,
+    /// Nothing is acknowledged without a majority.
+    Majority,
+    /// A check that starts after an acknowledgement reflects it, or is refused.
+    Fresh,
+    /// An answer is the one that the whole log up to its position gives.
+    Prefix,
+    /// A cache without leases refuses.
+    Refuse,
+    /// A well-formed call fails only in the documented, retryable ways.
+    Retryable,
+    /// Failing caches delay a write by one lease at most.
+    Wait,
+    /// A healthy server refuses nothing.
+    Available,
+    /// One handle's positions never go back.
+    Monotonic,
+    /// An answer is from no earlier than the token it was asked with.
+    Token,
+    /// Checks made in one call are answered at one position.
+    Together,
+    /// The same id gets the same reply, and with other changes a conflict.
+    Once,
+    /// A batch applies exactly if its precondition holds at its position.
+    Precondition,
+    /// An export is every grant at one position, no older than the last acknowledgement.
+    Export,
+    /// Writes go on without a minority, and everything comes back by itself.
+    Progress,
+    /// The run put the other rules to the test.
+    Evidence,
+}
+
+/// What is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "`meaning` says what each one counts")]
+pub enum Count {
+    Answered,
+    Allowed,
+    JustChanged,
+    Racing,
+    Undecidable,
+    WithToken,
+    Together,
+    Refused,
+    RefusedLeaseless,
+    RefusedStarved,
+    OwedAnAnswer,
+    Acknowledged,
+    Changes,
+    Expiring,
+    Resolved,
+    Abandoned,
+    Repeated,
+    Conflicts,
+    PreconditionsHeld,
+    PreconditionsFailed,
+    Exports,
+    WaitsTimed,
+    WaitsTimedInSilence,
+}
+
+impl Count {
+    fn meaning(self) -> &'static str {
+        match self {
+            Self::Answered => "checks answered",
+            Self::Allowed => "  allowed",
+            Self::JustChanged => "  whose answer the latest acknowledged write had just reversed",
+            Self::Racing => "  reversed by a write that the asker had not yet been told of",
+            Self::Undecidable => "  where either answer was right (an expiry or a write in doubt)",
+            Self::WithToken => "  asked with a token",
+            Self::Together => "  asked many in one call",
+            Self::Refused => "checks refused",
+            Self::RefusedLeaseless => "  as they had to be, for want of a lease",
+            Self::RefusedStarved => "  on a healthy server, excused by a stall of the machine",
+            Self::OwedAnAnswer => "checks that had no excuse to refuse",
+            Self::Acknowledged => "writes acknowledged",
+            Self::Changes => "  changes in them",
+            Self::Expiring => "  grants in them that expire",
+            Self::Resolved => "  after an unknown outcome",
+            Self::Abandoned => "writes given up after \"not applied\"",
+            Self::Repeated => "old writes sent again",
+            Self::Conflicts => "old ids sent with other changes",
+            Self::PreconditionsHeld => "preconditions that held",
+            Self::PreconditionsFailed => "preconditions that failed",
+            Self::Exports => "exports compared",
+            Self::WaitsTimed => "waits held against the bound",
+            Self::WaitsTimedInSilence => "  while a cache was unreachable",
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Breaches {
+    count: u64,
+    examples: Vec<String>,
+}
+
+/// The verdict on a history, or on a part of it.
+#[derive(Debug, Default)]
+pub struct Report {
+    breaches: BTreeMap<Rule, Breaches>,
+    counts: BTreeMap<Count, u64>,
+    pub(crate) faults: BTreeMap<String, u64>,
+    pub(crate) last_answers: BTreeMap<Server, Moment>,
+    /// The longest timed wait, and how much of it the machine ran.
+    pub(crate) longest_wait: Option<(Duration, Duration)>,
+}
+
+impl Report {
+    /// The rules that were broken. A run passes if there is none.
+    pub fn broken(&self) -> Vec<Rule> {
+        self.breaches.keys().copied().collect()
+    }
+
+    /// One of the counts.
+    pub fn count(&self, count: Count) -> u64 {
+        self.counts.get(&count).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn add(&mut self, count: Count, more: impl Into<u64>) {
+        let more = more.into();
+        if more > 0 {
+            *self.counts.entry(count).or_default() += more;
+        }
+    }
+
+    /// Notes a breach of the rule unless it `holds`.
+    pub(crate) fn require(&mut self, rule: Rule, holds: bool, breach: impl FnOnce() -> String) {
+        if !holds {
+            let breaches = self.breaches.entry(rule).or_default();
+            breaches.count += 1;
+            if breaches.examples.len() < EXAMPLES {
+                breaches.examples.push(breach());
+            }
+        }
+    }
+
+    pub(crate) fn absorb(&mut self, other: Self) {
+        for (rule, theirs) in other.breaches {
+            let ours = self.breaches.entry(rule).or_default();
+            ours.count += theirs.count;
+            // Two from each, so that one bad handle does not hide the others.
+            ours.examples.extend(theirs.examples.into_iter().take(2));
+            ours.examples.truncate(EXAMPLES);
+        }
+        other.counts.into_iter().for_each(|(count, more)| self.add(count, more));
+        for (server, moment) in other.last_answers {
+            let last = self.last_answers.entry(server).or_default();
+            *last = moment.max(*last);
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (count, number) in &self.counts {
+            writeln!(f, "{number:>12}  {}", count.meaning())?;
+        }
+        if let Some((wait, running)) = self.longest_wait {
+            writeln!(f, "{wait:>12.0?}  the longest of them; the machine ran for {running:.0?}")?;
+        }
+        writeln!(f, "{:>12}  faults", self.faults.values().sum::<u64>())?;
+        for (kind, number) in &self.faults {
+            writeln!(f, "{number:>12}    {kind}")?;
+        }
+        for (rule, breaches) in &self.breaches {
+            writeln!(f, "\nBROKEN: {rule:?}, {} times", breaches.count)?;
+            breaches.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        write!(f, "\n{}", if self.breaches.is_empty() { "passed" } else { "FAILED" })
+    }
+}

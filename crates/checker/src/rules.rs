@@ -1,0 +1,7 @@
+//! The rules, by the kind of record that they judge.
+
+pub(crate) mod checks;
+pub(crate) mod evidence;
+pub(crate) mod exports;
+pub(crate) mod waits;
+pub(crate) mod writes;

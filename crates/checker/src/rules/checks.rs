@@ -1,0 +1,157 @@
+//! The rules for checks: fresh, right for their position, and refused only when they should be.
+
+use crate::{
+    Checker, Count, Report, Rule,
+    conditions::Spans,
+    history::{Handle, Manner, Moment, Position, Reply, Round, Span},
+    ward::Triple,
+};
+
+pub(crate) fn judge(
+    checker: &Checker,
+    handle: &Handle,
+    rounds: impl Iterator<Item = Round>,
+) -> Report {
+    let mut judge = Judge {
+        checker,
+        handle,
+        unhealthy: checker.conditions.unhealthy(handle.server),
+        leaseless: checker.conditions.leaseless(handle.server),
+        highest: 0,
+        reason: String::new(),
+        report: Report::default(),
+    };
+    rounds.for_each(|round| judge.round(&round));
+    judge.report
+}
+
+/// What a server owes a check.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    Answer,
+    /// It would owe an answer, had the machine not stalled.
+    Starved,
+    Either,
+    Refuse,
+}
+
+struct Judge<'a> {
+    checker: &'a Checker<'a>,
+    handle: &'a Handle,
+    unhealthy: Spans,
+    leaseless: Spans,
+    /// The highest position that the handle has answered from.
+    highest: Position,
+    /// Why it last refused.
+    reason: String,
+    report: Report,
+}
+
+impl Judge<'_> {
+    fn round(&mut self, round: &Round) {
+        let duty = self.duty(round);
+        let mut first_position = None;
+        for (question, reply) in round.first.onwards().zip(&round.replies) {
+            self.report.add(Count::OwedAnAnswer, duty == Duty::Answer);
+            match reply {
+                Reply::Allow(lead) | Reply::Deny(lead) => {
+                    let position = round.told.saturating_add_signed(*lead);
+                    self.require(Rule::Refuse, duty != Duty::Refuse, round, || {
+                        "answered more than a lease after it was cut off from leases".into()
+                    });
+                    self.position(round, position, *first_position.get_or_insert(position));
+                    self.decision(round, position, question, matches!(reply, Reply::Allow(_)));
+                }
+                Reply::Refused(reason) => self.refusal(round, duty, reason.as_deref()),
+                Reply::Failed(error) => {
+                    self.require(Rule::Retryable, false, round, || format!("failed: {error}"));
+                }
+            }
+        }
+        if first_position.is_some() {
+            self.report.last_answers.insert(self.handle.server, round.began);
+        }
+    }
+
+    fn duty(&self, round: &Round) -> Duty {
+        let conditions = &self.checker.conditions;
+        let span = Span { from: round.began, to: Moment(round.began.0 + round.took) };
+        let from_the_future = matches!(round.manner, Manner::AtLeast(1..));
+        if self.leaseless.cover(span) {
+            Duty::Refuse
+        } else if conditions.stage.is_none()
+            || from_the_future
+            || !self.unhealthy.meeting(span).is_empty()
+        {
+            Duty::Either
+        } else if conditions.starved.meeting(span).is_empty() {
+            Duty::Answer
+        } else {
+            Duty::Starved
+        }
+    }
+
+    fn position(&mut self, round: &Round, position: Position, first: Position) {
+        self.require(Rule::Fresh, position >= round.told, round, || {
+            format!("answered from {position}")
+        });
+        match round.manner {
+            Manner::Singly => {}
+            Manner::Http => return,
+            Manner::AtLeast(lead) => {
+                self.report.add(Count::WithToken, true);
+                self.require(Rule::Token, position >= round.told + lead, round, || {
+                    format!("answered from {position}, with a token for {}", round.told + lead)
+                });
+            }
+            Manner::Together => {
+                self.report.add(Count::Together, true);
+                self.require(Rule::Together, position == first, round, || {
+                    format!("answered one call from {first} and from {position}")
+                });
+            }
+        }
+        let highest = self.highest;
+        self.require(Rule::Monotonic, position >= highest, round, || {
+            format!("answered from {position} after {highest}")
+        });
+        self.highest = highest.max(position);
+    }
+
+    fn decision(&mut self, round: &Round, position: Position, question: Triple, allowed: bool) {
+        let versions = self.checker.timeline.ward(round.ward);
+        let version = versions.at(position);
+        let right = version.allowed.holds(question);
+        self.require(Rule::Prefix, right != Some(!allowed), round, || {
+            let verb = if allowed { "allowed" } else { "denied" };
+            let (ward, since) = (round.ward.0, version.since);
+            format!("{verb} {question} in ward {ward} at {position}; it last changed at {since}")
+        });
+        let reversed = version.since >= round.told.max(1)
+            && versions.at(version.since - 1).allowed.holds(question) == Some(!allowed);
+        self.report.add(Count::Answered, true);
+        self.report.add(Count::Allowed, allowed);
+        self.report.add(Count::Undecidable, right.is_none());
+        self.report.add(Count::JustChanged, reversed && version.since == round.told);
+        self.report.add(Count::Racing, reversed && version.since > round.told);
+    }
+
+    fn refusal(&mut self, round: &Round, duty: Duty, reason: Option<&str>) {
+        if let Some(reason) = reason {
+            reason.clone_into(&mut self.reason);
+        }
+        self.report.add(Count::Refused, true);
+        self.report.add(Count::RefusedLeaseless, duty == Duty::Refuse);
+        self.report.add(Count::RefusedStarved, duty == Duty::Starved);
+        if duty == Duty::Answer {
+            let breach = format!("refused: {}", self.reason);
+            self.require(Rule::Available, false, round, || breach);
+        }
+    }
+
+    fn require(&mut self, rule: Rule, holds: bool, round: &Round, what: impl FnOnce() -> String) {
+        self.report.require(rule, holds, || {
+            format!("at {}, {}, told of {}, {}", round.began, self.handle.name, round.told, what())
+        });
+    }
+}

@@ -1,0 +1,53 @@
+//! A run that put nothing to the test fails, and so does one that did not end in good health.
+
+use crate::{
+    Checker, Count, Report, Rule,
+    history::{Event, Reach, Stage},
+};
+
+pub(crate) fn judge(checker: &Checker, report: &mut Report) {
+    for count in [Count::JustChanged, Count::Racing, Count::Allowed, Count::Exports] {
+        require_some(count, report);
+    }
+    let (answered, refused) = (report.count(Count::Answered), report.count(Count::Refused));
+    report.require(Rule::Evidence, answered > refused, || "most checks were refused".into());
+    let doubtful = report.count(Count::Undecidable);
+    report.require(Rule::Evidence, answered > 2 * doubtful, || {
+        "most answers could have gone either way".into()
+    });
+    for event in checker.events {
+        if let Event::Casualty(moment, what) = event {
+            report.require(Rule::Progress, false, || format!("at {moment}, {what}"));
+        }
+    }
+    if let Some(stage) = checker.conditions.stage {
+        faults(checker, stage, report);
+    }
+}
+
+fn faults(checker: &Checker, stage: &Stage, report: &mut Report) {
+    let faults = &checker.conditions.faults;
+    for fault in faults {
+        *report.faults.entry(fault.kind.clone()).or_default() += 1;
+        report.require(Rule::Evidence, fault.fired, || {
+            format!("\"{}\", {}, did not fire", fault.kind, fault.span)
+        });
+    }
+    report.require(Rule::Evidence, !faults.is_empty(), || "there was no fault".into());
+    require_some(Count::OwedAnAnswer, report);
+    if faults.iter().any(|fault| matches!(fault.reach, Reach::Silenced(_))) {
+        require_some(Count::RefusedLeaseless, report);
+        require_some(Count::WaitsTimedInSilence, report);
+    }
+    let healed = faults.iter().map(|fault| fault.span.to).max().unwrap_or_default();
+    for server in 0..stage.servers {
+        let recovered = report.last_answers.get(&server).is_some_and(|&last| last > healed);
+        report.require(Rule::Progress, recovered, || {
+            format!("server-{} answered nothing after the last fault ended", server + 1)
+        });
+    }
+}
+
+fn require_some(count: Count, report: &mut Report) {
+    report.require(Rule::Evidence, report.count(count) > 0, || format!("{count:?} is zero"));
+}

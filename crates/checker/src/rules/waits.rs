@@ -1,0 +1,68 @@
+//! The rules for when a write is acknowledged: not late for caches, and never without a majority.
+
+use std::time::Duration;
+
+use crate::{
+    Checker, Count, Report, Rule,
+    history::{Fault, Reach, Span},
+    requests::Fate,
+};
+
+/// The longest that any cache may delay a write, whatever it does.
+const MAX_LEASE: Duration = Duration::from_secs(2);
+/// What a write may take when no cache delays it. The promise bounds the delay on top of that.
+const UNDELAYED: Duration = Duration::from_millis(250);
+
+pub(crate) fn judge(checker: &Checker, report: &mut Report) {
+    let Some(stage) = checker.conditions.stage else { return };
+    bounds(checker, stage.lease, report);
+    let acknowledged: Vec<Span> = (checker.requests.stories.iter())
+        .filter_map(|story| match story.fate() {
+            Fate::Applied(_, attempt) => {
+                Some(Span { from: story.attempts[0].span.from, ..attempt.span })
+            }
+            _ => None,
+        })
+        .collect();
+    for fault in &checker.conditions.faults {
+        through(fault, &acknowledged, report);
+    }
+}
+
+/// While all nodes are well, an attempt must end within the bound.
+fn bounds(checker: &Checker, lease: Duration, report: &mut Report) {
+    let conditions = &checker.conditions;
+    let hampered = conditions.during(|reach| matches!(reach, Reach::Hampered(_)));
+    let silenced = conditions.during(|reach| matches!(reach, Reach::Silenced(_)));
+    let mut longest = None;
+    for attempt in checker.requests.attempts().filter(|it| conditions.nodes_are_well(it.span)) {
+        let span = attempt.span;
+        let delay = if hampered.meeting(span).is_empty() { lease } else { MAX_LEASE };
+        let running = conditions.running_time(span);
+        report.require(Rule::Wait, running <= delay + UNDELAYED, || {
+            let (id, outcome) = (attempt.request, &attempt.outcome);
+            format!("request {id} waited from {span} for {outcome:?}; the machine ran {running:?}")
+        });
+        report.add(Count::WaitsTimed, true);
+        report.add(Count::WaitsTimedInSilence, !silenced.meeting(span).is_empty());
+        longest = longest.max(Some((running, span.length())));
+    }
+    report.longest_wait = longest.map(|(running, wait)| (wait, running));
+}
+
+/// Writes that began and ended within a fault: needed with a majority, forbidden without.
+fn through(fault: &Fault, acknowledged: &[Span], report: &mut Report) {
+    let write = || acknowledged.iter().find(|&&write| fault.held.contains(write));
+    let during = || format!("during \"{}\", {}", fault.kind, fault.held);
+    match fault.reach {
+        Reach::Minority => report.require(Rule::Progress, write().is_some(), || {
+            format!("no write was acknowledged {}", during())
+        }),
+        Reach::Leaderless | Reach::Outage => {
+            report.require(Rule::Majority, write().is_none(), || {
+                format!("a write was sent and acknowledged {}", during())
+            });
+        }
+        Reach::Workers | Reach::Silenced(_) | Reach::Hampered(_) => {}
+    }
+}

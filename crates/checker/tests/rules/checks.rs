@@ -1,0 +1,146 @@
+//! Flaws in what workers were answered.
+
+use inforce_checker::{Rule, history::*, ward::*};
+
+use crate::history::*;
+
+#[test]
+fn an_answer_from_before_an_acknowledged_revocation_is_stale() {
+    let mut history = History::sound();
+    history.check(1, 201, 20, Reply::Allow(-10));
+    history.breaks(&[Rule::Fresh]);
+}
+
+#[test]
+fn a_stale_answer_cannot_hide_behind_a_fresh_position() {
+    let mut history = History::sound();
+    history.check(1, 201, 20, Reply::Allow(0));
+    history.breaks(&[Rule::Prefix]);
+}
+
+#[test]
+fn servers_may_disagree_about_a_change_that_is_not_yet_acknowledged() {
+    let mut history = History::sound();
+    history.check(1, 196, 10, Reply::Allow(0));
+    history.passes();
+}
+
+#[test]
+fn half_a_batch_is_no_prefix() {
+    for lead in [0, 10] {
+        let mut history = History::sound();
+        let other = CHART.onwards().nth(1).unwrap();
+        history.write(40, span(70_000, 70_010), vec![grant(CHART), grant(other)]);
+        history.check(0, 70_005, 30, Reply::Allow(lead)).replies.push(Reply::Deny(lead));
+        history.breaks(&[Rule::Prefix]);
+    }
+}
+
+#[test]
+fn a_handle_must_not_go_back() {
+    let mut history = History::sound();
+    history.check(0, 196, 10, Reply::Allow(0));
+    history.breaks(&[Rule::Monotonic]);
+}
+
+#[test]
+fn a_token_must_be_honoured_or_refused() {
+    let mut history = History::sound();
+    history.check(1, 195, 10, Reply::Refused(None)).manner = Manner::AtLeast(10);
+    history.passes();
+    history.check(1, 196, 10, Reply::Allow(0)).manner = Manner::AtLeast(10);
+    history.breaks(&[Rule::Token]);
+}
+
+#[test]
+fn one_call_has_one_position() {
+    let mut history = History::sound();
+    let round = history.check(1, 195, 10, Reply::Allow(0));
+    round.manner = Manner::Together;
+    round.replies.push(Reply::Deny(10));
+    history.breaks(&[Rule::Together]);
+}
+
+#[test]
+fn a_silenced_server_may_answer_for_one_lease_and_no_longer() {
+    let mut history = History::sound();
+    history.check(1, 1499, 20, Reply::Deny(0));
+    history.passes();
+    history.check(1, 1501, 30, Reply::Deny(0));
+    history.breaks(&[Rule::Refuse]);
+}
+
+#[test]
+fn an_error_is_not_a_refusal() {
+    let mut history = History::sound();
+    history.check(1, 1700, 30, Reply::Failed("damaged".into()));
+    history.breaks(&[Rule::Retryable]);
+}
+
+#[test]
+fn a_server_may_refuse_for_five_seconds_after_its_fault_and_no_longer() {
+    let mut history = History::sound();
+    history.check(1, 7999, 30, Reply::Refused(None));
+    history.passes();
+    history.check(1, 8001, 30, Reply::Refused(None));
+    history.breaks(&[Rule::Available]);
+}
+
+#[test]
+fn only_a_long_stall_of_a_core_excuses_a_refusal_through_a_leaders_death() {
+    let mut history = History::sound();
+    history.fault(Reach::Minority, span(10_000, 12_000));
+    history.write(31, span(11_000, 11_010), vec![]);
+    history.rounds.iter_mut().for_each(|rounds| rounds.last_mut().unwrap().told = 31);
+    history.check(0, 10_600, 30, Reply::Refused(None));
+    history.stall(Bystander::Disk, span(10_000, 10_600));
+    history.stall(Bystander::Core(0), span(10_400, 10_500));
+    history.stall(Bystander::Core(1), span(10_300, 10_400));
+    history.breaks(&[Rule::Available]);
+    history.stall(Bystander::Core(0), span(10_550, 10_580));
+    history.passes();
+}
+
+/// Expires at 71 s, with a write every 100 ms around it: position 100 at 70 s, 110 at 71 s.
+fn expiring() -> History {
+    let mut history = History::sound();
+    let expiring = Op::Grant { grant: CHART, expires: Some(at(71_000)) };
+    history.write(40, span(65_000, 65_010), vec![expiring]);
+    for step in 0..100 {
+        history.write(100 + step, span(70_000 + step * 100, 70_010 + step * 100), vec![]);
+    }
+    history
+}
+
+#[test]
+fn a_grant_expires_neither_early_nor_more_than_a_second_late() {
+    for (told, reply, broken) in [
+        (109, Reply::Deny(0), &[Rule::Prefix][..]),
+        (110, Reply::Deny(0), &[]),
+        (120, Reply::Allow(0), &[]),
+        (121, Reply::Allow(0), &[Rule::Prefix]),
+    ] {
+        let mut history = expiring();
+        history.check(0, 90_000, told, reply);
+        history.breaks(broken);
+    }
+}
+
+#[test]
+fn an_expiry_may_wait_for_a_leader() {
+    let mut history = expiring();
+    history.fault(Reach::Minority, span(70_500, 75_000));
+    history.check(0, 90_000, 155, Reply::Allow(0));
+    history.check(1, 90_000, 155, Reply::Allow(0));
+    history.passes();
+    history.check(0, 91_000, 165, Reply::Allow(0));
+    history.breaks(&[Rule::Prefix]);
+}
+
+#[test]
+fn a_renewed_grant_outlives_its_old_expiry() {
+    let mut history = expiring();
+    history.write(50, span(66_000, 66_010), vec![grant(CHART)]);
+    history.check(0, 90_000, 150, Reply::Deny(0));
+    history.breaks(&[Rule::Prefix]);
+}

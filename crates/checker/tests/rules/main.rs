@@ -1,0 +1,7 @@
+//! Each rule can fail: a sound history passes, and one flaw in it breaks just the rule it should.
+
+mod checks;
+mod history;
+mod meaning;
+mod runs;
+mod writes;
