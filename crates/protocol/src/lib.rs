@@ -1,18 +1,36 @@
 //! The lease protocol, as state machines with no I/O, no clock and no runtime of their own.
 //!
+//! A cache answers only with usable leases from a majority of the nodes. A write is acknowledged
+//! only with vouches from a majority. Some node is in both, and it would not have vouched while
+//! its lease let that cache answer from before the write.
+//!
 //! Rules are cited by the names that ARCHITECTURE.md gives them: C1 to C7 for a cache, K1 to K3
 //! for a check, N1 to N4 for a node, W1 for a write, H1 for histories and R1 to R3 for the roster.
 
+pub mod cache;
+pub mod node;
+
 mod address;
+mod head;
+mod history;
 mod lapse;
+mod message;
 mod name;
 mod position;
+mod roster;
 mod time;
 mod token;
 
 pub use address::{BadAddress, NodeAddress};
+pub use head::{Head, Membership, Range};
+pub use history::{Author, History, Mark, Misfit, Span};
 pub use lapse::Lapse;
+pub use message::{
+    Census, FromFeeder, Gossip, LeaseReply, LeaseRequest, Report, RequestId, ToFeeder, ToGrantor,
+    Vouch, Withheld,
+};
 pub use name::{BadName, CacheName, Incarnation, NodeName};
 pub use position::Position;
+pub use roster::{Roster, Rosters};
 pub use time::{BadLeaseLength, LeaseLength, MAX_LEASE, Moment};
 pub use token::{BadToken, Origin, Token};

@@ -1,0 +1,9 @@
+//! A cache's side of the protocol: it follows the log, holds leases and publishes a deadline.
+
+mod effect;
+mod feeders;
+mod follower;
+mod leases;
+
+pub use effect::{Effect, Reload};
+pub use follower::Follower;

@@ -1,0 +1,46 @@
+//! What a cache's state machine asks its surroundings to do.
+
+use bytes::Bytes;
+
+use crate::{Lapse, Moment, NodeName, Position, ToFeeder, ToGrantor};
+
+/// One step for the driver. **The order is the protocol:** finish each effect before starting the
+/// next. Only [`Effect::Apply`] may go on in the background, and messages may be lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Apply `delta`, publish it as `position`, pass a full fence (C4), and only then call
+    /// [`Follower::published`](super::Follower::published). Deliver no range in the meantime.
+    Apply {
+        /// In the index's encoding.
+        delta: Bytes,
+        /// The position that the state is at afterwards.
+        position: Position,
+    },
+    /// Publish this deadline, even if it is lower than the last (R2).
+    SetDeadline(Moment),
+    /// Publish why checks are refused once the deadline has passed.
+    Explain(Lapse),
+    /// Zero the deadline and pass a full fence (C5). No deadline follows.
+    Close,
+    /// Send this on the lease link to a node.
+    Tell(NodeName, ToGrantor),
+    /// The lease link to this node seems dead: replace it.
+    Redial(NodeName),
+    /// Replace the feed link with one to this node, and send it this first message.
+    Follow(NodeName, ToFeeder),
+    /// Send this on the feed link.
+    Report(ToFeeder),
+    /// The incarnation has left because its state is of no more use. Start another from a snapshot.
+    Reload(Reload),
+}
+
+/// Why a cache must start again from a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Reload {
+    /// It has been away for longer than the nodes keep ranges.
+    #[error("the nodes no longer have the log after this cache's position")]
+    Compacted,
+    /// Its state comes from another cluster, or from before a restore (H1).
+    #[error("the nodes have a different history from this cache's")]
+    Foreign,
+}

@@ -1,0 +1,259 @@
+//! One incarnation of a cache (C1 to C5, R2, H1).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::effect::{Effect, Reload};
+use super::feeders::{Feeders, Progress};
+use super::leases::Leases;
+use crate::{
+    Head, Incarnation, Lapse, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment,
+    NodeName, Range, RequestId, ToFeeder, ToGrantor, Withheld,
+};
+
+/// A lease is usable for three and a half rounds, so two renewals in a row may fail unnoticed.
+const ROUNDS_PER_LEASE: u32 = 4;
+
+/// A link that has brought no reply for this long could not bring a usable one.
+const REDIAL_AFTER: Duration = MAX_LEASE;
+
+/// The state machine of one incarnation, from a loaded state until it leaves.
+///
+/// Tell it what happens, then carry out each [`Self::next_effect`] in order. `now` must come from
+/// a clock that keeps running while the machine is suspended. An incarnation has one region and
+/// never loads a snapshot into it, so its position cannot go back (C6).
+#[derive(Debug)]
+pub struct Follower {
+    incarnation: Incarnation,
+    length: LeaseLength,
+    /// What workers can see.
+    head: Head,
+    /// What they will see once the range that is being applied is published.
+    applying: Option<Head>,
+    nodes: BTreeMap<NodeName, Leases>,
+    last_request: RequestId,
+    next_round: Moment,
+    feeders: Feeders,
+    /// The nodes that have said so since the cache last advanced.
+    compacted: BTreeSet<NodeName>,
+    deadline: Moment,
+    lapse: Option<Lapse>,
+    left: bool,
+    effects: VecDeque<Effect>,
+}
+
+impl Follower {
+    /// An incarnation whose region has published the state that `head` describes, and no deadline.
+    pub fn new(now: Moment, incarnation: Incarnation, length: LeaseLength, head: Head) -> Self {
+        Self {
+            incarnation,
+            length,
+            nodes: head
+                .membership
+                .nodes
+                .iter()
+                .map(|node| (node.name, Leases::default()))
+                .collect(),
+            head,
+            applying: None,
+            last_request: RequestId::default(),
+            next_round: now,
+            feeders: Feeders::new(incarnation),
+            compacted: BTreeSet::new(),
+            deadline: Moment::ZERO,
+            lapse: None,
+            left: false,
+            effects: VecDeque::new(),
+        }
+    }
+
+    /// The next thing to do.
+    pub fn next_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    /// Describes the published state.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// The node that the log is taken from.
+    pub fn feeder(&self) -> Option<NodeName> {
+        self.feeders.current()
+    }
+
+    /// When [`Self::tick`] is next due.
+    pub fn next_tick(&self) -> Moment {
+        self.next_round
+    }
+
+    /// Starts a round, if one is due: reconsiders the feeder and renews every lease.
+    pub fn tick(&mut self, now: Moment) {
+        if self.left || now < self.next_round {
+            return;
+        }
+        self.next_round = now + self.length.get() / ROUNDS_PER_LEASE;
+        if self.applying.is_some() {
+            self.feeders.stir();
+        }
+        let better = self.feeders.review(now, self.head.history.position(), &self.progress());
+        self.follow(better);
+        for (&node, leases) in &mut self.nodes {
+            leases.start_round();
+            if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
+                leases.set_connected(false);
+                self.effects.push_back(Effect::Redial(node));
+            }
+        }
+        self.ask_for_leases(now);
+    }
+
+    /// A lease link has opened to the node that proved to be `node`.
+    pub fn connected(&mut self, now: Moment, node: NodeName) {
+        self.nodes.entry(node).or_default().set_connected(true);
+        self.ask_for_leases(now);
+    }
+
+    /// The lease link to `node` has closed.
+    pub fn disconnected(&mut self, node: NodeName) {
+        self.nodes.entry(node).or_default().set_connected(false);
+    }
+
+    /// `node` has answered a request for a lease.
+    pub fn lease_reply(&mut self, now: Moment, node: NodeName, reply: LeaseReply) {
+        // C5: leaving is final, whatever was still on its way.
+        if self.left || reply.incarnation != self.incarnation {
+            return;
+        }
+        if reply.floor.is_ok() && self.head.history.contradicts(reply.latest) {
+            return self.reload(Reload::Foreign);
+        }
+        self.nodes.entry(node).or_default().receive(now, reply, self.length);
+        self.publish_deadline();
+        self.ask_for_leases(now);
+    }
+
+    /// Part of a long range has arrived.
+    pub fn feed_stirred(&mut self) {
+        self.feeders.stir();
+    }
+
+    /// C1: applies a range that continues the state, ignores a duplicate, and fetches a gap.
+    pub fn range(&mut self, now: Moment, range: Range) {
+        if self.left || self.applying.is_some() {
+            return;
+        }
+        self.feeders.stir();
+        match self.head.after(&range) {
+            Ok(head) => {
+                self.applying = Some(head);
+                self.effects
+                    .push_back(Effect::Apply { delta: range.delta, position: range.span.upto });
+            }
+            Err(Misfit::Duplicate) => {}
+            Err(Misfit::Gap) => self.feed_lost(now),
+            Err(Misfit::Foreign) => self.reload(Reload::Foreign),
+        }
+    }
+
+    /// Workers can see the state of the last [`Effect::Apply`].
+    pub fn published(&mut self) {
+        let Some(head) = self.applying.take().filter(|_| !self.left) else { return };
+        self.head = head;
+        self.compacted.clear();
+        // C3 and R2: the state, then the deadline under its roster, and only then the report.
+        self.publish_deadline();
+        self.effects.push_back(Effect::Report(ToFeeder::Applied(self.head.history.mark())));
+    }
+
+    /// The feed link has closed, or could not be opened.
+    pub fn feed_lost(&mut self, now: Moment) {
+        if !self.left {
+            self.feeders.shun(now);
+            let next = self.feeders.choose(now, &self.progress());
+            self.follow(next);
+        }
+    }
+
+    /// `node` no longer has the log that the cache needs. Another still may: one that has just
+    /// restarted keeps less than the rest.
+    pub fn compacted(&mut self, now: Moment, node: NodeName) {
+        self.compacted.insert(node);
+        let mut answering = self.nodes.iter().filter(|(_, leases)| leases.latest().is_some());
+        if answering.all(|(node, _)| self.compacted.contains(node)) {
+            self.reload(Reload::Compacted);
+        } else {
+            self.feed_lost(now);
+        }
+    }
+
+    /// C5: gives up every lease, for good. The deadline is zeroed before any node is told.
+    pub fn leave(&mut self) {
+        if !std::mem::replace(&mut self.left, true) {
+            self.effects.push_back(Effect::Close);
+            let left = ToGrantor::Left(self.incarnation);
+            self.effects.extend(self.nodes.keys().map(|&node| Effect::Tell(node, left)));
+        }
+    }
+
+    fn reload(&mut self, why: Reload) {
+        if !self.left {
+            self.leave();
+            self.effects.push_back(Effect::Reload(why));
+        }
+    }
+
+    fn follow(&mut self, feeder: Option<NodeName>) {
+        let first =
+            ToFeeder::Follow { incarnation: self.incarnation, applied: self.head.history.mark() };
+        self.effects.extend(feeder.map(|node| Effect::Follow(node, first)));
+    }
+
+    fn ask_for_leases(&mut self, now: Moment) {
+        let (incarnation, length, applied) =
+            (self.incarnation, self.length, self.head.history.mark());
+        for (&node, leases) in &mut self.nodes {
+            let id = RequestId(self.last_request.0 + 1);
+            if !self.left && leases.ask_if_due(now, id) {
+                self.last_request = id;
+                let request = LeaseRequest { incarnation, id, length, applied };
+                self.effects.push_back(Effect::Tell(node, ToGrantor::Request(request)));
+            }
+        }
+    }
+
+    /// C3: the time until which a majority of the published state's roster lets the cache answer.
+    fn publish_deadline(&mut self) {
+        let Head { history, membership } = &self.head;
+        let deadline = membership.roster.reached_by_majority(|node| {
+            self.nodes.get(node).map_or(Moment::ZERO, |leases| leases.usable_until(history))
+        });
+        if std::mem::replace(&mut self.deadline, deadline) != deadline {
+            self.effects.push_back(Effect::SetDeadline(deadline));
+        }
+        let lapse = self.likeliest_lapse();
+        if self.lapse.replace(lapse) != Some(lapse) {
+            self.effects.push_back(Effect::Explain(lapse));
+        }
+    }
+
+    /// Why the deadline will have passed, if it does before anything else is heard.
+    fn likeliest_lapse(&self) -> Lapse {
+        let answers = || self.nodes.values().filter_map(Leases::last_answer);
+        let unusable = |answer| match answer {
+            Ok(floor) => !self.head.history.contains(floor),
+            Err(withheld) => withheld == Withheld::Behind,
+        };
+        if answers().any(|answer| answer == Err(Withheld::FencedOut)) {
+            Lapse::FencedOut
+        } else if answers().any(unusable) {
+            Lapse::CatchingUp
+        } else {
+            Lapse::NoMajority
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        self.nodes.iter().map(|(&node, leases)| (node, leases.latest())).collect()
+    }
+}

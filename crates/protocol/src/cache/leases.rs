@@ -1,0 +1,89 @@
+//! A cache's leases from one node (C2).
+
+use crate::{History, LeaseLength, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
+
+/// A lease as its holder counts it.
+#[derive(Clone, Copy, Debug)]
+struct Held {
+    floor: Mark,
+    until: Moment,
+}
+
+/// A request that has not been answered.
+#[derive(Clone, Copy, Debug)]
+struct Asked {
+    id: RequestId,
+    at: Moment,
+}
+
+/// The leases that one node has granted, and the conversation with it.
+///
+/// There is one request at a time. A cache that is heard but hears nothing therefore stops
+/// collecting leases that it cannot use and that writes would have to wait out.
+#[derive(Debug, Default)]
+pub(super) struct Leases {
+    held: Vec<Held>,
+    asked: Option<Asked>,
+    connected: bool,
+    renewal_due: bool,
+    last_reply: Option<LeaseReply>,
+}
+
+impl Leases {
+    /// A link has opened or closed. What is held stays valid, and what was asked is given up on.
+    pub(super) fn set_connected(&mut self, connected: bool) {
+        *self = Self {
+            held: std::mem::take(&mut self.held),
+            connected,
+            renewal_due: true,
+            ..Self::default()
+        };
+    }
+
+    pub(super) fn start_round(&mut self) {
+        self.renewal_due = true;
+    }
+
+    /// Notes that request `id` is about to be sent, if one should be. `now` precedes the sending.
+    pub(super) fn ask_if_due(&mut self, now: Moment, id: RequestId) -> bool {
+        let ask = self.connected && self.renewal_due && self.asked.is_none();
+        if ask {
+            self.asked = Some(Asked { id, at: now });
+            self.renewal_due = false;
+        }
+        ask
+    }
+
+    /// When the unanswered request was sent, if there is one.
+    pub(super) fn waiting_since(&self) -> Option<Moment> {
+        self.asked.map(|asked| asked.at)
+    }
+
+    /// C2: a lease counts from the moment that its own request was sent, since the node's
+    /// clock may have started at any time after that.
+    pub(super) fn receive(&mut self, now: Moment, reply: LeaseReply, length: LeaseLength) {
+        let Some(asked) = self.asked.take_if(|asked| asked.id == reply.id) else { return };
+        self.held.retain(|lease| now < lease.until);
+        if let Ok(floor) = reply.floor {
+            self.held.push(Held { floor, until: asked.at + length.usable() });
+        }
+        self.last_reply = Some(reply);
+    }
+
+    /// C3: how long this node's leases let a cache with `history` answer.
+    pub(super) fn usable_until(&self, history: &History) -> Moment {
+        let usable = self.held.iter().filter(|lease| history.contains(lease.floor));
+        usable.map(|lease| lease.until).max().unwrap_or(Moment::ZERO)
+    }
+
+    /// The node's last answer on this link: a floor, or why there was none.
+    pub(super) fn last_answer(&self) -> Option<Result<Mark, Withheld>> {
+        self.last_reply.map(|reply| reply.floor)
+    }
+
+    /// How far the node has applied the log, if it is up and has answered all that it was asked.
+    pub(super) fn latest(&self) -> Option<Position> {
+        let reply = self.last_reply.filter(|reply| reply.floor != Err(Withheld::Starting))?;
+        self.asked.is_none().then_some(reply.latest.position)
+    }
+}

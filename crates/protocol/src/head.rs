@@ -1,0 +1,60 @@
+//! What a cache knows of the log besides the grants, and the ranges that advance it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{History, Misfit, NodeAddress, Roster, Span};
+
+/// The nodes, as the log describes them at some position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Every node to take leases from. Learners are here too, so that a cache already holds a
+    /// node's leases when they begin to count (R3).
+    pub nodes: Vec<NodeAddress>,
+    /// Those whose leases count.
+    pub roster: Roster,
+}
+
+/// Says what a copy of the state is a copy of. Snapshots and checkpoints start with one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The position, and the log that it is in.
+    pub history: History,
+    /// The nodes at that position.
+    pub membership: Arc<Membership>,
+}
+
+/// The net effect of a stretch of the log. It takes a copy at any position within the stretch to
+/// its end, so one encoding serves every cache, whichever feeder or snapshot it came from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    /// The stretch.
+    pub span: Span,
+    /// The nodes at its end, if an entry within it described them.
+    pub membership: Option<Arc<Membership>>,
+    /// The change to the grants, in the index's encoding.
+    pub delta: Bytes,
+}
+
+impl Head {
+    /// The range that leads from `earlier`, a past state of this head, to this one.
+    pub fn range_since(&self, earlier: &Self, delta: Bytes) -> Range {
+        // Not by value: nodes that changed and changed back are news to a cache in between.
+        let described = !Arc::ptr_eq(&self.membership, &earlier.membership);
+        Range {
+            span: self.history.span_after(earlier.history.position()),
+            membership: described.then(|| Arc::clone(&self.membership)),
+            delta,
+        }
+    }
+
+    /// The head once `range` is applied.
+    pub fn after(&self, range: &Range) -> Result<Self, Misfit> {
+        let mut history = self.history.clone();
+        history.extend(&range.span)?;
+        let membership = Arc::clone(range.membership.as_ref().unwrap_or(&self.membership));
+        Ok(Self { history, membership })
+    }
+}

@@ -1,0 +1,252 @@
+//! H1: a position means something only within one history, which a running hash identifies.
+//!
+//! Hashing every entry would put a hash for each position on the wire, which is more than a
+//! revocation itself costs. But one life of one leader writes only one entry at each position, so
+//! two logs can part only where the author changes. The hash therefore runs over *eras*, the
+//! stretches of the log that have one author, and a short list of them gives the hash anywhere.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+
+use crate::{Origin, Position};
+
+/// An election adds two eras. Whoever has missed more than these is treated as a stranger.
+const MAX_ERAS: usize = 256;
+
+/// A position, and the log's running hash there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    /// How much of the log is meant.
+    pub position: Position,
+    /// Which log is meant.
+    pub hash: u64,
+}
+
+/// What settles an entry's content, given the log before it.
+#[derive(Clone, Copy, Debug)]
+pub enum Author<'a> {
+    /// One life of a leader, which never writes two entries at one position in one term.
+    Leader {
+        /// The term that it led.
+        term: u64,
+        /// Chosen at random when it started. Terms alone repeat after a restore.
+        life: u64,
+    },
+    /// The consensus engine. Its entries carry no life, so their content is hashed instead.
+    Consensus {
+        /// The entry's term.
+        term: u64,
+        /// All that the entry says.
+        content: &'a [u8],
+    },
+}
+
+/// A stretch of the log that has one author. It lasts until the next begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Era {
+    start: Position,
+    hash: u64,
+}
+
+impl Era {
+    fn followed_by(self, start: Position, author: Author<'_>) -> Self {
+        let mut hasher = Xxh3::with_seed(self.hash);
+        hasher.update(&start.0.to_le_bytes());
+        let (term, digest) = match author {
+            Author::Leader { term, life } => (term, life),
+            Author::Consensus { term, content } => (term, xxh3_64_with_seed(content, term)),
+        };
+        hasher.update(&term.to_le_bytes());
+        hasher.update(&digest.to_le_bytes());
+        Self { start, hash: hasher.digest() }
+    }
+}
+
+/// How far a party has applied the log, and which log that is. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    origin: Option<Origin>,
+    /// The latest eras, oldest first.
+    eras: Arc<[Era]>,
+    position: Position,
+}
+
+/// The end of a history: enough to continue any earlier state of it that the span reaches back to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The span describes the log from this position on.
+    pub after: Position,
+    /// The last position that it describes.
+    pub upto: Position,
+    eras: Vec<Era>,
+}
+
+/// Why a span does not continue a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Misfit {
+    /// It brings nothing new.
+    Duplicate,
+    /// It starts after the history ends.
+    Gap,
+    /// It belongs to another history.
+    Foreign,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { origin: None, eras: Arc::new([Era::default()]), position: Position::ZERO }
+    }
+}
+
+impl History {
+    /// The last position applied.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The last position applied, with the hash there.
+    pub fn mark(&self) -> Mark {
+        self.mark_from(self.position)
+    }
+
+    /// The life of the first leader that wrote to this log. It is known before any lease is
+    /// granted, because a read index (N4) is an entry written by a leader.
+    pub fn origin(&self) -> Origin {
+        self.origin.unwrap_or_default()
+    }
+
+    /// Advances by one entry.
+    pub fn append(&mut self, author: Author<'_>) {
+        self.position = self.position.next();
+        if let Author::Leader { life, .. } = author {
+            self.origin.get_or_insert(Origin(life));
+        }
+        if !matches!(*self.eras, [.., before, last] if before.followed_by(last.start, author) == last)
+        {
+            let last = self.eras.last().copied().unwrap_or_default();
+            self.add_eras(&[last.followed_by(self.position, author)]);
+        }
+    }
+
+    /// The first mark at or after `position` that is still remembered.
+    pub fn mark_from(&self, position: Position) -> Mark {
+        let era = era_at(&self.eras, position).or(self.eras.first().copied()).unwrap_or_default();
+        Mark { position: position.max(era.start), hash: era.hash }
+    }
+
+    /// Whether the log up to `mark` is provably a prefix of this one.
+    pub fn contains(&self, mark: Mark) -> bool {
+        self.hash_at(mark.position) == Some(mark.hash)
+    }
+
+    /// Whether the log up to `mark` is provably no prefix of this one.
+    pub fn contradicts(&self, mark: Mark) -> bool {
+        self.hash_at(mark.position).is_some_and(|hash| hash != mark.hash)
+    }
+
+    /// The last position at which this log and the one up to `mark` provably agree.
+    pub fn shared_with(&self, mark: Mark) -> Position {
+        let mut end = self.position;
+        for era in self.eras.iter().rev() {
+            if era.hash == mark.hash {
+                return end.min(mark.position);
+            }
+            end = era.start.previous();
+        }
+        Position::ZERO
+    }
+
+    /// Describes this history from `after` on.
+    pub fn span_after(&self, after: Position) -> Span {
+        let first = self.eras.iter().rposition(|era| era.start <= after).unwrap_or(0);
+        Span { after, upto: self.position, eras: self.eras[first..].to_vec() }
+    }
+
+    /// Advances to the end of `span`, which may overlap what is already applied.
+    pub fn extend(&mut self, span: &Span) -> Result<(), Misfit> {
+        if span.upto <= self.position {
+            return Err(Misfit::Duplicate);
+        }
+        if span.after > self.position {
+            return Err(Misfit::Gap);
+        }
+        if era_at(&span.eras, self.position) != self.eras.last().copied() {
+            return Err(Misfit::Foreign);
+        }
+        let known = span.eras.partition_point(|era| era.start <= self.position);
+        if known < span.eras.len() {
+            self.add_eras(&span.eras[known..]);
+        }
+        self.position = span.upto;
+        Ok(())
+    }
+
+    fn hash_at(&self, position: Position) -> Option<u64> {
+        era_at(&self.eras, position).filter(|_| position <= self.position).map(|era| era.hash)
+    }
+
+    fn add_eras(&mut self, new: &[Era]) {
+        let excess = (self.eras.len() + new.len()).saturating_sub(MAX_ERAS);
+        self.eras = self.eras.iter().chain(new).skip(excess).copied().collect();
+    }
+}
+
+fn era_at(eras: &[Era], position: Position) -> Option<Era> {
+    eras.iter().rev().find(|era| era.start <= position).copied()
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// A history with one entry for each life listed.
+    pub(crate) fn written_by(lives: &[u64]) -> History {
+        let mut history = History::default();
+        lives.iter().for_each(|&life| history.append(Author::Leader { term: 1, life }));
+        history
+    }
+
+    #[test]
+    fn a_prefix_is_contained_and_a_branch_contradicted() {
+        let log = written_by(&[7, 7, 8, 8]);
+        assert!(log.contains(written_by(&[7]).mark()));
+        assert!(log.contains(written_by(&[7, 7, 8]).mark()));
+        assert!(log.contradicts(written_by(&[7, 7, 7]).mark()));
+        assert!(log.contradicts(written_by(&[9]).mark()));
+
+        let ahead = written_by(&[7, 7, 8, 8, 8]).mark();
+        assert!(!log.contains(ahead) && !log.contradicts(ahead));
+    }
+
+    #[test]
+    fn a_mark_counts_only_as_far_as_the_logs_agree() {
+        let log = written_by(&[7, 7, 8, 8]);
+        assert_eq!(log.shared_with(written_by(&[7, 7, 8, 8, 8]).mark()), Position(4));
+        assert_eq!(log.shared_with(written_by(&[7, 7, 7, 7, 7]).mark()), Position(2));
+        assert_eq!(log.shared_with(written_by(&[9, 9, 9]).mark()), Position::ZERO);
+    }
+
+    #[test]
+    fn a_span_continues_any_state_that_it_overlaps() {
+        let log = written_by(&[7, 7, 8, 8, 9]);
+        let span = log.span_after(Position(2));
+        for applied in [&[7, 7][..], &[7, 7, 8], &[7, 7, 8, 8]] {
+            let mut history = written_by(applied);
+            assert_eq!(history.extend(&span), Ok(()));
+            assert_eq!(history, log);
+        }
+        assert_eq!(written_by(&[7]).extend(&span), Err(Misfit::Gap));
+        assert_eq!(written_by(&[7, 7, 7]).extend(&span), Err(Misfit::Foreign));
+        assert_eq!(log.clone().extend(&span), Err(Misfit::Duplicate));
+    }
+
+    #[test]
+    fn forgotten_eras_prove_nothing_either_way() {
+        let log = written_by(&(0..2 * MAX_ERAS as u64).collect::<Vec<_>>());
+        let ancient = written_by(&[0]).mark();
+        assert!(!log.contains(ancient) && !log.contradicts(ancient));
+        assert!(log.contains(log.mark_from(Position(1))));
+    }
+}

@@ -1,0 +1,132 @@
+//! What caches and nodes say to each other. Any message may be lost, repeated or overtaken.
+//!
+//! Leases and data travel on separate links, so that a renewal never queues behind a snapshot.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Head, Incarnation, LeaseLength, Mark, Position, Range};
+
+/// From a cache to every node, on the lease link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToGrantor {
+    /// Asks for a lease.
+    Request(LeaseRequest),
+    /// This incarnation's deadline is zero and will stay so (C5).
+    Left(Incarnation),
+}
+
+/// Numbers one incarnation's lease requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// A cache's request for a lease. It is a report as well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRequest {
+    /// Who asks.
+    pub incarnation: Incarnation,
+    /// Which of its requests this is.
+    pub id: RequestId,
+    /// How long the lease should last.
+    pub length: LeaseLength,
+    /// What its workers can see.
+    pub applied: Mark,
+}
+
+/// A node's answer to a [`LeaseRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseReply {
+    /// Who asked.
+    pub incarnation: Incarnation,
+    /// The request from whose sending the lease counts (C2).
+    pub id: RequestId,
+    /// The lease's floor, or why there is no lease.
+    pub floor: Result<Mark, Withheld>,
+    /// What the node has applied, by which a cache notices that it is being left behind.
+    pub latest: Mark,
+}
+
+/// Why a node grants no lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Withheld {
+    /// The node has not yet applied a read index from this life (N4).
+    Starting,
+    /// The cache holds no lease and has yet to catch up, so a lease would only delay writes.
+    Behind,
+    /// The cache has been delaying writes, and must keep up for a while first.
+    FencedOut,
+    /// The incarnation has left.
+    Left,
+}
+
+/// From a cache to its feeder. The link's first message says what it is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToFeeder {
+    /// Asks for the whole state.
+    Load,
+    /// Reports `applied`, and asks for the log after it. There is no other way to subscribe (C1).
+    Follow {
+        /// Who follows, and whom later reports on this link are about.
+        incarnation: Incarnation,
+        /// What its workers can see.
+        applied: Mark,
+    },
+    /// Its workers can now see this much (C4).
+    Applied(Mark),
+}
+
+/// From a feeder to a cache.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromFeeder {
+    /// The next stretch of the log. Its delta continues the parts sent since the last range.
+    Range(Range),
+    /// A piece of a snapshot or of a long delta. Pieces show that a slow transfer is alive.
+    Part(Bytes),
+    /// Begins a snapshot, which follows in parts until an empty one.
+    Snapshot(Head),
+    /// The feeder no longer has the log after the position asked for.
+    Compacted,
+}
+
+/// A fact about a cache. It is true whoever tells it, so nodes pass reports on to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// Its workers can see this much.
+    Applied(Incarnation, Mark),
+    /// Its workers will never answer again.
+    Left(Incarnation),
+}
+
+/// A node's word that no lease of its own lets anyone answer from before `mark`, now or ever.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The position vouched for.
+    pub mark: Mark,
+    /// How that came about.
+    pub census: Census,
+}
+
+/// How a position came to be in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Census {
+    /// Caches that have applied it.
+    pub caches: u32,
+    /// Caches that have not, and refuse until they do.
+    pub fenced: u32,
+}
+
+/// From a node to every other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gossip {
+    /// What the sender has heard from caches since its last message.
+    pub reports: Vec<Report>,
+    /// The sender's highest vouch.
+    pub vouch: Vouch,
+}
+
+impl Vouch {
+    /// The position vouched for.
+    pub fn position(&self) -> Position {
+        self.mark.position
+    }
+}

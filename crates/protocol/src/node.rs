@@ -1,0 +1,14 @@
+//! A node's side of the protocol: it grants leases, vouches, collects vouches and feeds caches.
+
+mod collector;
+mod conduct;
+mod grantor;
+mod pace;
+mod record;
+mod timeline;
+mod window;
+
+pub use collector::{Collector, InForce};
+pub use grantor::Grantor;
+pub use record::{CacheView, Standing};
+pub use window::Window;

@@ -1,0 +1,75 @@
+//! Fencing out a cache that is slow or flaps, so that it cannot delay write after write.
+//!
+//! Time spent late is a debt, forgiven slowly. One outage, however long, is within the limit, so a
+//! server that was unlucky once answers again as soon as it has caught up. This is only policy:
+//! withholding a lease is always safe.
+
+use std::time::Duration;
+
+use crate::{LeaseLength, Moment};
+
+/// How long a cache over its limit must keep up before it is given leases again. A server that
+/// flaps with shorter good spells stays out; one that has recovered is back within five seconds.
+const PROBATION: Duration = Duration::from_secs(3);
+
+/// A cache may be late for one part in this many of its time, for ever.
+const FORGIVEN_ONE_IN: u32 = 32;
+
+/// One cache's record of lateness.
+#[derive(Debug, Default)]
+pub(super) struct Conduct {
+    debt: Duration,
+    charged_at: Moment,
+    fenced_until: Moment,
+}
+
+impl Conduct {
+    /// Charges the cache for having been late from `since` until `now`.
+    pub(super) fn charge(&mut self, now: Moment, since: Moment, lease: LeaseLength) {
+        let limit = lease.get() * 3 / 2;
+        let forgiven = now.since(self.charged_at) / FORGIVEN_ONE_IN;
+        // A silent cache delays writes only until its lease runs out.
+        let harm = now.since(since.max(self.charged_at)).min(lease.get());
+        self.debt = (self.debt.saturating_sub(forgiven) + harm).min(limit);
+        self.charged_at = now;
+        if self.debt == limit {
+            self.fenced_until = now + PROBATION;
+        }
+    }
+
+    pub(super) fn is_fenced_out(&self, now: Moment) -> bool {
+        now < self.fenced_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Moment {
+        Moment::ZERO + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn one_long_outage_is_forgiven_and_a_second_is_not() {
+        let mut conduct = Conduct::default();
+        conduct.charge(at(60_000), at(1_000), LeaseLength::DEFAULT);
+        assert!(!conduct.is_fenced_out(at(60_000)));
+
+        conduct.charge(at(62_000), at(61_000), LeaseLength::DEFAULT);
+        assert!(conduct.is_fenced_out(at(62_000)));
+        assert!(!conduct.is_fenced_out(at(62_000) + PROBATION));
+    }
+
+    #[test]
+    fn rare_hiccups_never_add_up_and_frequent_ones_keep_a_cache_out() {
+        let (mut rare, mut frequent) = (Conduct::default(), Conduct::default());
+        for second in 1..1_000 {
+            let now = at(second * 1_000);
+            rare.charge(now, at(second * 1_000 - 20), LeaseLength::DEFAULT);
+            frequent.charge(now, at(second * 1_000 - 150), LeaseLength::DEFAULT);
+            assert!(!rare.is_fenced_out(now));
+            assert!(second < 10 || frequent.is_fenced_out(now + Duration::from_secs(1)));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! What it means to keep up: a cache is measured against its peers, never against the log.
+//!
+//! When most of the fleet lags, the fault is not theirs. The pace then slows with them, nobody is
+//! late, and the writers wait instead.
+
+use super::timeline::Timeline;
+use crate::{LeaseLength, Moment, Position};
+
+/// The slowest quarter never sets the pace. That is less than the third which one of three nodes
+/// feeds, so a slow feeder cannot get its caches fenced out.
+const STRAGGLERS_ONE_IN: usize = 4;
+
+/// A cache may take this many times as long again as its peers did. The allowance grows with a
+/// burst, or a busy network, just as the spread between healthy caches does.
+const SLACK_FACTOR: u32 = 2;
+
+/// And this fraction of its lease on top, so a distant server is accommodated by a longer lease.
+const PATIENCE_ONE_IN: u32 = 8;
+
+/// When each position falls due, given how fast the leaseholders applied it.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    due: Timeline,
+}
+
+impl Pace {
+    /// Takes note of what the leaseholders have `reported`. `applied` is the node's own progress.
+    pub(super) fn observe(&mut self, now: Moment, reported: &mut [Position], applied: &Timeline) {
+        let Some(last) = reported.len().checked_sub(1) else { return };
+        let stragglers = (reported.len() / STRAGGLERS_ONE_IN).max(1).min(last);
+        let (_, &mut reached, _) = reported.select_nth_unstable(stragglers);
+        if let Some(available) = applied.passed(reached.previous()) {
+            self.due.raise(now, now + now.since(available) * SLACK_FACTOR, reached);
+        }
+    }
+
+    /// Since when a cache that is still at `applied` has been late, if it is.
+    pub(super) fn late_since(
+        &self,
+        now: Moment,
+        applied: Position,
+        lease: LeaseLength,
+    ) -> Option<Moment> {
+        let due = self.due.passed(applied)?;
+        Some(due + lease.get() / PATIENCE_ONE_IN).filter(|&since| since < now)
+    }
+}

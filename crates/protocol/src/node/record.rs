@@ -1,0 +1,185 @@
+//! What a node knows about one incarnation.
+
+use std::time::Duration;
+
+use super::conduct::Conduct;
+use super::pace::Pace;
+use crate::{CacheName, History, LeaseLength, MAX_LEASE, Mark, Moment, Position, Withheld};
+
+/// A cache renews a few times in a lease. One that asks far more often gets no more.
+const MAX_LEASES: usize = 32;
+
+/// How long a silent cache is still listed, and counted as fenced out.
+const REMEMBER_SILENT: Duration = Duration::from_secs(600);
+
+/// N1: a lease as its grantor records it.
+#[derive(Clone, Copy, Debug)]
+struct Granted {
+    floor: Position,
+    expiry: Moment,
+}
+
+/// An incarnation that has been granted a lease at some time.
+#[derive(Debug)]
+struct Client {
+    name: CacheName,
+    length: LeaseLength,
+    conduct: Conduct,
+}
+
+/// One incarnation's reports and leases.
+#[derive(Debug, Default)]
+pub(super) struct Record {
+    /// Its furthest report, which may be ahead of this node.
+    reported: Mark,
+    /// How much of its reports matches this node's history (H1).
+    applied: Position,
+    leases: Vec<Granted>,
+    left: bool,
+    heard_at: Moment,
+    /// Boxed to keep the records small, since a vouch scans them all.
+    client: Option<Box<Client>>,
+}
+
+/// One cache, as a node sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheView {
+    /// The server that it runs on.
+    pub name: CacheName,
+    /// What it has reported.
+    pub applied: Position,
+    /// Whether it answers, and whether writes wait for it.
+    pub standing: Standing,
+    /// Until the last of this node's leases to it runs out.
+    pub lease_left: Duration,
+    /// Since anything was heard of it.
+    pub silent_for: Duration,
+}
+
+/// Where a cache stands with one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It holds a lease and keeps up.
+    Current,
+    /// It holds a lease and is late, so writes are waiting for it.
+    Delaying,
+    /// It has been delaying writes, and gets no lease until it has kept up for a while.
+    FencedOut,
+    /// It holds no lease.
+    Lapsed,
+}
+
+impl Record {
+    pub(super) fn applied(&self) -> Position {
+        self.applied
+    }
+
+    /// Whether it has held a lease and not left, which is what makes it one of the fleet.
+    pub(super) fn is_in_fleet(&self) -> bool {
+        self.client.is_some() && !self.left
+    }
+
+    pub(super) fn holds_lease(&self, now: Moment) -> bool {
+        self.unexpired(now).next().is_some()
+    }
+
+    pub(super) fn report(&mut self, now: Moment, mark: Mark, history: &History, pace: &Pace) {
+        if let Some(client) = &mut self.client
+            && let Some(since) = pace.late_since(now, self.applied, client.length)
+        {
+            client.conduct.charge(now, since, client.length);
+        }
+        if mark.position > self.reported.position {
+            self.reported = mark;
+        }
+        self.applied = self.applied.max(history.shared_with(mark));
+        self.heard_at = now;
+    }
+
+    /// Credits the part of an earlier report that this node has since caught up with.
+    pub(super) fn match_report(&mut self, history: &History) {
+        if self.reported.position > self.applied {
+            self.applied = self.applied.max(history.shared_with(self.reported));
+        }
+    }
+
+    pub(super) fn leave(&mut self, now: Moment) {
+        self.left = true;
+        self.leases.clear();
+        self.heard_at = now;
+    }
+
+    /// Whether it may have another lease.
+    pub(super) fn admit(
+        &self,
+        now: Moment,
+        length: LeaseLength,
+        pace: &Pace,
+    ) -> Result<(), Withheld> {
+        let held = self.unexpired(now).count();
+        let fenced_out = self.client.as_ref().is_some_and(|it| it.conduct.is_fenced_out(now));
+        if self.left {
+            Err(Withheld::Left)
+        } else if fenced_out || held >= MAX_LEASES {
+            Err(Withheld::FencedOut)
+        } else if held == 0 && pace.late_since(now, self.applied, length).is_some() {
+            Err(Withheld::Behind)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// N1: a renewal is recorded beside the unexpired leases, which may have lower floors.
+    pub(super) fn grant(
+        &mut self,
+        now: Moment,
+        name: CacheName,
+        floor: Position,
+        length: LeaseLength,
+    ) {
+        self.leases.retain(|lease| now < lease.expiry);
+        self.leases.push(Granted { floor, expiry: now + length.get() });
+        let client = || Box::new(Client { name, length, conduct: Conduct::default() });
+        self.client.get_or_insert_with(client).length = length;
+    }
+
+    /// N3: the lowest position that it might still answer from under a lease of this node.
+    pub(super) fn may_answer_from(&self, now: Moment) -> Option<Position> {
+        let floor = self.unexpired(now).map(|lease| lease.floor).min()?;
+        Some(floor.max(self.applied))
+    }
+
+    pub(super) fn next_expiry(&self, now: Moment) -> Option<Moment> {
+        self.unexpired(now).map(|lease| lease.expiry).min()
+    }
+
+    /// Every lease has run out by then, and a report could no longer shorten a write's wait.
+    pub(super) fn can_be_forgotten(&self, now: Moment) -> bool {
+        now.since(self.heard_at) > if self.is_in_fleet() { REMEMBER_SILENT } else { MAX_LEASE }
+    }
+
+    pub(super) fn view(&self, now: Moment, pace: &Pace) -> Option<CacheView> {
+        let client = self.client.as_ref().filter(|_| !self.left)?;
+        let late = pace.late_since(now, self.applied, client.length).is_some();
+        let standing = match (self.holds_lease(now), late) {
+            (true, true) => Standing::Delaying,
+            _ if client.conduct.is_fenced_out(now) => Standing::FencedOut,
+            (true, false) => Standing::Current,
+            (false, _) => Standing::Lapsed,
+        };
+        let lease_left =
+            self.leases.iter().map(|lease| lease.expiry.since(now)).max().unwrap_or_default();
+        let silent_for = now.since(self.heard_at);
+        Some(CacheView {
+            name: client.name,
+            applied: self.applied,
+            standing,
+            lease_left,
+            silent_for,
+        })
+    }
+
+    fn unexpired(&self, now: Moment) -> impl Iterator<Item = &Granted> {
+        self.leases.iter().filter(move |lease| now < lease.expiry)
+    }
+}
