@@ -11,6 +11,7 @@ pub mod client;
 mod grants_file;
 mod name;
 mod problem;
+mod question;
 mod status;
 mod write;
 
@@ -20,6 +21,10 @@ pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId};
 pub use problem::{Outcome, Problem, ProblemKind};
+pub use question::{
+    Access, AccessPage, BadCursor, BadPageSize, Because, Cursor, Explanation, HeldGrant,
+    HoldersQuery, NameKind, NamesPage, NamesQuery, PageSize, PermissionsQuery,
+};
 pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
 pub use write::{MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, WriteReply, WriteRequest};
 

@@ -5,6 +5,7 @@
 //! unanswered ping does: that is how the client leaves a frozen node within a second.
 
 mod error;
+mod questions;
 mod reads;
 
 use std::sync::Arc;

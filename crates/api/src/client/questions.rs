@@ -1,0 +1,28 @@
+//! An administrator's questions. A list comes a page at a time: pass `next` as `after`.
+
+use super::{Client, Error};
+use crate::{
+    AccessPage, Explanation, Grant, HoldersQuery, NamesPage, NamesQuery, PermissionsQuery,
+};
+
+impl Client {
+    /// What a subject can do.
+    pub async fn permissions(&self, query: &PermissionsQuery) -> Result<AccessPage, Error> {
+        self.get("/v1/permissions", query).await
+    }
+
+    /// Who can reach a resource.
+    pub async fn holders(&self, query: &HoldersQuery) -> Result<AccessPage, Error> {
+        self.get("/v1/holders", query).await
+    }
+
+    /// Why a check is allowed or denied.
+    pub async fn explain(&self, check: &Grant) -> Result<Explanation, Error> {
+        self.get("/v1/explain", check).await
+    }
+
+    /// The names that start with a prefix.
+    pub async fn names(&self, query: &NamesQuery) -> Result<NamesPage, Error> {
+        self.get("/v1/names", query).await
+    }
+}
