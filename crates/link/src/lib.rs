@@ -4,7 +4,6 @@
 //! [`Identity`] by then, and a role that may not use the purpose has been turned away. What the
 //! frames mean is no business of this crate.
 
-mod address;
 #[cfg(feature = "authority")]
 mod authority;
 mod credentials;
@@ -17,7 +16,6 @@ mod purpose;
 mod receiver;
 mod sender;
 
-pub use address::{BadAddress, NodeAddress};
 #[cfg(feature = "authority")]
 pub use authority::{Authority, AuthorityError};
 pub use credentials::{CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE};
@@ -25,6 +23,7 @@ pub use error::LinkError;
 pub use frame::Frame;
 pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};
 pub use identity::{BadIdentity, Identity};
+pub use inforce_protocol::NodeAddress;
 pub use link::Link;
 pub use purpose::{MAX_FRAME_BYTES, Purpose, WIRE_VERSION};
 pub use receiver::Receiver;

@@ -1,0 +1,96 @@
+//! `cluster.json`: all that it takes to use a local cluster, or to start one of its members again.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::folder::write_private;
+use crate::{Fleet, Process};
+
+/// The contents of `cluster.json`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The bearer token of the HTTP API.
+    pub token: String,
+    /// The log nodes.
+    pub nodes: Vec<MemberEntry>,
+    /// The servers.
+    pub servers: Vec<MemberEntry>,
+}
+
+/// A node or a server in `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberEntry {
+    /// The name in its certificate.
+    pub name: String,
+    /// Its process, when the file was written.
+    pub pid: Option<u32>,
+    /// The command line that starts it.
+    pub argv: Vec<String>,
+    /// Its state, and nothing else.
+    pub data: PathBuf,
+    /// Its credentials.
+    pub tls: PathBuf,
+    /// Its output.
+    pub log: PathBuf,
+    /// Its HTTP API.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
+    /// Where nodes and caches reach a node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Where a server's workers find the region.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache: Option<PathBuf>,
+}
+
+impl ClusterFile {
+    /// The file's name in a fleet's folder.
+    pub const NAME: &str = "cluster.json";
+
+    /// Reads the file in the folder `dir`.
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(Self::NAME);
+        let text = std::fs::read(&path).with_context(|| {
+            format!("cannot read {}; `inforce up --dir {}` makes it", path.display(), dir.display())
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+    }
+}
+
+impl MemberEntry {
+    fn new(name: &str, process: &Process, data: &Path, tls: &Path) -> Self {
+        Self {
+            name: name.to_owned(),
+            pid: process.pid(),
+            argv: process.argv(),
+            data: data.to_owned(),
+            tls: tls.to_owned(),
+            log: process.log().to_owned(),
+            url: None,
+            address: None,
+            cache: None,
+        }
+    }
+}
+
+impl Fleet {
+    /// Describes the fleet as it is now in its folder's `cluster.json`, for `--cluster`.
+    pub fn write_cluster_file(&self) -> Result<ClusterFile> {
+        let nodes = self.nodes().iter().map(|node| MemberEntry {
+            url: Some(node.url.clone()),
+            address: Some(node.address.address.clone()),
+            ..MemberEntry::new(&node.name, node, &node.data, &node.tls)
+        });
+        let servers = self.servers().into_iter().map(|server| MemberEntry {
+            url: server.url.clone(),
+            cache: Some(server.cache.clone()),
+            ..MemberEntry::new(&server.name, &server, &server.data, &server.tls)
+        });
+        let token = self.token().to_owned();
+        let file = ClusterFile { token, nodes: nodes.collect(), servers: servers.collect() };
+        write_private(&self.dir().join(ClusterFile::NAME), &serde_json::to_vec_pretty(&file)?)?;
+        Ok(file)
+    }
+}

@@ -1,0 +1,81 @@
+//! The nodes and servers of a fleet. Each is also the [`Process`] that runs it.
+
+use std::fs;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use inforce_link::NodeAddress;
+
+use crate::Process;
+
+/// A log node.
+#[derive(Debug)]
+pub struct Node {
+    /// `node-1`, `node-2` and so on.
+    pub name: String,
+    /// Where nodes and caches reach it.
+    pub address: NodeAddress,
+    /// Its HTTP API.
+    pub url: String,
+    /// Its credentials.
+    pub tls: PathBuf,
+    /// Its state, and nothing else.
+    pub data: PathBuf,
+    pub(crate) process: Process,
+}
+
+/// A server and its agent. For private caches, use its credentials and leave the agent unstarted.
+#[derive(Debug)]
+pub struct Server {
+    /// `server-1`, `server-2` and so on.
+    pub name: String,
+    /// Its agent's HTTP API, if it has one.
+    pub url: Option<String>,
+    /// Its credentials.
+    pub tls: PathBuf,
+    /// Its agent's state, and nothing else.
+    pub data: PathBuf,
+    /// Where its workers find the region.
+    pub cache: PathBuf,
+    /// The proxies that it dials instead of the nodes, if it is proxied.
+    pub routes: Vec<NodeAddress>,
+    pub(crate) process: Process,
+}
+
+impl Node {
+    /// Empties its disk. It must not be running.
+    pub fn wipe(&self) -> Result<()> {
+        wipe(self, &self.data)
+    }
+}
+
+impl Server {
+    /// Empties its disk. Its agent must not be running.
+    pub fn wipe(&self) -> Result<()> {
+        wipe(self, &self.data)
+    }
+}
+
+fn wipe(process: &Process, data: &Path) -> Result<()> {
+    ensure!(!process.is_running(), "a disk goes back only while its process is down");
+    fs::remove_dir_all(data)
+        .and_then(|()| fs::create_dir(data))
+        .with_context(|| format!("cannot empty {}", data.display()))
+}
+
+impl Deref for Node {
+    type Target = Process;
+
+    fn deref(&self) -> &Process {
+        &self.process
+    }
+}
+
+impl Deref for Server {
+    type Target = Process;
+
+    fn deref(&self) -> &Process {
+        &self.process
+    }
+}

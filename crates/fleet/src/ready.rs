@@ -1,0 +1,83 @@
+//! Waiting for members to be ready, and saying why when they never are.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use inforce_api::client::Client;
+use inforce_api::{CacheState, NodeState, Status};
+use tokio::time::sleep;
+
+use crate::{Fleet, Node, Process, Server};
+
+const POLL: Duration = Duration::from_millis(20);
+const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Fleet {
+    /// Waits until every founding node grants leases and vouches.
+    pub(crate) async fn wait_for_nodes(&self) -> Result<()> {
+        for index in 0..self.founders().len() {
+            self.wait_for_node(index).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the node at this place in [`nodes`](Self::nodes) grants leases and vouches.
+    pub async fn wait_for_node(&self, index: usize) -> Result<()> {
+        let (node, client) = (&self.nodes()[index], self.impatient_client().only(index));
+        let deadline = Instant::now() + self.config().patience;
+        while !client.status().await.is_ok_and(|status| status.state == NodeState::Serving) {
+            pause(&node.name, node, deadline).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until each of these servers' caches answers checks.
+    pub async fn wait_for_servers(&self, servers: &[Arc<Server>]) -> Result<()> {
+        let (client, deadline) = (self.impatient_client(), Instant::now() + self.config().patience);
+        loop {
+            let caches = client.status().await.map(|status| status.caches).unwrap_or_default();
+            let answers = |name: &str| {
+                caches.iter().any(|c| c.name.as_str() == name && c.state == CacheState::Current)
+            };
+            let Some(late) = servers.iter().find(|server| !answers(&server.name)) else {
+                return Ok(());
+            };
+            pause(&late.name, late, deadline).await?;
+        }
+    }
+
+    /// Waits for a node that says itself that it leads.
+    pub async fn leader(&self) -> Result<Arc<Node>> {
+        let (client, deadline) = (self.impatient_client(), Instant::now() + self.config().patience);
+        let leads = |status: Status| status.leader == Some(status.node);
+        loop {
+            for (index, node) in self.nodes().iter().enumerate() {
+                if node.is_running() && client.only(index).status().await.is_ok_and(leads) {
+                    return Ok(node.clone());
+                }
+            }
+            ensure!(Instant::now() < deadline, "no node leads");
+            sleep(POLL).await;
+        }
+    }
+
+    fn impatient_client(&self) -> Client {
+        self.client().with_patience(STATUS_PATIENCE)
+    }
+}
+
+/// Fails if a member that should run has ended.
+pub(crate) fn alive(name: &str, process: &Process) -> Result<()> {
+    match process.exit_status() {
+        Some(status) => bail!("{name} ended with {status}:\n{}", process.last_words()),
+        None => Ok(()),
+    }
+}
+
+async fn pause(name: &str, process: &Process, deadline: Instant) -> Result<()> {
+    alive(name, process)?;
+    ensure!(Instant::now() < deadline, "{name} did not become ready:\n{}", process.last_words());
+    sleep(POLL).await;
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! Tidying up after this process, even if it is killed.
+//!
+//! A sentry is a shell that waits for the end of a pipe that only this process can write to. The
+//! kernel's own signal on a parent's death would not do: it follows the thread, not the process.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use parking_lot::Mutex;
+
+/// Leads the process group of every tethered child.
+static GROUP_LEADER: Mutex<Option<Sentry>> = Mutex::new(None);
+
+/// Has the command's process killed when this one ends, however that happens. It is also out of
+/// reach of the terminal's Ctrl-C, so that its owner can stop things in the right order.
+pub fn tether(command: &mut Command) -> io::Result<&mut Command> {
+    let mut leader = GROUP_LEADER.lock();
+    let leader = match &mut *leader {
+        Some(leader) => leader,
+        none => none.insert(Sentry(shell("kill -KILL 0").stdout(Stdio::null()).spawn()?)),
+    };
+    Ok(command.process_group(leader.0.id().cast_signed()))
+}
+
+/// Does its deed when it is dropped, or when this process ends.
+#[derive(Debug)]
+pub(crate) struct Sentry(Child);
+
+impl Sentry {
+    /// Will remove `folder`, and keeps `lock` until then, so that it removes no successor's.
+    pub(crate) fn remove(folder: &Path, lock: File) -> io::Result<Self> {
+        shell(r#"rm -rf -- "$0""#).arg(folder).stdout(lock).spawn().map(Self)
+    }
+}
+
+impl Drop for Sentry {
+    fn drop(&mut self) {
+        // Waiting closes the pipe first. If it fails, the sentry is gone already.
+        let _ = self.0.wait();
+    }
+}
+
+fn shell(deed: &str) -> Command {
+    let mut shell = Command::new("/bin/sh");
+    // A group that is orphaned while one of its members is frozen gets SIGHUP.
+    shell.arg("-c").arg(format!("trap '' HUP INT TERM; read _; {deed}"));
+    shell.stdin(Stdio::piped()).stderr(Stdio::null()).process_group(0);
+    shell
+}
