@@ -46,6 +46,7 @@ impl Grant {
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Change {
     /// Lets `subject` do `action` to `resource` and all below it, until `expires_at` if given.
+    /// Granting again replaces the expiry, and an expiry that has passed makes this a revocation.
     Grant {
         subject: Name,
         action: Name,
@@ -56,9 +57,9 @@ pub enum Change {
     },
     /// Takes exactly that grant away.
     Revoke { subject: Name, action: Name, resource: Name },
-    /// Removes every grant and membership of `subject`.
+    /// Removes every grant and membership of `subject`. Its own members and any suspension stay.
     RevokeAll { subject: Name },
-    /// Locks `subject` out whatever it holds, and all its members too if it is a group.
+    /// Locks `subject` out whatever it holds, and all its members, however deeply nested.
     Suspend { subject: Name },
     /// Lifts a suspension.
     Resume { subject: Name },
@@ -66,9 +67,10 @@ pub enum Change {
     Join { subject: Name, group: Name },
     /// Ends that membership.
     Leave { subject: Name, group: Name },
-    /// Makes `role` stand for exactly `actions`, which may be roles themselves.
+    /// Makes `role` stand for exactly `actions`, which may be roles themselves. A role's own
+    /// name can be checked like any action.
     DefineRole { role: Name, actions: Vec<Name> },
-    /// Puts `resource` under `parent`, so that grants on the parent reach it.
+    /// Puts `resource` under `parent`, so that grants on the parent reach it. It may have several.
     SetParent { resource: Name, parent: Name },
     /// Takes `resource` out from under `parent`.
     UnsetParent { resource: Name, parent: Name },

@@ -1,12 +1,18 @@
 //! Grants files: CSV (RFC 4180) under the header `subject,action,resource`.
+//!
+//! The reader is strict, which the `csv` crate's cannot be: that one makes a name of whatever
+//! follows an unclosed quote, and miscounts lines after a CRLF or a blank one.
 
-use std::io::{self, Read, Write};
-
-use csv::{ByteRecord, ReaderBuilder};
+use std::io::{self, BufRead, BufReader, Read, Write};
 
 use crate::{Grant, Name};
 
 const HEADER: [&str; 3] = ["subject", "action", "resource"];
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// More than three names take, even if they are all quotes.
+const MAX_ROW_BYTES: usize = 8 * Name::MAX_BYTES;
 
 /// A row that is not a grant, or a file that could not be read.
 #[derive(Debug, thiserror::Error)]
@@ -20,47 +26,98 @@ pub struct BadRow {
 
 /// Reads the grants of a file, one at a time. It buffers its input.
 pub struct GrantsReader<R> {
-    rows: csv::Reader<R>,
-    row: ByteRecord,
+    file: BufReader<R>,
+    row: Vec<u8>,
+    /// The line that `row` starts on.
+    line: u64,
+    lines_read: u64,
+    bytes_read: u64,
 }
 
 impl<R: Read> GrantsReader<R> {
     /// Reads and checks the header.
     pub fn new(file: R) -> Result<Self, BadRow> {
-        let rows = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(file);
-        let mut reader = Self { rows, row: ByteRecord::new() };
-        if reader.advance()? && reader.row == HEADER[..] {
-            Ok(reader)
-        } else {
-            Err(reader.bad(format!("the header must be `{}`", HEADER.join(","))))
+        let file = BufReader::with_capacity(BUFFER_BYTES, file);
+        let mut reader = Self { file, row: Vec::new(), line: 1, lines_read: 0, bytes_read: 0 };
+        reader.advance()?;
+        let header = reader.row.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&reader.row);
+        if parse(header).ok() != Grant::new(HEADER[0], HEADER[1], HEADER[2]).ok() {
+            return Err(reader.bad(format!("the header must be `{}`", HEADER.join(","))));
         }
+        Ok(reader)
     }
 
     /// How far into the file the rows read so far reach, for a progress bar.
     pub fn bytes_read(&self) -> u64 {
-        self.rows.position().byte()
+        self.bytes_read
     }
 
+    /// Moves to the next row that is not blank, and says whether there was one.
     fn advance(&mut self) -> Result<bool, BadRow> {
-        self.rows.read_byte_record(&mut self.row).map_err(|error| self.bad(error))
+        loop {
+            self.row.clear();
+            self.line = self.lines_read + 1;
+            if !self.read_line()? {
+                return Ok(false);
+            }
+            while self.row.iter().filter(|&&byte| byte == b'"').count() % 2 == 1 {
+                if !self.read_line()? {
+                    return Err(self.bad("a quote is never closed"));
+                }
+            }
+            self.row.pop_if(|byte| *byte == b'\n');
+            self.row.pop_if(|byte| *byte == b'\r');
+            if !self.row.is_empty() {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn read_line(&mut self) -> Result<bool, BadRow> {
+        let mut line = self.file.by_ref().take((MAX_ROW_BYTES - self.row.len()) as u64);
+        let bytes = line.read_until(b'\n', &mut self.row).map_err(|error| self.bad(error))?;
+        if self.row.len() == MAX_ROW_BYTES {
+            return Err(self.bad("a name is longer than 1024 bytes, or a quote is never closed"));
+        }
+        self.lines_read += 1;
+        self.bytes_read += bytes as u64;
+        Ok(bytes > 0)
     }
 
     fn grant(&self) -> Result<Grant, BadRow> {
-        if self.row.len() != HEADER.len() {
-            return Err(self.bad(format!("a row has 3 fields, not {}", self.row.len())));
-        }
-        Ok(Grant { subject: self.name(0)?, action: self.name(1)?, resource: self.name(2)? })
-    }
-
-    fn name(&self, column: usize) -> Result<Name, BadRow> {
-        let bad = |why: &dyn std::fmt::Display| self.bad(format!("{}: {why}", HEADER[column]));
-        let text = str::from_utf8(&self.row[column]).map_err(|error| bad(&error))?;
-        Name::new(text).map_err(|error| bad(&error))
+        parse(&self.row).map_err(|why| self.bad(why))
     }
 
     fn bad(&self, why: impl ToString) -> BadRow {
-        BadRow { line: self.row.position().map_or(1, csv::Position::line), why: why.to_string() }
+        BadRow { line: self.line, why: why.to_string() }
     }
+}
+
+fn parse(row: &[u8]) -> Result<Grant, String> {
+    let row = str::from_utf8(row).map_err(|_| "the row is not UTF-8")?;
+    let mut quoted = false;
+    let mut fields = row.split(|character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    let fields: [_; 4] = std::array::from_fn(|_| fields.next());
+    let [Some(subject), Some(action), Some(resource), None] = fields else {
+        return Err("a row must have exactly 3 fields".into());
+    };
+    let name =
+        |field, column: usize| name(field).map_err(|why| format!("{}: {why}", HEADER[column]));
+    Ok(Grant { subject: name(subject, 0)?, action: name(action, 1)?, resource: name(resource, 2)? })
+}
+
+fn name(field: &str) -> Result<Name, String> {
+    let name = match field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(inner) if !inner.replace("\"\"", "").contains('"') => {
+            Name::new(inner.replace("\"\"", "\""))
+        }
+        None if !field.contains('"') => Name::new(field),
+        _ => return Err("a name with a quote in it must be quoted, and that quote doubled".into()),
+    };
+    name.map_err(|error| error.to_string())
 }
 
 impl<R: Read> Iterator for GrantsReader<R> {
@@ -77,7 +134,7 @@ pub struct GrantsWriter<W: Write>(csv::Writer<W>);
 impl<W: Write> GrantsWriter<W> {
     /// Writes the header.
     pub fn new(file: W) -> io::Result<Self> {
-        let mut rows = csv::WriterBuilder::new().buffer_capacity(64 << 10).from_writer(file);
+        let mut rows = csv::WriterBuilder::new().buffer_capacity(BUFFER_BYTES).from_writer(file);
         rows.write_record(HEADER)?;
         Ok(Self(rows))
     }

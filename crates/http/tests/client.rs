@@ -1,0 +1,141 @@
+//! The administrator's client against this server, with nodes that fail in chosen ways.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::routing::post;
+use axum::{Json, Router};
+use futures_util::future::try_join_all;
+use inforce_api::client::Client;
+use inforce_api::{Outcome, Problem, ProblemKind, WriteReply, WriteRequest};
+use inforce_http::{Listener, TlsFiles};
+use inforce_protocol::{MAX_LEASE, Origin, Position, Token};
+use parking_lot::Mutex;
+use tokio::sync::Barrier;
+
+const REPLY: WriteReply = WriteReply {
+    position: Position(7),
+    token: Token { origin: Origin(1), position: Position(7) },
+    waited_ms: 0,
+    caches: 0,
+    fenced: 0,
+};
+
+fn listen(tls: Option<TlsFiles>) -> (Listener, String) {
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap(), tls).unwrap();
+    let url = format!("{scheme}://{}", listener.endpoint());
+    (listener, url)
+}
+
+fn node<F>(write: impl Fn(WriteRequest) -> F + Clone + Send + Sync + 'static) -> String
+where
+    F: Future<Output = Result<(), Problem>> + Send,
+{
+    let (listener, url) = listen(None);
+    let write = async move |Json(request)| write(request).await.map(|()| Json(REPLY));
+    tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(write))));
+    url
+}
+
+fn failing(problem: Problem) -> String {
+    node(move |_| std::future::ready(Err(problem.clone())))
+}
+
+fn request() -> WriteRequest {
+    WriteRequest::new(Vec::new())
+}
+
+#[tokio::test]
+async fn a_write_passes_dead_frozen_and_unavailable_nodes_under_one_id() {
+    let ids = Arc::new(Mutex::new(Vec::new()));
+    let recording = |result: Result<(), Problem>| {
+        let ids = Arc::clone(&ids);
+        node(move |request| {
+            ids.lock().push(request.id);
+            std::future::ready(result.clone())
+        })
+    };
+    // The kernel accepts connections for a frozen process, just as it does for this listener.
+    let (_never_served, frozen) = listen(None);
+    let unavailable = recording(Err(Problem::unknown(ProblemKind::Unavailable, "no leader")));
+    let client =
+        Client::new([listen(None).1, frozen, unavailable, recording(Ok(()))], "t").unwrap();
+
+    let request = request();
+    assert_eq!(client.write(&request).await.unwrap(), REPLY);
+    assert_eq!(*ids.lock(), [request.id.clone(), request.id.clone()]);
+    assert_eq!(client.write_once(0, &request).await.unwrap_err().outcome(), Outcome::NotApplied);
+    assert_eq!(client.write_once(1, &request).await.unwrap_err().outcome(), Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn a_write_that_waits_out_a_lease_is_not_given_up() {
+    let slow = node(async |_| {
+        tokio::time::sleep(MAX_LEASE).await;
+        Ok(())
+    });
+    Client::new([slow], "t").unwrap().write_once(0, &request()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_later_refusal_does_not_hide_that_an_earlier_attempt_may_have_applied() {
+    let in_doubt = failing(Problem::unknown(ProblemKind::Unavailable, "no leader"));
+    let refusing = failing(Problem::new(ProblemKind::Forbidden, "dismissed"));
+    let outcome = async |urls: &[&String]| {
+        Client::new(urls, "t").unwrap().write(&request()).await.unwrap_err().outcome()
+    };
+    assert_eq!(outcome(&[&refusing]).await, Outcome::NotApplied);
+    assert_eq!(outcome(&[&in_doubt, &refusing]).await, Outcome::Unknown);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twenty_thousand_writes_are_in_flight_at_once() {
+    const BURST: usize = 20_000;
+    let all_arrived = Arc::new(Barrier::new(BURST));
+    let url = node(move |_| {
+        let all_arrived = Arc::clone(&all_arrived);
+        async move {
+            all_arrived.wait().await;
+            Ok(())
+        }
+    });
+    let client = Client::new([url], "t").unwrap();
+    let write =
+        |client: Client| tokio::spawn(async move { client.write_once(0, &request()).await });
+    let replies = try_join_all(vec![client; BURST].into_iter().map(write)).await.unwrap();
+    assert!(replies.into_iter().all(|reply| reply.unwrap() == REPLY));
+}
+
+fn renew(dir: &Path) -> (TlsFiles, String) {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let files = TlsFiles { cert: dir.join("cert.pem"), key: dir.join("key.pem") };
+    std::fs::write(&files.cert, made.cert.pem()).unwrap();
+    std::fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+    (files, made.cert.pem())
+}
+
+#[tokio::test]
+async fn tls_is_verified_and_a_renewed_certificate_needs_no_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let (files, old) = renew(dir.path());
+    let (listener, url) = listen(Some(files));
+    tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(Json(REPLY)))));
+    let trusting = async |pem: &str| {
+        let client = Client::with_authority([&url], "t", Some(pem.as_bytes())).unwrap();
+        client.write_once(0, &request()).await.is_ok()
+    };
+    assert!(trusting(&old).await);
+
+    // Files are told apart by their times, which the kernel keeps coarsely.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    let (_, new) = renew(dir.path());
+    assert!(trusting(&new).await);
+    assert!(!trusting(&old).await);
+}
+
+#[test]
+fn a_token_is_never_sent_unencrypted_beyond_loopback() {
+    assert!(Client::new(["http://node-1.example:7400"], "t").is_err());
+}
