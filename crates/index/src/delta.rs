@@ -1,0 +1,120 @@
+//! What a range of positions changed, and its form on the wire.
+//!
+//! An encoded delta is a list of sections, each a tag, a count and that many entries. Names come
+//! first, by space, and then edges, by relation. Entries are sorted, and their numbers are varints
+//! of the gap from the entry before, so a revocation takes two to six bytes.
+
+use std::collections::BTreeMap;
+
+use crate::{Edge, Id, Relation, Space};
+
+/// Section tags below this are spaces; from here on they are relations.
+pub(crate) const FIRST_RELATION_TAG: u64 = Space::ALL.len() as u64;
+
+/// Assignments over ids, of which the last one wins.
+///
+/// A delta says how things are, not how they changed, and merging never cancels an addition
+/// against a removal. So the delta of positions `(a, c]` leads to the state at `c` from the state
+/// at *any* position between `a` and `c`, and one encoding serves caches that stand at different
+/// positions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Delta {
+    names: BTreeMap<(Space, Id), Option<Box<str>>>,
+    edges: BTreeMap<Edge, bool>,
+}
+
+impl Delta {
+    /// Gives `id` a name, or frees it.
+    pub fn set_name(&mut self, space: Space, id: Id, name: Option<&str>) {
+        self.names.insert((space, id), name.map(Box::from));
+    }
+
+    /// Says whether `edge` exists.
+    pub fn set_edge(&mut self, edge: Edge, present: bool) {
+        self.edges.insert(edge, present);
+    }
+
+    /// What the delta says of `edge`, if anything.
+    pub fn edge(&self, edge: Edge) -> Option<bool> {
+        self.edges.get(&edge).copied()
+    }
+
+    /// Every edge that the delta speaks of, in order, and whether it exists.
+    pub fn edges(&self) -> impl Iterator<Item = (Edge, bool)> {
+        self.edges.iter().map(|(&edge, &present)| (edge, present))
+    }
+
+    /// Every id that the delta names or frees, in order.
+    pub fn names(&self) -> impl Iterator<Item = (Space, Id, Option<&str>)> {
+        self.names.iter().map(|(&(space, id), name)| (space, id, name.as_deref()))
+    }
+
+    /// Extends the delta over the positions that follow it.
+    pub fn merge(&mut self, later: Self) {
+        if self.is_empty() {
+            *self = later;
+        } else {
+            self.names.extend(later.names);
+            self.edges.extend(later.edges);
+        }
+    }
+
+    /// The number of assignments.
+    pub fn len(&self) -> usize {
+        self.names.len() + self.edges.len()
+    }
+
+    /// Whether it changes nothing but the position.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The bytes that [`Writer::apply`](crate::Writer::apply) takes. An empty delta has none.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(8 * self.len());
+        let names: Vec<_> = self.names().collect();
+        for section in names.chunk_by(|a, b| a.0 == b.0) {
+            encode_names(&mut out, section);
+        }
+        let edges: Vec<_> = self.edges().collect();
+        for section in edges.chunk_by(|a, b| a.0.relation == b.0.relation) {
+            encode_edges(&mut out, section);
+        }
+        out
+    }
+}
+
+fn encode_names(out: &mut Vec<u8>, section: &[(Space, Id, Option<&str>)]) {
+    put(out, section[0].0 as u64);
+    put(out, section.len() as u64);
+    let mut previous = Id(0);
+    for &(_, id, name) in section {
+        let name = name.unwrap_or_default();
+        put(out, u64::from(id.0 - previous.0));
+        put(out, name.len() as u64);
+        out.extend_from_slice(name.as_bytes());
+        previous = id;
+    }
+}
+
+fn encode_edges(out: &mut Vec<u8>, section: &[(Edge, bool)]) {
+    let relation: Relation = section[0].0.relation;
+    put(out, FIRST_RELATION_TAG + relation as u64);
+    put(out, section.len() as u64);
+    let mut previous = Edge::link(relation, Id(0), Id(0));
+    for &(edge, present) in section {
+        let base = if edge.from == previous.from { previous.to.0 } else { 0 };
+        put(out, u64::from(edge.from.0 - previous.from.0));
+        put(out, u64::from(edge.to.0 - base));
+        put(out, u64::from(edge.action.0) << 1 | u64::from(present));
+        previous = edge;
+    }
+}
+
+fn put(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}

@@ -1,0 +1,135 @@
+//! The deadline that lets a region answer, and who may move it.
+
+use std::fmt;
+use std::io;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use inforce_protocol::Moment;
+
+use crate::region::Region;
+use crate::region::header::Header;
+use crate::region::mapping::UnforkedFlag;
+use crate::region::word::before_reporting;
+
+/// Why a cache refuses, should its deadline have passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// It has not yet heard from the nodes.
+    Starting,
+    /// It is loading a snapshot.
+    Loading,
+    /// It holds leases, but has not applied their floors.
+    CatchingUp,
+    /// Its leases ran out.
+    NoMajority,
+    /// The nodes have stopped renewing its leases, because it held up writes.
+    Fenced,
+    /// It has left, or another region has taken its place.
+    Closed,
+}
+
+impl Reason {
+    pub(crate) fn from_word(word: u64) -> Self {
+        use Reason::{CatchingUp, Closed, Fenced, Loading, NoMajority, Starting};
+        let all = [Starting, Loading, CatchingUp, NoMajority, Fenced, Closed];
+        all.into_iter().find(|&reason| reason as u64 == word).unwrap_or(NoMajority)
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Starting => "the cache is starting",
+            Self::Loading => "the cache is loading a snapshot",
+            Self::CatchingUp => "the cache is catching up with the log",
+            Self::NoMajority => {
+                "the cache's leases ran out: it is stalled, or cut off from a majority of nodes"
+            }
+            Self::Fenced => "the cache fell behind, and is fenced out until it keeps up",
+            Self::Closed => "the cache has stopped",
+        })
+    }
+}
+
+/// Opens and closes a region to checks, from any thread, however busy the writer is.
+///
+/// In a forked child it does nothing (C7). When the writer and all its gates are gone, the region
+/// is closed.
+#[derive(Clone)]
+pub struct Gate(Arc<Ownership>);
+
+struct Ownership {
+    region: Arc<Region>,
+    unforked: UnforkedFlag,
+    closed: Mutex<bool>,
+}
+
+impl Gate {
+    pub(crate) fn new(region: Arc<Region>) -> io::Result<Self> {
+        let unforked = UnforkedFlag::new()?;
+        unforked.raise();
+        Ok(Self(Arc::new(Ownership { region, unforked, closed: Mutex::new(false) })))
+    }
+
+    /// Lets checks answer until `deadline`, which may be lower than the last one (R2).
+    ///
+    /// The state that the deadline rests on must have been applied already (C3). The deadline is
+    /// visible to every worker by the time this returns.
+    pub fn set_deadline(&self, deadline: Moment) {
+        self.0.unless_closed(|header, _| {
+            header.deadline().publish(deadline.0);
+            before_reporting();
+        });
+    }
+
+    /// Says what checks should report if they find the deadline passed.
+    pub fn explain(&self, reason: Reason) {
+        self.0.unless_closed(|header, _| header.reason().set(reason as u64));
+    }
+
+    /// Makes every check that starts from now on refuse, for good (C5).
+    pub fn close(&self) {
+        self.0.close();
+    }
+
+    pub(crate) fn is_forked(&self) -> bool {
+        !self.0.unforked.is_raised()
+    }
+}
+
+impl Ownership {
+    fn unless_closed(&self, act: impl FnOnce(Header, &mut bool)) {
+        // Checked before locking: a child may have inherited the mutex in its locked state.
+        if !self.unforked.is_raised() {
+            return;
+        }
+        let mut closed = self.closed.lock().unwrap_or_else(PoisonError::into_inner);
+        if !*closed {
+            act(self.region.header().expect("a writer's region has a header"), &mut closed);
+        }
+    }
+
+    fn close(&self) {
+        self.unless_closed(|header, closed| {
+            *closed = true;
+            shut(header);
+        });
+    }
+}
+
+impl Drop for Ownership {
+    fn drop(&mut self) {
+        self.close();
+        if self.unforked.is_raised() {
+            // Readers and pins in this process keep the file open, and would keep it locked.
+            self.region.mapping.file().unlock().ok();
+        }
+    }
+}
+
+/// Zeroes the deadline, so that the caller may say that it has left (C5).
+pub(crate) fn shut(header: Header) {
+    header.reason().set(Reason::Closed as u64);
+    header.deadline().publish(Moment::ZERO.0);
+    before_reporting();
+}

@@ -1,0 +1,173 @@
+//! One node of a set's tree: a word that gives its shape, and then its entries.
+//!
+//! A leaf packs its keys with no more bits than its largest target and action need, which comes to
+//! three bytes a grant among a million resources. A branch has two words for each child: the
+//! child's first key, and its address.
+
+use crate::edge::Key;
+use crate::error::Damaged;
+use crate::region::Address;
+use crate::region::word::Word;
+use crate::{Id, Relation};
+
+/// Small enough that changing one key of a huge set copies little.
+const MAX_KEYS: usize = 64;
+const MAX_CHILDREN: usize = 24;
+
+/// More than the largest region could fill.
+const MAX_HEIGHT: u8 = 16;
+
+const MAX_ID_BITS: u8 = Id::LIMIT.ilog2() as u8;
+
+/// The most entries that a node of this height holds. Leaves have height zero.
+pub(crate) const fn capacity(height: u8) -> usize {
+    if height == 0 { MAX_KEYS } else { MAX_CHILDREN }
+}
+
+/// A key of a leaf, or a child of a branch together with its first key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub(crate) key: Key,
+    pub(crate) child: Address,
+}
+
+/// What a node's first word says.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub(crate) relation: Relation,
+    pub(crate) height: u8,
+    count: u8,
+    to_bits: u8,
+    action_bits: u8,
+}
+
+impl Shape {
+    #[inline]
+    pub(crate) fn from_word(word: u64) -> Result<Self, Damaged> {
+        let [relation, height, count, to_bits, action_bits, ..] = word.to_le_bytes();
+        let relation = *Relation::ALL.get(usize::from(relation)).ok_or(Damaged)?;
+        let valid = height <= MAX_HEIGHT
+            && (1..=capacity(height)).contains(&usize::from(count))
+            && (1..=MAX_ID_BITS).contains(&to_bits)
+            && action_bits <= MAX_ID_BITS;
+        valid.then_some(Self { relation, height, count, to_bits, action_bits }).ok_or(Damaged)
+    }
+
+    pub(crate) fn to_word(self) -> u64 {
+        let Self { relation, height, count, to_bits, action_bits } = self;
+        u64::from_le_bytes([relation as u8, height, count, to_bits, action_bits, 0, 0, 0])
+    }
+
+    /// How many words follow the shape.
+    #[inline]
+    pub(crate) fn payload_words(self) -> usize {
+        let count = usize::from(self.count);
+        if self.height == 0 { (count * self.key_bits()).div_ceil(64) } else { 2 * count }
+    }
+
+    /// The first key of a leaf whose payload starts with `word`.
+    pub(crate) fn first_key(self, word: u64) -> Key {
+        self.unpack(word)
+    }
+
+    #[inline]
+    fn key_bits(self) -> usize {
+        usize::from(self.to_bits + self.action_bits)
+    }
+
+    /// The key in the lowest bits of `bits`.
+    #[inline]
+    fn unpack(self, bits: u64) -> Key {
+        let action = bits & ((1 << self.action_bits) - 1);
+        let to = (bits >> self.action_bits) & ((1 << self.to_bits) - 1);
+        Key(to << 32 | action)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Node<'a> {
+    pub(crate) shape: Shape,
+    pub(crate) payload: &'a [Word],
+}
+
+impl<'a> Node<'a> {
+    /// Takes the node that `words` starts with off them.
+    #[inline]
+    pub(crate) fn split_off(words: &mut &'a [Word]) -> Result<Self, Damaged> {
+        let shape = Shape::from_word(words.split_off_first().ok_or(Damaged)?.get())?;
+        let payload = words.split_off(..shape.payload_words()).ok_or(Damaged)?;
+        Ok(Self { shape, payload })
+    }
+
+    #[inline]
+    pub(crate) fn len(self) -> usize {
+        usize::from(self.shape.count)
+    }
+
+    /// The key of entry `nth`, which must be below `len`.
+    #[inline]
+    pub(crate) fn key(self, nth: usize) -> Key {
+        if self.shape.height > 0 {
+            return Key(self.payload[2 * nth].get());
+        }
+        let bit = nth * self.shape.key_bits();
+        let low = self.payload[bit / 64].get();
+        let high = self.payload.get(bit / 64 + 1).map_or(0, Word::get);
+        self.shape.unpack(((u128::from(high) << 64 | u128::from(low)) >> (bit % 64)) as u64)
+    }
+
+    #[inline]
+    pub(crate) fn entry(self, nth: usize) -> Entry {
+        let child = if self.shape.height > 0 { self.payload[2 * nth + 1].get() } else { 0 };
+        Entry { key: self.key(nth), child: child as Address }
+    }
+
+    pub(crate) fn entries(self) -> impl Iterator<Item = Entry> {
+        (0..self.len()).map(move |nth| self.entry(nth))
+    }
+
+    /// How many keys come before the first that fails `is_before`.
+    #[inline]
+    pub(crate) fn partition_point(self, is_before: impl Fn(Key) -> bool) -> usize {
+        let (mut base, mut size) = (0, self.len());
+        while size > 1 {
+            let middle = base + size / 2;
+            base = std::hint::select_unpredictable(is_before(self.key(middle)), middle, base);
+            size -= size / 2;
+        }
+        base + usize::from(is_before(self.key(base)))
+    }
+
+    /// Appends the node as it is.
+    pub(crate) fn copy_to(self, out: &mut Vec<u64>) {
+        out.push(self.shape.to_word());
+        out.extend(self.payload.iter().map(Word::get));
+    }
+}
+
+/// Appends a node of `entries`, which are sorted, and between one and its capacity.
+pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mut Vec<u64>) {
+    let used = Key(entries.iter().fold(0, |used, entry| used | entry.key.0));
+    let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
+    let (to_bits, action_bits) = (bits(used.to()).max(1), bits(used.action()));
+    let shape = Shape { relation, height, count: entries.len() as u8, to_bits, action_bits };
+    out.push(shape.to_word());
+    if height > 0 {
+        out.extend(entries.iter().flat_map(|entry| [entry.key.0, u64::from(entry.child)]));
+        return;
+    }
+    let (mut word, mut filled) = (0, 0);
+    for Entry { key, .. } in entries {
+        let packed = u64::from(key.to().0) << action_bits | u64::from(key.action().0);
+        word |= packed << filled;
+        filled += shape.key_bits();
+        if filled >= 64 {
+            out.push(word);
+            filled -= 64;
+            word = packed >> (shape.key_bits() - filled);
+        }
+    }
+    if filled > 0 {
+        out.push(word);
+    }
+}

@@ -1,0 +1,117 @@
+//! The state at one position, picked out of a region that may have moved on.
+
+use inforce_protocol::Position;
+
+use super::record::Record;
+use super::set::Keys;
+use super::tables::{Extent, Hash, Heads, Names};
+use crate::edge::Key;
+use crate::error::Damaged;
+use crate::region::Region;
+use crate::region::header::Header;
+use crate::{Id, Relation, Space};
+
+/// What it reads is right for as long as the horizon has not passed its position.
+#[derive(Clone, Copy)]
+pub(crate) struct State<'a> {
+    pub(crate) region: &'a Region,
+    pub(crate) position: Position,
+    header: Header<'a>,
+}
+
+impl<'a> State<'a> {
+    /// The state at `position`, which must have been published.
+    #[inline]
+    pub(crate) fn at(region: &'a Region, position: Position) -> Result<Self, Damaged> {
+        Ok(Self { region, position, header: region.header()? })
+    }
+
+    /// The id that has `name`, and its record.
+    pub(crate) fn find(
+        self,
+        space: Space,
+        name: &[u8],
+    ) -> Result<Option<(Id, Record<'a>)>, Damaged> {
+        self.find_hashed(space, name, Hash::of(self.region, name))
+    }
+
+    /// Finds one name in each space. A lookup is three cache misses in a row, so the three lookups
+    /// take each step together, and wait for memory three times instead of nine.
+    #[inline]
+    pub(crate) fn find_each(
+        self,
+        names: [&[u8]; 3],
+    ) -> Result<Option<[(Id, Record<'a>); 3]>, Damaged> {
+        let mut hashes = [Hash::default(); 3];
+        for space in Space::ALL {
+            hashes[space as usize] = Hash::of(self.region, names[space as usize]);
+            self.names(space)?.prefetch(self.region, hashes[space as usize]);
+        }
+        let mut likely = [Id(0); 3];
+        for space in Space::ALL {
+            let first = self.names(space)?.find(hashes[space as usize], |id| Ok(Some(id)))?;
+            let Some(id) = first else { return Ok(None) };
+            self.heads(space)?.prefetch(self.region, id);
+            likely[space as usize] = id;
+        }
+        for space in Space::ALL {
+            self.heads(space)?.prefetch_record(self.region, likely[space as usize]);
+        }
+        let [subject, action, resource] = Space::ALL
+            .map(|space| self.find_hashed(space, names[space as usize], hashes[space as usize]));
+        Ok(subject?.zip(action?).zip(resource?).map(|((s, a), r)| [s, a, r]))
+    }
+
+    /// The record that `id` had at this position, if it had ever had one.
+    #[inline]
+    pub(crate) fn record(self, space: Space, id: Id) -> Result<Option<Record<'a>>, Damaged> {
+        let mut at = self.heads(space)?.get(id);
+        let mut newer = Position(u64::MAX);
+        while at != 0 {
+            let record = Record::read(self.region, at, space, id)?;
+            if record.position <= self.position {
+                return Ok(Some(record));
+            }
+            // Positions fall along the chain, so it cannot loop.
+            if record.position >= newer {
+                return Err(Damaged);
+            }
+            (at, newer) = (record.previous, record.position);
+        }
+        Ok(None)
+    }
+
+    /// The keys of one of `record`'s sets from `first` on, unless the set is empty.
+    #[inline]
+    pub(crate) fn keys(
+        self,
+        record: Record<'a>,
+        relation: Relation,
+        first: Key,
+    ) -> Result<Option<Keys<'a>>, Damaged> {
+        record.set(relation)?.map(|root| Keys::from(self.region, root, first)).transpose()
+    }
+
+    #[inline]
+    pub(crate) fn heads(self, space: Space) -> Result<Heads<'a>, Damaged> {
+        Heads::at(self.region, Extent::load(self.header.heads(space)))
+    }
+
+    #[inline]
+    fn names(self, space: Space) -> Result<Names<'a>, Damaged> {
+        Names::at(self.region, Extent::load(self.header.names(space)))
+    }
+
+    #[inline]
+    fn find_hashed(
+        self,
+        space: Space,
+        name: &[u8],
+        hash: Hash,
+    ) -> Result<Option<(Id, Record<'a>)>, Damaged> {
+        self.names(space)?.find(hash, |id| {
+            let record = self.record(space, id)?;
+            Ok(record.filter(|record| record.name.equals(name)).map(|record| (id, record)))
+        })
+    }
+}

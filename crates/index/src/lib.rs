@@ -1,0 +1,43 @@
+//! Permissions in shared memory: one writer, and any number of readers that never wait.
+//!
+//! A [`Writer`] owns a *region*, a file that workers map read-only through a [`Reader`]. Each name
+//! in it has a small [`Id`] and a *record*, which holds the name and the [`Edge`]s that leave it.
+//! A record is never changed. Applying a [`Delta`] writes new records, tagged with the new position
+//! and linked to the ones they replace, and then publishes the position with one store. So a reader
+//! sees a whole batch or none of it, even if the writer is killed halfway.
+//!
+//! Replaced records are reused once the writer has moved a *horizon* past them. Readers leave no
+//! trace: they look at the horizon after reading, and read again if it has overtaken them. A frozen
+//! reader therefore holds up nothing.
+//!
+//! | module | knows about |
+//! | --- | --- |
+//! | `region` | the file, its header and the memory orderings; the only `unsafe` |
+//! | `layout` | how records, sets and tables are laid out in words, and how to read them safely |
+//! | `write` | allocation, and rewriting records |
+//! | `decide` | what the edges mean: groups, roles, parents and suspension |
+
+mod changes;
+mod decide;
+mod delta;
+mod edge;
+mod error;
+mod gate;
+mod layout;
+mod reader;
+mod region;
+mod snapshot;
+mod view;
+mod write;
+mod writer;
+
+pub use decide::{MAX_ANCESTORS, MAX_GROUPS, MAX_ROLES, Question, Verdict, WalkTooLong};
+pub use delta::Delta;
+pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
+pub use error::{OpenError, ReadError, WriteError};
+pub use gate::{Gate, Reason};
+pub use reader::Reader;
+pub use region::clock::boottime;
+pub use region::place::close_abandoned;
+pub use view::{Pinned, View};
+pub use writer::Writer;

@@ -1,0 +1,123 @@
+//! Answering checks from a region, with no lock, no allocation and no store to shared memory.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use inforce_protocol::{Incarnation, Moment, Origin, Position};
+use rustix::fs::{Mode, OFlags};
+
+use crate::layout::state::State;
+use crate::region::clock::Clock;
+use crate::region::header::Header;
+use crate::region::mapping::{Access, UnforkedFlag};
+use crate::region::word::after_reading;
+use crate::region::{FileId, Region};
+use crate::{OpenError, Question, ReadError, Reason, boottime, decide};
+
+/// A reader is overtaken only by sleeping through many batches, so twice in a row is already rare.
+const MAX_ATTEMPTS: usize = 8;
+
+/// Reads one region for as long as it lives. It can be shared by threads and inherited by forks.
+#[derive(Clone)]
+pub struct Reader {
+    region: Arc<Region>,
+    /// Raised once this process is known to share the writer's clock. A forked child may have been
+    /// born into another time namespace, so it finds out for itself (K3).
+    same_clock: Arc<UnforkedFlag>,
+}
+
+impl Reader {
+    /// Maps the region at `place`, read-only.
+    pub fn open(place: &Path) -> Result<Self, OpenError> {
+        // Without NONBLOCK, a FIFO at that path would hang the caller.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+        let file = rustix::fs::open(place, flags, Mode::empty()).map_err(io::Error::from)?;
+        Ok(Self::new(Arc::new(Region::open(File::from(file), Access::Read)?))?)
+    }
+
+    pub(crate) fn new(region: Arc<Region>) -> io::Result<Self> {
+        Ok(Self { region, same_clock: Arc::new(UnforkedFlag::new()?) })
+    }
+
+    /// The log whose positions this region counts.
+    pub fn origin(&self) -> Origin {
+        self.region.label.origin
+    }
+
+    /// The life of a cache that writes this region.
+    pub fn incarnation(&self) -> Incarnation {
+        self.region.label.incarnation
+    }
+
+    /// Whether `place` still leads to this region.
+    pub fn is_at(&self, place: &Path) -> bool {
+        place.metadata().is_ok_and(|file| FileId::from(&file) == self.region.label.file)
+    }
+
+    /// Answers all `questions` at one position, each into its place in `allowed`.
+    ///
+    /// With no questions, it tells whether the region is current. After an error, `allowed` is all
+    /// false.
+    ///
+    /// # Panics
+    /// If the two slices differ in length.
+    #[inline]
+    pub fn check(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+    ) -> Result<Position, ReadError> {
+        assert_eq!(questions.len(), allowed.len(), "one answer for each question");
+        let outcome = self.read(|state| {
+            for (question, allowed) in questions.iter().zip(&mut *allowed) {
+                *allowed = decide::allows(state, question)?;
+            }
+            Ok(())
+        });
+        outcome.inspect_err(|_| allowed.fill(false))
+    }
+
+    /// Runs `look` on the current state, again if the state was reused under it.
+    #[inline]
+    fn read(
+        &self,
+        mut look: impl FnMut(State) -> Result<(), ReadError>,
+    ) -> Result<Position, ReadError> {
+        if !self.same_clock.is_raised() {
+            self.compare_clocks()?;
+        }
+        let header = self.region.header()?;
+        for _ in 0..MAX_ATTEMPTS {
+            let position = current_position(header)?;
+            let outcome = look(State::at(&self.region, position)?);
+            after_reading();
+            if header.horizon().get() <= position.0 {
+                return outcome.map(|()| position);
+            }
+        }
+        Err(ReadError::Overtaken)
+    }
+
+    #[cold]
+    fn compare_clocks(&self) -> Result<(), ReadError> {
+        if Clock::of_this_process().ok() != Some(self.region.label.clock) {
+            return Err(ReadError::ForeignClock);
+        }
+        self.same_clock.raise();
+        Ok(())
+    }
+}
+
+/// K1: a fresh reading of the clock, the deadline, and only then the position. A position loaded
+/// earlier could be older than the one that the deadline was granted for.
+#[inline]
+fn current_position(header: Header) -> Result<Position, ReadError> {
+    let now = boottime();
+    let deadline = Moment(header.deadline().acquire());
+    if now >= deadline {
+        return Err(ReadError::Lapsed(Reason::from_word(header.reason().get())));
+    }
+    Ok(header.position()?)
+}

@@ -1,0 +1,145 @@
+//! The first words of a region: a label that never changes, and the few words that do.
+
+use inforce_protocol::{Incarnation, Origin, Position};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::FileId;
+use super::clock::Clock;
+use super::mapping::Mapping;
+use super::word::Word;
+use crate::error::Damaged;
+use crate::{OpenError, Space};
+
+const MAGIC: u64 = u64::from_le_bytes(*b"inforce\0");
+
+/// Changes with anything that would make one release misread another's region.
+const FORMAT: u64 = 1;
+
+const LABEL_WORDS: usize = 11;
+const CHECKSUM: usize = LABEL_WORDS;
+const DEADLINE: usize = 16;
+const REASON: usize = 17;
+const POSITION: usize = 18;
+const HORIZON: usize = 19;
+const HEADS: usize = 24;
+const NAMES: usize = HEADS + Space::ALL.len();
+pub(crate) const HEADER_WORDS: usize = 32;
+
+/// A position shares its word with a checksum, so that one store publishes both. The other 48
+/// bits last nine years at a million positions a second.
+const GUARD_BITS: u32 = 16;
+pub(crate) const MAX_POSITION: Position = Position(u64::MAX >> GUARD_BITS);
+
+/// What a region says about itself.
+#[derive(Clone, Copy)]
+pub(crate) struct Label {
+    pub(crate) clock: Clock,
+    pub(crate) file: FileId,
+    pub(crate) origin: Origin,
+    pub(crate) incarnation: Incarnation,
+    /// Random, so that nobody can choose names that collide.
+    pub(crate) hash_key: [u8; 16],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Header<'a>(&'a [Word; HEADER_WORDS]);
+
+impl<'a> Header<'a> {
+    #[inline]
+    pub(super) fn of(mapping: &'a Mapping) -> Result<Self, Damaged> {
+        mapping.words(0, HEADER_WORDS).and_then(<[Word]>::first_chunk).map(Self).ok_or(Damaged)
+    }
+
+    pub(super) fn initialize(self, label: &Label) {
+        let [incarnation, hash_key] = [label.incarnation.0, label.hash_key].map(split);
+        let words: [u64; LABEL_WORDS] = [
+            MAGIC,
+            FORMAT,
+            label.clock.boot,
+            label.clock.namespace,
+            label.file.device,
+            label.file.inode,
+            label.origin.0,
+            incarnation[0],
+            incarnation[1],
+            hash_key[0],
+            hash_key[1],
+        ];
+        self.0.iter().zip(words).for_each(|(word, value)| word.set(value));
+        self.0[CHECKSUM].set(checksum(words));
+        self.publish_position(Position::ZERO);
+    }
+
+    pub(super) fn label(self) -> Result<Label, OpenError> {
+        let words: [u64; LABEL_WORDS] = std::array::from_fn(|nth| self.0[nth].get());
+        let [magic, format, boot, namespace, device, inode, origin, i0, i1, k0, k1] = words;
+        if magic == MAGIC && format != FORMAT {
+            return Err(OpenError::Format { found: format, supported: FORMAT });
+        }
+        if magic != MAGIC || self.0[CHECKSUM].get() != checksum(words) {
+            return Err(OpenError::NotARegion);
+        }
+        Ok(Label {
+            clock: Clock { boot, namespace },
+            file: FileId { device, inode },
+            origin: Origin(origin),
+            incarnation: Incarnation(join(i0, i1)),
+            hash_key: join(k0, k1),
+        })
+    }
+
+    /// The moment from which checks refuse.
+    pub(crate) fn deadline(self) -> &'a Word {
+        &self.0[DEADLINE]
+    }
+
+    /// Why checks refuse, when they do. Only ever an explanation.
+    pub(crate) fn reason(self) -> &'a Word {
+        &self.0[REASON]
+    }
+
+    /// The lowest position whose state is still intact.
+    pub(crate) fn horizon(self) -> &'a Word {
+        &self.0[HORIZON]
+    }
+
+    /// Where the table from ids to records is.
+    pub(crate) fn heads(self, space: Space) -> &'a Word {
+        &self.0[HEADS + space as usize]
+    }
+
+    /// Where the table from names to ids is.
+    pub(crate) fn names(self, space: Space) -> &'a Word {
+        &self.0[NAMES + space as usize]
+    }
+
+    #[inline]
+    pub(crate) fn position(self) -> Result<Position, Damaged> {
+        let word = self.0[POSITION].acquire();
+        let position = Position(word >> GUARD_BITS);
+        if guarded(position) == word { Ok(position) } else { Err(Damaged) }
+    }
+
+    pub(crate) fn publish_position(self, position: Position) {
+        self.0[POSITION].publish(guarded(position));
+    }
+}
+
+#[inline]
+fn guarded(position: Position) -> u64 {
+    let guard = (position.0 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - GUARD_BITS);
+    position.0 << GUARD_BITS | guard
+}
+
+fn checksum(words: [u64; LABEL_WORDS]) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+fn split(bytes: [u8; 16]) -> [u64; 2] {
+    let number = u128::from_le_bytes(bytes);
+    [number as u64, (number >> 64) as u64]
+}
+
+fn join(low: u64, high: u64) -> [u8; 16] {
+    (u128::from(high) << 64 | u128::from(low)).to_le_bytes()
+}

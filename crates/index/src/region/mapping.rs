@@ -1,0 +1,130 @@
+//! Memory as slices of atomic words. This file holds all of the index's `unsafe`.
+//!
+//! A mapping spans every address that a region can have, so it never moves as the file grows.
+//! Touching the part beyond the file's end would raise SIGBUS, so no slice reaches it: the writer
+//! allocates pages before the file's length covers them, and the file never shrinks.
+
+#![expect(unsafe_code, reason = "shared memory has to become a slice somewhere")]
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use memmap2::{Advice, MmapOptions, MmapRaw};
+use rustix::fs::{FallocateFlags, fallocate, fstat};
+use rustix::io::retry_on_intr;
+
+use super::word::Word;
+
+const WORD_BYTES: usize = size_of::<Word>();
+
+/// As many words as an address can count. Only address space is reserved for them.
+const MAX_WORDS: usize = u32::MAX as usize;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+/// A file that only grows, mapped once.
+pub(crate) struct Mapping {
+    file: File,
+    map: MmapRaw,
+    /// How many words the file is known to have. It may have more by now.
+    backed: AtomicUsize,
+}
+
+impl Mapping {
+    pub(crate) fn new(file: File, access: Access) -> io::Result<Self> {
+        let mut options = MmapOptions::new();
+        options.len(MAX_WORDS * WORD_BYTES);
+        let map = match access {
+            Access::Read => options.map_raw_read_only(&file)?,
+            Access::Write => options.map_raw(&file)?,
+        };
+        // A worker's core dump has no business holding everybody's permissions.
+        map.advise(Advice::DontDump).ok();
+        Ok(Self { file, map, backed: AtomicUsize::new(0) })
+    }
+
+    pub(crate) fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// The `count` words from `at` on, if the file has them.
+    #[inline]
+    pub(crate) fn words(&self, at: usize, count: usize) -> Option<&[Word]> {
+        let end = at.checked_add(count)?;
+        if end > self.backed.load(Relaxed) && end > self.measure() {
+            return None;
+        }
+        // SAFETY: the range is inside the mapping, which is page-aligned and lives as long as
+        // `self`, and inside the file. Any bits are a valid `Word`, and all access is atomic.
+        Some(unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast::<Word>().add(at), count) })
+    }
+
+    /// Asks the processor to fetch the word at `at`, so that several cache misses can overlap.
+    #[inline]
+    pub(crate) fn prefetch(&self, at: usize) {
+        let _pointer = self.map.as_ptr().wrapping_add(at.wrapping_mul(WORD_BYTES));
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 has SSE, and a prefetch never faults, whatever the address.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(_pointer.cast());
+        }
+    }
+
+    /// Lengthens the file to `words`. A full file system is an error here, not a signal later.
+    pub(crate) fn grow(&self, words: usize) -> io::Result<()> {
+        if words > MAX_WORDS {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        let start = self.backed.load(Relaxed).min(words) * WORD_BYTES;
+        let length = words * WORD_BYTES - start;
+        let mode = FallocateFlags::empty();
+        retry_on_intr(|| fallocate(&self.file, mode, start as u64, length as u64))?;
+        self.backed.fetch_max(words, Relaxed);
+        // Saves a fault for each page. Kernels before 5.14 decline, and take the faults.
+        self.map.advise_range(Advice::PopulateWrite, start, length).ok();
+        Ok(())
+    }
+
+    #[cold]
+    fn measure(&self) -> usize {
+        let bytes = fstat(&self.file).map_or(0, |status| status.st_size);
+        let words = (usize::try_from(bytes).unwrap_or(0) / WORD_BYTES).min(MAX_WORDS);
+        self.backed.fetch_max(words, Relaxed);
+        words
+    }
+}
+
+/// A flag that the kernel lowers in a forked child, and that costs one load to look at.
+pub(crate) struct UnforkedFlag(MmapRaw);
+
+impl UnforkedFlag {
+    /// A flag that starts out lowered.
+    pub(crate) fn new() -> io::Result<Self> {
+        let page = MmapRaw::from(MmapOptions::new().len(WORD_BYTES).map_anon()?);
+        let advice = rustix::mm::Advice::LinuxWipeOnFork;
+        // SAFETY: the page is ours, and zeroes are a valid value for the one atomic in it.
+        unsafe { rustix::mm::madvise(page.as_mut_ptr().cast(), page.len(), advice)? };
+        Ok(Self(page))
+    }
+
+    pub(crate) fn raise(&self) {
+        self.flag().store(1, Relaxed);
+    }
+
+    #[inline]
+    pub(crate) fn is_raised(&self) -> bool {
+        self.flag().load(Relaxed) == 1
+    }
+
+    #[inline]
+    fn flag(&self) -> &AtomicUsize {
+        // SAFETY: the page is aligned, writable, lives as long as `self`, and has no other use.
+        unsafe { AtomicUsize::from_ptr(self.0.as_mut_ptr().cast()) }
+    }
+}

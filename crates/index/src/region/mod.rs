@@ -1,0 +1,101 @@
+//! A region: one file in shared memory, with a header that says whose it is.
+
+pub(crate) mod clock;
+pub(crate) mod header;
+pub(crate) mod mapping;
+pub(crate) mod place;
+pub(crate) mod word;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+
+use inforce_protocol::{Incarnation, Origin};
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use self::clock::Clock;
+use self::header::{HEADER_WORDS, Header, Label};
+use self::mapping::{Access, Mapping};
+use self::word::Word;
+use crate::error::Damaged;
+use crate::{OpenError, WriteError};
+
+/// A place in a region, counted in words. Zero, which is in the header, stands for none.
+pub(crate) type Address = u32;
+
+/// A mapped region whose label has been checked.
+pub(crate) struct Region {
+    pub(crate) label: Label,
+    pub(crate) mapping: Mapping,
+}
+
+impl Region {
+    /// Makes a region of a new, empty file. Its deadline and its position are zero.
+    pub(crate) fn create(
+        file: File,
+        origin: Origin,
+        incarnation: Incarnation,
+    ) -> Result<Self, WriteError> {
+        let mut hash_key = [0; 16];
+        getrandom(&mut hash_key, GetRandomFlags::empty()).map_err(io::Error::from)?;
+        let clock = Clock::of_this_process()?;
+        let label = Label { clock, file: FileId::of(&file)?, origin, incarnation, hash_key };
+        let region = Self { label, mapping: Mapping::new(file, Access::Write)? };
+        region.grow(HEADER_WORDS)?;
+        region.header()?.initialize(&label);
+        Ok(region)
+    }
+
+    /// Maps a file that some writer made.
+    pub(crate) fn open(file: File, access: Access) -> Result<Self, OpenError> {
+        let this_file = FileId::of(&file)?;
+        let mapping = Mapping::new(file, access)?;
+        let label = Header::of(&mapping).map_err(|Damaged| OpenError::NotARegion)?.label()?;
+        if label.file != this_file {
+            return Err(OpenError::Copy);
+        }
+        Ok(Self { label, mapping })
+    }
+
+    pub(crate) fn header(&self) -> Result<Header<'_>, Damaged> {
+        Header::of(&self.mapping)
+    }
+
+    #[inline]
+    pub(crate) fn words(&self, at: Address, count: usize) -> Result<&[Word], Damaged> {
+        self.mapping.words(at as usize, count).ok_or(Damaged)
+    }
+
+    /// Makes the region `words` long, or says how much room that would take.
+    pub(crate) fn grow(&self, words: usize) -> Result<(), WriteError> {
+        self.mapping.grow(words).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::OutOfMemory => no_room(words),
+            io::ErrorKind::FileTooLarge => WriteError::TooLarge,
+            _ => WriteError::Io(error),
+        })
+    }
+}
+
+/// The error for a region that cannot grow to `words`.
+pub(crate) fn no_room(words: usize) -> WriteError {
+    WriteError::NoRoom { needed_mb: (words as u64 * 8).div_ceil(1_000_000) }
+}
+
+/// Tells a file from its copies, and from a later file of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FileId {
+    pub(crate) device: u64,
+    pub(crate) inode: u64,
+}
+
+impl FileId {
+    fn of(file: &File) -> io::Result<Self> {
+        file.metadata().map(|metadata| Self::from(&metadata))
+    }
+}
+
+impl From<&std::fs::Metadata> for FileId {
+    fn from(metadata: &std::fs::Metadata) -> Self {
+        Self { device: metadata.dev(), inode: metadata.ino() }
+    }
+}

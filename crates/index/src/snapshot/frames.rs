@@ -1,0 +1,138 @@
+//! Cutting a stream of words into frames, each verified before any of it is used.
+//!
+//! A frame is a count, that many words, and a checksum seeded with the previous frame's, so frames
+//! cannot be dropped or swapped either. An empty frame ends the stream.
+
+use std::io::{self, Read, Write};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::WriteError;
+
+type Bytes = [u8; 8];
+
+const MAGIC: Bytes = *b"inforceS";
+
+/// Changes with anything that would make one release misread another's snapshot.
+const FORMAT: u64 = 1;
+
+/// A frame is sent once it has this many words, which still fit in a core's own cache.
+const FULL_WORDS: usize = 1 << 14;
+const MAX_WORDS: usize = 2 * FULL_WORDS;
+
+pub(super) struct FrameWriter<W> {
+    out: W,
+    /// Starts with room for the count.
+    frame: Vec<Bytes>,
+    checksum: u64,
+}
+
+impl<W: Write> FrameWriter<W> {
+    pub(super) fn start(mut out: W) -> io::Result<Self> {
+        out.write_all([MAGIC, FORMAT.to_le_bytes()].as_flattened())?;
+        Ok(Self { out, frame: vec![Bytes::default()], checksum: 0 })
+    }
+
+    /// Adds a few words, all to the same frame.
+    pub(super) fn put(&mut self, words: impl IntoIterator<Item = u64>) -> io::Result<()> {
+        if self.frame.len() > FULL_WORDS {
+            self.send()?;
+        }
+        self.frame.extend(words.into_iter().map(u64::to_le_bytes));
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> io::Result<()> {
+        self.send()?;
+        self.send()?;
+        self.out.flush()
+    }
+
+    fn send(&mut self) -> io::Result<()> {
+        self.frame[0] = (self.frame.len() as u64 - 1).to_le_bytes();
+        self.checksum = xxh3_64_with_seed(self.frame[1..].as_flattened(), self.checksum);
+        self.frame.push(self.checksum.to_le_bytes());
+        self.out.write_all(self.frame.as_flattened())?;
+        self.frame.truncate(1);
+        Ok(())
+    }
+}
+
+pub(super) struct FrameReader<R> {
+    input: R,
+    frame: Vec<Bytes>,
+    taken: usize,
+    checksum: u64,
+}
+
+impl<R: Read> FrameReader<R> {
+    pub(super) fn start(mut input: R) -> Result<Self, WriteError> {
+        let mut preamble = [Bytes::default(); 2];
+        fill(&mut input, &mut preamble)?;
+        if preamble[0] != MAGIC {
+            return Err(WriteError::BadSnapshot("it is not a snapshot"));
+        }
+        if preamble[1] != FORMAT.to_le_bytes() {
+            return Err(WriteError::BadSnapshot("it has the format of another release"));
+        }
+        Ok(Self { input, frame: Vec::new(), taken: 0, checksum: 0 })
+    }
+
+    /// The next word, which may open a frame.
+    #[inline]
+    pub(super) fn word(&mut self) -> Result<u64, WriteError> {
+        if self.taken == self.frame.len() {
+            self.receive()?;
+        }
+        Ok(u64::from_le_bytes(self.take(1)?[0]))
+    }
+
+    /// Words that were put together with the one before them.
+    #[inline]
+    pub(super) fn take(&mut self, count: usize) -> Result<&[Bytes], WriteError> {
+        let Some(words) = self.frame.get(self.taken..self.taken + count) else {
+            return Err(malformed());
+        };
+        self.taken += count;
+        Ok(words)
+    }
+
+    /// Reads to the end of the stream, and counts the words that nobody had taken.
+    pub(super) fn finish(mut self) -> Result<usize, WriteError> {
+        let mut left = 0;
+        while !self.frame.is_empty() {
+            left += self.frame.len() - self.taken;
+            self.receive()?;
+        }
+        Ok(left)
+    }
+
+    fn receive(&mut self) -> Result<(), WriteError> {
+        let mut count = [Bytes::default()];
+        fill(&mut self.input, &mut count)?;
+        let count = u64::from_le_bytes(count[0]);
+        if count > MAX_WORDS as u64 {
+            return Err(malformed());
+        }
+        self.frame.resize(count as usize + 1, Bytes::default());
+        fill(&mut self.input, &mut self.frame)?;
+        let found = self.frame.pop();
+        self.checksum = xxh3_64_with_seed(self.frame.as_flattened(), self.checksum);
+        if found != Some(self.checksum.to_le_bytes()) {
+            return Err(WriteError::BadSnapshot("a checksum does not match"));
+        }
+        self.taken = 0;
+        Ok(())
+    }
+}
+
+pub(super) fn malformed() -> WriteError {
+    WriteError::BadSnapshot("it is malformed")
+}
+
+fn fill(input: &mut impl Read, words: &mut [Bytes]) -> Result<(), WriteError> {
+    input.read_exact(words.as_flattened_mut()).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => WriteError::BadSnapshot("it is cut short"),
+        _ => WriteError::Io(error),
+    })
+}

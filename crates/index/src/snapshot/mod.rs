@@ -1,0 +1,111 @@
+//! Snapshots: the state at one position, as a stream of checksummed frames.
+//!
+//! After a magic word and a format version, the frames carry words:
+//!
+//! | words | hold |
+//! | --- | --- |
+//! | 3 | each space's limit on ids |
+//! | for each space | its records in the order of their ids, and then [`END_OF_SPACE`] |
+//! | for each record | its id, the length of its name and the number of its sets; the name; the sets |
+//! | for each set | its leaves as the region packs them, all but the last marked [`MORE_LEAVES`] |
+//!
+//! Leaves are copied without being unpacked, so both directions run at about the speed of memory.
+//! Nothing in a snapshot depends on the addresses or the hash key of the region that it came from.
+
+mod frames;
+mod load;
+
+use std::io::Write;
+
+use arrayvec::ArrayVec;
+
+use self::frames::FrameWriter;
+pub(crate) use self::load::load;
+use crate::edge::Key;
+use crate::error::Damaged;
+use crate::layout::node::Node;
+use crate::layout::record::Record;
+use crate::layout::set::leaf_for;
+use crate::layout::state::State;
+use crate::region::word::Word;
+use crate::view::IdLimits;
+use crate::write::catalog::LOOKAHEAD;
+use crate::{Id, Relation, Space, WriteError};
+
+const END_OF_SPACE: u64 = u64::MAX;
+const MORE_LEAVES: u64 = 1 << 63;
+
+/// Which relations a snapshot holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Forward,
+    WithReverse,
+}
+
+/// The word that opens a record.
+struct Opening {
+    id: Id,
+    name_length: u16,
+    sets: u16,
+}
+
+impl Opening {
+    fn to_word(&self) -> u64 {
+        u64::from(self.sets) << 48 | u64::from(self.name_length) << 32 | u64::from(self.id.0)
+    }
+
+    fn from_word(word: u64) -> Self {
+        Self { id: Id(word as u32), name_length: (word >> 32) as u16, sets: (word >> 48) as u16 }
+    }
+}
+
+pub(crate) fn write(
+    state: State,
+    id_limits: IdLimits,
+    scope: Scope,
+    out: impl Write,
+) -> Result<(), WriteError> {
+    let mut frames = FrameWriter::start(out)?;
+    frames.put(id_limits.map(u64::from))?;
+    for space in Space::ALL {
+        for id in 0..id_limits[space as usize] {
+            state.heads(space)?.prefetch_record(state.region, Id(id + LOOKAHEAD as u32));
+            if let Some(record) = state.record(space, Id(id))? {
+                write_record(state, Id(id), record, scope, &mut frames)?;
+            }
+        }
+        frames.put([END_OF_SPACE])?;
+    }
+    Ok(frames.finish()?)
+}
+
+fn write_record(
+    state: State,
+    id: Id,
+    record: Record,
+    scope: Scope,
+    frames: &mut FrameWriter<impl Write>,
+) -> Result<(), WriteError> {
+    let mut roots = ArrayVec::<Node, { Relation::ALL.len() }>::new();
+    let mut sets = record.sets();
+    while let Some(root) = sets.next()? {
+        if scope == Scope::WithReverse || root.shape.relation.is_forward() {
+            roots.try_push(root).map_err(|_| Damaged)?;
+        }
+    }
+    if record.name.length == 0 && roots.is_empty() {
+        return Ok(());
+    }
+    let opening = Opening { id, name_length: record.name.length as u16, sets: roots.len() as u16 };
+    frames.put([opening.to_word()].into_iter().chain(record.name.words()))?;
+    for root in roots {
+        let mut next = Some(Key::FIRST);
+        while let Some(first) = next {
+            let leaf;
+            (leaf, next) = leaf_for(state.region, root, first)?;
+            let shape = leaf.shape.to_word() | next.map_or(0, |_| MORE_LEAVES);
+            frames.put([shape].into_iter().chain(leaf.payload.iter().map(Word::get)))?;
+        }
+    }
+    Ok(())
+}

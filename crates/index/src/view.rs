@@ -1,0 +1,177 @@
+//! The state as the writer's own process sees it: by ids, at a position that holds still.
+
+use std::collections::HashMap;
+use std::fmt::Debug;
+use std::io::Write;
+use std::iter::successors;
+use std::sync::Arc;
+
+use inforce_protocol::Position;
+
+use crate::decide::{self, Reached};
+use crate::edge::Key;
+use crate::layout::record::Record;
+use crate::layout::state::State;
+use crate::region::Region;
+use crate::snapshot::{self, Scope};
+use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteError};
+
+/// For each space, a number above every id that has been used.
+pub(crate) type IdLimits = [u32; Space::ALL.len()];
+
+/// The state at one position, kept intact while the writer goes on.
+///
+/// The writer reuses no memory that the position needs, so a region grows while it is pinned.
+#[derive(Clone)]
+pub struct Pinned {
+    pub(crate) region: Arc<Region>,
+    /// The writer holds a clone, and so can tell when the last pin is gone.
+    pub(crate) position: Arc<Position>,
+    pub(crate) id_limits: IdLimits,
+}
+
+impl Pinned {
+    /// The position that is pinned.
+    pub fn position(&self) -> Position {
+        *self.position
+    }
+
+    /// Reads the pinned state.
+    pub fn view(&self) -> View<'_> {
+        View::new(&self.region, *self.position, self.id_limits)
+    }
+
+    /// Writes what a cache needs, for [`Writer::load`](crate::Writer::load).
+    pub fn write_snapshot(&self, out: impl Write) -> Result<(), WriteError> {
+        snapshot::write(self.view().state, self.id_limits, Scope::Forward, out)
+    }
+
+    /// Writes what a node needs: the same, and the reverse edges.
+    pub fn write_snapshot_with_reverse(&self, out: impl Write) -> Result<(), WriteError> {
+        snapshot::write(self.view().state, self.id_limits, Scope::WithReverse, out)
+    }
+}
+
+/// Reads a state that no writer can change or reuse meanwhile.
+///
+/// # Panics
+/// Every method panics on a damaged region. Views serve nodes, whose regions are private memory,
+/// and a node whose memory is corrupt must stop.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    state: State<'a>,
+    id_limits: IdLimits,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn new(region: &'a Region, position: Position, id_limits: IdLimits) -> Self {
+        Self { state: intact(State::at(region, position)), id_limits }
+    }
+
+    /// The position of the state.
+    pub fn position(self) -> Position {
+        self.state.position
+    }
+
+    /// A number above every id that the space has used.
+    pub fn id_limit(self, space: Space) -> u32 {
+        self.id_limits[space as usize]
+    }
+
+    /// The id that has this name.
+    pub fn id(self, space: Space, name: &str) -> Option<Id> {
+        intact(self.state.find(space, name.as_bytes())).map(|(id, _)| id)
+    }
+
+    /// The name that this id has.
+    pub fn name(self, space: Space, id: Id) -> Option<String> {
+        let name = self.record(space, id)?.name;
+        (name.length > 0).then(|| intact(String::from_utf8(name.to_vec())))
+    }
+
+    /// Whether no edge leaves the id, forward or reverse.
+    pub fn is_bare(self, space: Space, id: Id) -> bool {
+        self.record(space, id).is_none_or(|record| intact(record.sets().next()).is_none())
+    }
+
+    /// Whether the edge exists.
+    pub fn contains(self, edge: Edge) -> bool {
+        self.edges_from(edge).next() == Some(edge)
+    }
+
+    /// The edges of one relation that leave `from`, in order.
+    pub fn edges(self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> + use<'a> {
+        self.edges_from(Edge::with_key(relation, from, Key::FIRST))
+    }
+
+    /// The same, starting at `first` or, if that does not exist, the next edge of its set.
+    pub fn edges_from(self, first: Edge) -> impl Iterator<Item = Edge> + use<'a> {
+        let Edge { relation, from, .. } = first;
+        let record = self.record(relation.space(), from);
+        let mut keys = record.and_then(|it| intact(self.state.keys(it, relation, first.key())));
+        std::iter::from_fn(move || intact(keys.as_mut()?.next()))
+            .map(move |key| Edge::with_key(relation, from, key))
+    }
+
+    /// Every edge of one relation, in order.
+    pub fn all_edges(self, relation: Relation) -> impl Iterator<Item = Edge> + use<'a> {
+        (0..self.id_limit(relation.space())).flat_map(move |id| self.edges(relation, Id(id)))
+    }
+
+    /// What a check would answer, and why. It runs the very code that workers run.
+    pub fn decide(self, subject: Id, action: Id, resource: Id) -> Result<Verdict, WalkTooLong> {
+        let with_record = |space, id| Some((id, self.record(space, id)?));
+        match (
+            with_record(Space::Subject, subject),
+            with_record(Space::Action, action),
+            with_record(Space::Resource, resource),
+        ) {
+            (Some(s), Some(a), Some(r)) => bounded(decide::decide(self.state, [s, a, r])),
+            _ => Ok(Verdict::NotGranted),
+        }
+    }
+
+    /// `from` and all that a check reaches from it along `Groups`, `Roles` or `Parents`, nearest
+    /// first.
+    pub fn reach(self, relation: Relation, from: Id) -> Result<Vec<Id>, WalkTooLong> {
+        let Some(record) = self.record(relation.space(), from) else { return Ok(vec![from]) };
+        let mut reached = Reached::new();
+        bounded(decide::walk(self.state, relation, (from, record), &mut reached, |_, _| Ok(())))?;
+        Ok(reached.to_vec())
+    }
+
+    /// A shortest way from `from` to `to` along the same relations, with both ends.
+    pub fn path(
+        self,
+        relation: Relation,
+        from: Id,
+        to: Id,
+    ) -> Result<Option<Vec<Id>>, WalkTooLong> {
+        let mut came_from = HashMap::from([(from, None)]);
+        for id in self.reach(relation, from)? {
+            for edge in self.edges(relation, id) {
+                came_from.entry(edge.to).or_insert(Some(id));
+            }
+        }
+        Ok(came_from.contains_key(&to).then(|| {
+            let mut path: Vec<_> = successors(Some(to), |id| came_from[id]).collect();
+            path.reverse();
+            path
+        }))
+    }
+
+    fn record(self, space: Space, id: Id) -> Option<Record<'a>> {
+        intact(self.state.record(space, id))
+    }
+}
+
+fn intact<T>(read: Result<T, impl Debug>) -> T {
+    read.expect("the index in this process's memory is damaged")
+}
+
+fn bounded<T>(walked: Result<T, ReadError>) -> Result<T, WalkTooLong> {
+    match walked {
+        Err(ReadError::WalkTooLong(error)) => Err(error),
+        other => Ok(intact(other)),
+    }
+}

@@ -1,0 +1,120 @@
+//! The writer's side of a region: what it knows that readers need not, and how it changes records.
+
+mod bitmap;
+pub(crate) mod catalog;
+pub(crate) mod heap;
+mod record;
+pub(crate) mod tree;
+
+use std::collections::VecDeque;
+
+use inforce_protocol::Position;
+
+use self::catalog::Catalog;
+use self::heap::Heap;
+use self::record::Rewriter;
+use self::tree::Levels;
+use crate::changes::Changes;
+use crate::layout::tables::{Extent, Hint};
+use crate::region::Region;
+use crate::region::word::before_reuse;
+use crate::view::IdLimits;
+use crate::{Space, WriteError};
+
+/// What a batch replaced is left alone for this many batches, so that only a reader that was
+/// stopped ever has to read again.
+const GRACE_BATCHES: usize = 64;
+/// Unless that would keep more than this: large batches are slow, and so are grace enough.
+const GRACE_WORDS: usize = 1 << 16;
+
+/// What one batch made useless to readers at its position and later.
+#[derive(Default)]
+pub(crate) struct Garbage {
+    position: Position,
+    extents: Vec<Extent>,
+    hints: Vec<(Space, Hint)>,
+    words: usize,
+}
+
+impl Garbage {
+    fn retire(&mut self, extent: Extent) {
+        self.extents.push(extent);
+        self.words += extent.words as usize;
+    }
+}
+
+/// The writer's private bookkeeping.
+pub(crate) struct Store {
+    pub(crate) heap: Heap,
+    pub(crate) catalogs: [Catalog; Space::ALL.len()],
+    /// Oldest first.
+    garbage: VecDeque<Garbage>,
+    garbage_words: usize,
+    /// Scratch space, kept so that a small batch need not allocate it.
+    body: Vec<u64>,
+    levels: Levels,
+}
+
+impl Store {
+    pub(crate) fn new() -> Self {
+        Self {
+            heap: Heap::new(),
+            catalogs: Space::ALL.map(Catalog::new),
+            garbage: VecDeque::new(),
+            garbage_words: 0,
+            body: Vec::new(),
+            levels: Levels::default(),
+        }
+    }
+
+    pub(crate) fn id_limits(&self) -> IdLimits {
+        self.catalogs.each_ref().map(Catalog::id_limit)
+    }
+
+    /// Writes the records of `position`. Readers ignore them until it is published.
+    pub(crate) fn apply(
+        &mut self,
+        region: &Region,
+        changes: &Changes,
+        position: Position,
+    ) -> Result<(), WriteError> {
+        let mut garbage = Garbage { position, ..Garbage::default() };
+        let mut batch = Batch { region, heap: &mut self.heap, garbage: &mut garbage };
+        for catalog in &mut self.catalogs {
+            let (body, levels) = (&mut self.body, &mut self.levels);
+            Rewriter { batch: &mut batch, catalog, changes, body, levels }.rewrite_space()?;
+        }
+        if garbage.words > 0 {
+            self.garbage_words += garbage.words;
+            self.garbage.push_back(garbage);
+        }
+        Ok(())
+    }
+
+    /// Frees the garbage whose grace is over, except what the state at `oldest_needed` uses.
+    pub(crate) fn reclaim(
+        &mut self,
+        region: &Region,
+        oldest_needed: Position,
+    ) -> Result<(), WriteError> {
+        while (self.garbage.len() > GRACE_BATCHES || self.garbage_words > GRACE_WORDS)
+            && let Some(garbage) = self.garbage.pop_front_if(|it| it.position <= oldest_needed)
+        {
+            region.header()?.horizon().publish(garbage.position.0);
+            before_reuse();
+            self.garbage_words -= garbage.words;
+            garbage.extents.into_iter().for_each(|extent| self.heap.free(extent));
+            for (space, hint) in garbage.hints {
+                self.catalogs[space as usize].remove_hint(region, hint)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A batch under way: where it writes, and what it has replaced so far.
+pub(crate) struct Batch<'a> {
+    pub(crate) region: &'a Region,
+    pub(crate) heap: &'a mut Heap,
+    pub(crate) garbage: &'a mut Garbage,
+}

@@ -1,0 +1,114 @@
+//! Rewriting the records that a batch touches, each of them once.
+
+use super::Batch;
+use super::catalog::{Catalog, LOOKAHEAD};
+use super::tree::{Levels, Tree};
+use crate::changes::{Change, Changes, Part};
+use crate::layout::block::Kind;
+use crate::layout::record::{self, Record, Sets, StoredName, name_words};
+use crate::layout::tables::{Extent, Hash, Heads, Hint};
+use crate::region::Address;
+use crate::{Id, WriteError};
+
+/// Applies a batch to one space.
+pub(super) struct Rewriter<'a, 'b> {
+    pub(super) batch: &'a mut Batch<'b>,
+    pub(super) catalog: &'a mut Catalog,
+    pub(super) changes: &'a Changes<'a>,
+    /// The record that is being put together.
+    pub(super) body: &'a mut Vec<u64>,
+    pub(super) levels: &'a mut Levels,
+}
+
+impl<'b> Rewriter<'_, 'b> {
+    pub(super) fn rewrite_space(mut self) -> Result<(), WriteError> {
+        let changes = self.changes.of(self.catalog.space);
+        let Some(last) = changes.last() else { return Ok(()) };
+        let heads = self.catalog.heads(self.batch, last.owner.0 + 1)?;
+        let region = self.batch.region;
+        let by_owner = changes.chunk_by(|a, b| a.owner == b.owner);
+        // A record takes two cache misses, so two scouts run ahead, one for each.
+        let mut far = by_owner.clone().map(|changes| changes[0].owner);
+        let mut near = far.clone();
+        far.by_ref().take(2 * LOOKAHEAD).for_each(|id| heads.prefetch(region, id));
+        near.by_ref().take(LOOKAHEAD).for_each(|id| heads.prefetch_record(region, id));
+        let mut hints = Vec::new();
+        for changes in by_owner {
+            far.next().inspect(|&id| heads.prefetch(region, id));
+            near.next().inspect(|&id| heads.prefetch_record(region, id));
+            hints.extend(self.rewrite_record(heads, changes)?);
+        }
+        self.catalog.add_hints(self.batch, &hints)
+    }
+
+    /// Replaces the record that all of `changes` are about. Gives the hint for a new name.
+    fn rewrite_record(
+        &mut self,
+        heads: Heads,
+        mut changes: &[Change],
+    ) -> Result<Option<Hint>, WriteError> {
+        let (region, space, id) = (self.batch.region, self.catalog.space, changes[0].owner);
+        let previous = heads.get(id);
+        let (mut old_name, mut old_sets) = (StoredName::default(), Sets::default());
+        if previous != 0 {
+            let old = Record::read(region, previous, space, id)?;
+            self.batch.garbage.retire(Extent { at: previous, words: old.size as u32 });
+            (old_name, old_sets) = (old.name, old.sets());
+        }
+        let mut new_name = None;
+        if let [change @ Change { part: Part::Name, .. }, rest @ ..] = changes {
+            new_name = Some(self.changes.name(change)).filter(|name| !old_name.equals(name));
+            changes = rest;
+        }
+        let hint = self.write_name(id, previous, old_name, new_name);
+        self.write_sets(old_sets, changes)?;
+        let at = self.batch.heap.put(region, Kind::Record(space, id), self.body)?;
+        heads.words[id.0 as usize].publish(u64::from(at));
+        Ok(hint)
+    }
+
+    fn write_name(
+        &mut self,
+        id: Id,
+        previous: Address,
+        old: StoredName,
+        new: Option<&[u8]>,
+    ) -> Option<Hint> {
+        let length = new.map_or(old.length, <[u8]>::len);
+        record::begin(self.body, self.batch.garbage.position, previous, length);
+        let Some(new) = new else {
+            self.body.extend(old.words());
+            return None;
+        };
+        self.body.extend(name_words(new));
+        let hint = |name: &[u8]| Hint::new(Hash::of(self.batch.region, name), id);
+        if old.length > 0 {
+            self.batch.garbage.hints.push((self.catalog.space, hint(&old.to_vec())));
+        }
+        (!new.is_empty()).then(|| hint(new))
+    }
+
+    /// Merges the old sets with the changes to them. Both are in the order of their relations.
+    fn write_sets(&mut self, mut old: Sets<'b>, changes: &[Change]) -> Result<(), WriteError> {
+        let mut next = old.next()?;
+        for changes in changes.chunk_by(|a, b| a.part == b.part) {
+            let Part::Set(relation) = changes[0].part else { return Err(WriteError::BadDelta) };
+            let mut root = None;
+            while let Some(set) = next.filter(|set| set.shape.relation <= relation) {
+                if set.shape.relation == relation {
+                    root = Some(set);
+                } else {
+                    set.copy_to(self.body);
+                }
+                next = old.next()?;
+            }
+            let tree = Tree { batch: self.batch, levels: self.levels, relation };
+            tree.rewrite(root, changes, self.body)?;
+        }
+        while let Some(set) = next {
+            set.copy_to(self.body);
+            next = old.next()?;
+        }
+        Ok(())
+    }
+}

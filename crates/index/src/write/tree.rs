@@ -1,0 +1,159 @@
+//! Changing a set by copying only the nodes that change, and the paths down to them.
+//!
+//! The entries of changed nodes are poured into one list for each height, and cut into new nodes
+//! when an unchanged node interrupts them. Splitting, merging and a change of height all come from
+//! that one step.
+
+use super::Batch;
+use crate::changes::Change;
+use crate::layout::block::{self, Kind};
+use crate::layout::node::{self, Entry, Node, capacity};
+use crate::layout::set;
+use crate::layout::tables::Extent;
+use crate::{Relation, WriteError};
+
+/// Fewer entries than this fraction of a node take in their neighbour instead of standing alone.
+const MIN_FILL_DIVISOR: usize = 4;
+
+/// For each height, the entries that are not in a node yet. All are empty between sets.
+#[derive(Default)]
+pub(crate) struct Levels {
+    loose: Vec<Vec<Entry>>,
+    /// The node that is being put together.
+    body: Vec<u64>,
+}
+
+impl Levels {
+    fn at(&mut self, height: u8) -> &mut Vec<Entry> {
+        let height = usize::from(height);
+        if self.loose.len() <= height {
+            self.loose.resize_with(height + 1, Vec::new);
+        }
+        &mut self.loose[height]
+    }
+}
+
+/// One set, while it is being written.
+pub(crate) struct Tree<'a, 'b> {
+    pub(crate) batch: &'a mut Batch<'b>,
+    pub(crate) levels: &'a mut Levels,
+    pub(crate) relation: Relation,
+}
+
+impl<'b> Tree<'_, 'b> {
+    /// Applies `changes` to the set under `root`, and appends the new root unless the set is empty.
+    pub(super) fn rewrite(
+        mut self,
+        root: Option<Node<'b>>,
+        changes: &[Change],
+        out: &mut Vec<u64>,
+    ) -> Result<(), WriteError> {
+        match root {
+            Some(root) => self.pour(root, changes)?,
+            None => merge(std::iter::empty(), changes, self.levels.at(0)),
+        }
+        self.finish(root.map_or(0, |root| root.shape.height), out)
+    }
+
+    /// Builds a set over leaves that are already in the region, and appends its root.
+    pub(crate) fn build(self, leaves: &[Entry], out: &mut Vec<u64>) -> Result<(), WriteError> {
+        self.levels.at(1).extend_from_slice(leaves);
+        self.finish(1, out)
+    }
+
+    /// Adds what `node` holds after `changes` to the loose entries of its height.
+    fn pour(&mut self, node: Node<'b>, mut changes: &[Change]) -> Result<(), WriteError> {
+        let height = node.shape.height;
+        let Some(below) = height.checked_sub(1) else {
+            merge(node.entries(), changes, self.levels.at(0));
+            return Ok(());
+        };
+        for nth in 0..node.len() {
+            let bound = (nth + 1 < node.len()).then(|| node.key(nth + 1));
+            let count = match (bound, changes.first()) {
+                (Some(bound), Some(first)) if first.key >= bound => 0,
+                (Some(bound), _) => changes.partition_point(|change| change.key < bound),
+                (None, _) => changes.len(),
+            };
+            let (own, later) = changes.split_at(count);
+            changes = later;
+            let too_few = 1..capacity(below) / MIN_FILL_DIVISOR;
+            if own.is_empty() && !too_few.contains(&self.levels.at(below).len()) {
+                self.cut(below)?;
+                self.levels.at(height).push(node.entry(nth));
+            } else {
+                let child = self.retire(node.entry(nth), height)?;
+                self.pour(child, own)?;
+            }
+        }
+        self.cut(below)
+    }
+
+    /// Cuts the loose entries of `height` into even nodes, which become loose entries above.
+    fn cut(&mut self, height: u8) -> Result<(), WriteError> {
+        if self.levels.at(height).is_empty() {
+            return Ok(());
+        }
+        let mut loose = std::mem::take(self.levels.at(height));
+        let nodes = loose.len().div_ceil(capacity(height));
+        for nth in 0..nodes {
+            let entries = &loose[nth * loose.len() / nodes..(nth + 1) * loose.len() / nodes];
+            self.levels.body.clear();
+            node::encode(self.relation, height, entries, &mut self.levels.body);
+            let child = self.batch.heap.put(self.batch.region, Kind::Node, &self.levels.body)?;
+            self.levels.at(height + 1).push(Entry { key: entries[0].key, child });
+        }
+        loose.clear();
+        *self.levels.at(height) = loose;
+        Ok(())
+    }
+
+    /// Makes a root of the loose entries of `height`, at whatever height suits their number.
+    fn finish(mut self, mut height: u8, out: &mut Vec<u64>) -> Result<(), WriteError> {
+        while self.levels.at(height).len() > capacity(height) {
+            self.cut(height)?;
+            height += 1;
+        }
+        while height > 0
+            && let [only] = self.levels.at(height)[..]
+        {
+            self.levels.at(height).clear();
+            let child = self.retire(only, height)?;
+            height -= 1;
+            self.levels.at(height).extend(child.entries());
+        }
+        let loose = self.levels.at(height);
+        if !loose.is_empty() {
+            node::encode(self.relation, height, loose, out);
+            loose.clear();
+        }
+        Ok(())
+    }
+
+    /// Reads the child of an entry at `height` for the last time.
+    fn retire(&mut self, entry: Entry, height: u8) -> Result<Node<'b>, WriteError> {
+        let child = set::child(self.batch.region, entry.child, height)?;
+        let words = block::size(1 + child.payload.len()) as u32;
+        self.batch.garbage.retire(Extent { at: entry.child, words });
+        Ok(child)
+    }
+}
+
+/// Appends the keys of a leaf as they are after `changes`.
+fn merge(old: impl Iterator<Item = Entry>, mut changes: &[Change], out: &mut Vec<Entry>) {
+    let added = |change: &Change| change.present.then_some(Entry { key: change.key, child: 0 });
+    for entry in old {
+        let mut replaced = false;
+        while let [change, later @ ..] = changes
+            && change.key <= entry.key
+        {
+            out.extend(added(change));
+            replaced = change.key == entry.key;
+            changes = later;
+        }
+        if !replaced {
+            out.push(entry);
+        }
+    }
+    out.extend(changes.iter().filter_map(added));
+}

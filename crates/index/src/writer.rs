@@ -1,0 +1,178 @@
+//! The one writer of a region, and the order in which it makes things visible.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use inforce_protocol::{Incarnation, Origin, Position};
+
+use crate::changes::Changes;
+use crate::region::header::MAX_POSITION;
+use crate::region::word::before_reporting;
+use crate::region::{Region, place};
+use crate::write::Store;
+use crate::{Delta, Gate, Pinned, Reader, View, WriteError, snapshot};
+
+/// Writes a region that no other writer has written or ever will (C6).
+pub struct Writer {
+    region: Arc<Region>,
+    store: Store,
+    gate: Gate,
+    reader: Reader,
+    /// Where the region is to be installed, until it has been.
+    place: Mutex<Option<PathBuf>>,
+    position: Position,
+    /// The positions that are or were pinned, oldest first.
+    pins: Mutex<Vec<Arc<Position>>>,
+    condition: Condition,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Condition {
+    New,
+    Sound,
+    /// A batch is under way or has failed, and left records that must never be published.
+    Poisoned,
+}
+
+impl Writer {
+    /// Starts an empty region at position zero, which refuses checks until its gate is opened.
+    ///
+    /// With a `place`, the region is a file that [`install`](Self::install) puts there. Without, it
+    /// is memory that only this process and its forks can reach.
+    pub fn create(
+        place: Option<&Path>,
+        origin: Origin,
+        incarnation: Incarnation,
+    ) -> Result<Self, WriteError> {
+        let region = Arc::new(Region::create(place::new_file(place)?, origin, incarnation)?);
+        Ok(Self {
+            store: Store::new(),
+            gate: Gate::new(Arc::clone(&region))?,
+            reader: Reader::new(Arc::clone(&region))?,
+            region,
+            place: Mutex::new(place.map(Path::to_owned)),
+            position: Position::ZERO,
+            pins: Mutex::default(),
+            condition: Condition::New,
+        })
+    }
+
+    /// Fills a new region from a snapshot of the state at `position`.
+    ///
+    /// It reads exactly the bytes that were written, so other data may follow them.
+    pub fn load(&mut self, snapshot: impl Read, position: Position) -> Result<(), WriteError> {
+        if self.condition != Condition::New {
+            return Err(WriteError::NotNew);
+        }
+        self.publish(position, |store, region| snapshot::load(store, region, position, snapshot))
+    }
+
+    /// Applies an encoded [`Delta`] whose range ends at `position` and starts no later than here.
+    ///
+    /// Workers see all of it or none, and all of it by the time this returns (C4).
+    pub fn apply(&mut self, encoded: &[u8], position: Position) -> Result<(), WriteError> {
+        self.advance(&Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
+    }
+
+    /// Applies a delta of forward edges, and keeps the reverse of each, as a node does.
+    pub fn apply_with_reverse(
+        &mut self,
+        delta: &Delta,
+        position: Position,
+    ) -> Result<(), WriteError> {
+        self.advance(&Changes::with_reverse(delta).ok_or(WriteError::BadDelta)?, position)
+    }
+
+    /// Puts the region where workers look for it, unless it is there already or has no place.
+    ///
+    /// Workers move to it when the region that they have refuses. Close that one before reporting
+    /// anything that it lacks (C6).
+    pub fn install(&self) -> Result<(), WriteError> {
+        self.refuse_if_forked()?;
+        let mut place = self.place.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(place) = &*place {
+            place::install(self.region.mapping.file(), place)?;
+        }
+        *place = None;
+        Ok(())
+    }
+
+    /// The last position that was published.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The size of the region.
+    pub fn bytes(&self) -> u64 {
+        self.store.heap.words() as u64 * 8
+    }
+
+    /// Reads the state at the last position that was published.
+    pub fn view(&self) -> View<'_> {
+        View::new(&self.region, self.position, self.store.id_limits())
+    }
+
+    /// Keeps the present state readable from any thread. It copies nothing.
+    pub fn pin(&self) -> Pinned {
+        let position = Arc::new(self.position);
+        self.pins.lock().unwrap_or_else(PoisonError::into_inner).push(Arc::clone(&position));
+        Pinned { region: Arc::clone(&self.region), position, id_limits: self.store.id_limits() }
+    }
+
+    /// The handle that sets this region's deadline.
+    pub fn gate(&self) -> Gate {
+        self.gate.clone()
+    }
+
+    /// A reader of this region, for checks within this process.
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    fn advance(&mut self, changes: &Changes, position: Position) -> Result<(), WriteError> {
+        if position < self.position {
+            return Err(WriteError::Backwards { published: self.position, asked: position });
+        }
+        if position == self.position {
+            return Ok(());
+        }
+        let oldest_needed = self.oldest_pin().unwrap_or(self.position);
+        self.publish(position, |store, region| {
+            store.reclaim(region, oldest_needed)?;
+            store.apply(region, changes, position)
+        })
+    }
+
+    /// Writes a batch where no reader looks yet, and then shows it to all of them at once.
+    fn publish(
+        &mut self,
+        position: Position,
+        write: impl FnOnce(&mut Store, &Region) -> Result<(), WriteError>,
+    ) -> Result<(), WriteError> {
+        self.refuse_if_forked()?;
+        if position > MAX_POSITION {
+            return Err(WriteError::TooLarge);
+        }
+        if std::mem::replace(&mut self.condition, Condition::Poisoned) == Condition::Poisoned {
+            return Err(WriteError::Poisoned);
+        }
+        write(&mut self.store, &self.region)?;
+        self.region.header()?.publish_position(position);
+        before_reporting();
+        self.position = position;
+        self.condition = Condition::Sound;
+        Ok(())
+    }
+
+    fn oldest_pin(&mut self) -> Option<Position> {
+        let pins = self.pins.get_mut().unwrap_or_else(PoisonError::into_inner);
+        // Unlike a look at the count, `get_mut` orders a dropped pin's reads before our reuse.
+        pins.retain_mut(|pin| Arc::get_mut(pin).is_none());
+        pins.first().map(|pin| **pin)
+    }
+
+    fn refuse_if_forked(&self) -> Result<(), WriteError> {
+        if self.gate.is_forked() { Err(WriteError::Forked) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,120 @@
+//! The ways in which a check gives no answer. None of them is a denial.
+
+use inforce_index::{MAX_NAME_BYTES, OpenError, Question, ReadError, Reason, WalkTooLong};
+use inforce_protocol::Position;
+
+/// Why a check was neither allowed nor denied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckError {
+    /// The cache cannot prove that it is current. Try again, here or on another server.
+    #[error("refused: {0}")]
+    NotCurrent(#[from] Refusal),
+    /// The question is malformed. Asking again will not help.
+    #[error(transparent)]
+    BadName(#[from] BadName),
+    /// The permissions are nested beyond the bounds. Only an administrator can help.
+    #[error(transparent)]
+    WalkTooLong(#[from] WalkTooLong),
+}
+
+impl CheckError {
+    /// Whether the same check may succeed later or elsewhere.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NotCurrent(_))
+    }
+}
+
+impl From<ReadError> for CheckError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Lapsed(reason) => Refusal::Lapsed(reason).into(),
+            ReadError::ForeignClock => Refusal::ForeignClock.into(),
+            ReadError::Damaged => Refusal::Damaged.into(),
+            ReadError::Overtaken => Refusal::Overtaken.into(),
+            ReadError::WalkTooLong(error) => error.into(),
+        }
+    }
+}
+
+/// Why a cache cannot prove that it is current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// There is no cache yet.
+    #[error("there is no cache yet: is the agent running?")]
+    NoCache,
+    /// There is a file at the cache's path, but this process cannot use it.
+    #[error("the cache cannot be opened: {0}")]
+    Unreadable(OpenError),
+    /// The cache holds no usable leases from a majority of nodes (K1).
+    #[error("{0}")]
+    Lapsed(Reason),
+    /// The cache has not reached the token, or a position that this handle answered from (K2).
+    #[error("the cache is at position {position}, and this check needs {needed}")]
+    Behind {
+        /// Where the cache is.
+        position: Position,
+        /// Where it has to be.
+        needed: Position,
+    },
+    /// The token comes from another log than the one that the cache follows (H1).
+    #[error("the token comes from another cluster, or from before a restore")]
+    OtherOrigin,
+    /// The cache's deadline is on a clock that this process does not have (K3).
+    #[error("the cache was written in another boot or time namespace")]
+    ForeignClock,
+    /// The cache does not pass its checksums.
+    #[error("the cache is damaged: restart the agent")]
+    Damaged,
+    /// This process was stopped in the middle of every attempt to read.
+    #[error("the cache changed faster than this process could read it")]
+    Overtaken,
+}
+
+impl Refusal {
+    /// A short name that will not change, for metrics and for other languages.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NoCache => "no_cache",
+            Self::Unreadable(_) => "unreadable",
+            Self::Lapsed(Reason::Starting) => "starting",
+            Self::Lapsed(Reason::Loading) => "loading",
+            Self::Lapsed(Reason::CatchingUp) => "catching_up",
+            Self::Lapsed(Reason::NoMajority) => "no_majority",
+            Self::Lapsed(Reason::Fenced) => "fenced",
+            Self::Lapsed(Reason::Closed) => "closed",
+            Self::Behind { .. } => "behind",
+            Self::OtherOrigin => "other_origin",
+            Self::ForeignClock => "foreign_clock",
+            Self::Damaged => "damaged",
+            Self::Overtaken => "overtaken",
+        }
+    }
+}
+
+impl From<OpenError> for Refusal {
+    fn from(error: OpenError) -> Self {
+        match error {
+            OpenError::Io(std::io::ErrorKind::NotFound) => Self::NoCache,
+            other => Self::Unreadable(other),
+        }
+    }
+}
+
+/// A string that no subject, action or resource can be named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the {field} must be 1 to {MAX_NAME_BYTES} bytes with no NUL")]
+pub struct BadName {
+    /// `"subject"`, `"action"` or `"resource"`.
+    pub field: &'static str,
+}
+
+#[inline]
+pub(crate) fn validate(question: &Question) -> Result<(), BadName> {
+    let Question { subject, action, resource } = *question;
+    for (field, name) in [("subject", subject), ("action", action), ("resource", resource)] {
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.as_bytes().contains(&0) {
+            return Err(BadName { field });
+        }
+    }
+    Ok(())
+}

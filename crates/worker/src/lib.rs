@@ -1,0 +1,24 @@
+//! Permission checks for a worker: a local call that is either current or refuses.
+//!
+//! ```no_run
+//! use inforce_worker::{Cache, CheckError};
+//!
+//! let cache = Cache::open("/dev/shm/inforce/cache");
+//! match cache.check("ana", "read", "ward/4") {
+//!     Ok(decision) if decision.allowed => println!("allowed"),
+//!     Ok(_) => println!("denied"),
+//!     Err(CheckError::NotCurrent(why)) => println!("try again, or on another server: {why}"),
+//!     Err(error) => println!("this question has no answer: {error}"),
+//! }
+//! ```
+//!
+//! A check that starts after a change was acknowledged reflects that change, or is refused. It
+//! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
+
+mod cache;
+mod error;
+
+pub use cache::{Cache, Decision, Demand};
+pub use error::{BadName, CheckError, Refusal};
+pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason, WalkTooLong};
+pub use inforce_protocol::{Position, Token};
