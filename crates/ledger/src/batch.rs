@@ -1,0 +1,177 @@
+//! Turns the changes of one position, in order, into the delta that they add up to.
+//!
+//! Each change becomes steps that assign to single edges. The last step on an edge wins, and only
+//! those that differ from the state reach the delta.
+
+use foldhash::HashMap;
+use inforce_index::{Delta, Edge, Id, Relation, Space, View};
+
+use crate::expiries::Expiries;
+use crate::names::{Names, mentioned_by};
+use crate::request::{Op, Triple};
+
+pub(crate) struct Batch<'a> {
+    /// The state before the batch.
+    view: View<'a>,
+    names: &'a mut Names,
+    /// Names that the state does not have yet.
+    fresh: HashMap<(Space, &'a str), Id>,
+    steps: Vec<Step>,
+    /// For each owner of edges, how many steps came before it was last emptied.
+    emptied: HashMap<Owner, usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Step {
+    edge: Edge,
+    outcome: Presence,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Absent,
+    Present,
+    Until(u64),
+}
+
+/// What one change can empty: all that a subject holds, or all that a role includes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Owner {
+    Subject(Id),
+    Role(Id),
+}
+
+impl<'a> Batch<'a> {
+    pub(crate) fn new(view: View<'a>, names: &'a mut Names) -> Self {
+        let (fresh, steps, emptied) = Default::default();
+        Self { view, names, fresh, steps, emptied }
+    }
+
+    /// Adds a change that the leader appended at `unix_ms`.
+    pub(crate) fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
+        use Presence::{Absent, Present, Until};
+        match *op {
+            Op::Grant { grant, expires_unix_ms: None } => self.grant(grant, Present),
+            Op::Grant { grant, expires_unix_ms: Some(time) } => {
+                self.grant(grant, if time > unix_ms { Until(time) } else { Absent });
+            }
+            Op::Revoke { grant } => self.grant(grant, Absent),
+            Op::RevokeAll { subject } => self.revoke_all(subject),
+            Op::Suspend { subject } => self.suspension(subject, Present),
+            Op::Resume { subject } => self.suspension(subject, Absent),
+            Op::Join { subject, group } => self.membership(subject, group, Present),
+            Op::Leave { subject, group } => self.membership(subject, group, Absent),
+            Op::DefineRole { role, ref actions } => self.define_role(role, actions),
+            Op::SetParent { resource, parent } => self.parent(resource, parent, Present),
+            Op::UnsetParent { resource, parent } => self.parent(resource, parent, Absent),
+        }
+    }
+
+    pub(crate) fn remove(&mut self, edge: Edge) {
+        self.steps.push(Step { edge, outcome: Presence::Absent });
+    }
+
+    /// Settles the expiries and the ids, and returns what the index must apply.
+    pub(crate) fn finish(mut self, expiries: &mut Expiries) -> Delta {
+        let mut delta = Delta::default();
+        let mut removed = Vec::new();
+        for Step { edge, outcome } in self.last_steps() {
+            expiries.set(edge, if let Presence::Until(time) = outcome { Some(time) } else { None });
+            let present = outcome != Presence::Absent;
+            if present != self.view.contains(edge) {
+                delta.set_edge(edge, present);
+                if present { self.names.mention_all(edge) } else { removed.push(edge) }
+            }
+        }
+        // Only now that every new mention is counted can a name be seen to have none left.
+        for (space, id) in removed.into_iter().flat_map(mentioned_by) {
+            if self.names.release(space, id) {
+                delta.set_name(space, id, None);
+            }
+        }
+        for ((space, name), id) in self.fresh {
+            if !self.names.release(space, id) {
+                delta.set_name(space, id, Some(name));
+            }
+        }
+        delta
+    }
+
+    fn last_steps(&mut self) -> Vec<Step> {
+        let mut steps = std::mem::take(&mut self.steps);
+        for (place, step) in steps.iter_mut().enumerate() {
+            let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
+            if emptied.is_some_and(|&emptied| place < emptied) {
+                step.outcome = Presence::Absent;
+            }
+        }
+        // The sort is stable, and `dedup` keeps the first of a run.
+        steps.reverse();
+        steps.sort_by_key(|step| step.edge);
+        steps.dedup_by_key(|step| step.edge);
+        steps
+    }
+
+    fn grant(&mut self, grant: Triple<'a>, outcome: Presence) {
+        let subject = self.id(Space::Subject, grant.subject);
+        let action = self.id(Space::Action, grant.action);
+        let resource = self.id(Space::Resource, grant.resource);
+        self.steps.push(Step { edge: Edge::grant(subject, action, resource), outcome });
+    }
+
+    fn suspension(&mut self, subject: &'a str, outcome: Presence) {
+        let edge = Edge::suspension(self.id(Space::Subject, subject));
+        self.steps.push(Step { edge, outcome });
+    }
+
+    fn membership(&mut self, subject: &'a str, group: &'a str, outcome: Presence) {
+        let [subject, group] = [subject, group].map(|name| self.id(Space::Subject, name));
+        self.steps.push(Step { edge: Edge::link(Relation::Groups, subject, group), outcome });
+    }
+
+    fn parent(&mut self, resource: &'a str, parent: &'a str, outcome: Presence) {
+        let [resource, parent] = [resource, parent].map(|name| self.id(Space::Resource, name));
+        self.steps.push(Step { edge: Edge::link(Relation::Parents, resource, parent), outcome });
+    }
+
+    fn revoke_all(&mut self, subject: &'a str) {
+        let (view, subject) = (self.view, self.id(Space::Subject, subject));
+        let held = [Relation::Grants, Relation::Groups].map(|kind| view.edges(kind, subject));
+        self.empty(Owner::Subject(subject), held.into_iter().flatten());
+    }
+
+    fn define_role(&mut self, role: &'a str, actions: &[&'a str]) {
+        let (view, role) = (self.view, self.id(Space::Action, role));
+        let includes = |action| Edge::link(Relation::Roles, action, role);
+        let included = view.edges(Relation::Actions, role).map(|edge| includes(edge.to));
+        self.empty(Owner::Role(role), included);
+        for action in actions {
+            let edge = includes(self.id(Space::Action, action));
+            self.steps.push(Step { edge, outcome: Presence::Present });
+        }
+    }
+
+    /// Removes what `owner` had before the batch, and cancels what the batch has given it so far.
+    /// The former is listed only once, however often a request empties a large owner.
+    fn empty(&mut self, owner: Owner, before: impl Iterator<Item = Edge>) {
+        if self.emptied.insert(owner, self.steps.len()).is_none() {
+            before.for_each(|edge| self.remove(edge));
+        }
+    }
+
+    /// A name that ends up in no edge, as in a revocation of nothing, gives its id back.
+    fn id(&mut self, space: Space, name: &'a str) -> Id {
+        let fresh = || *self.fresh.entry((space, name)).or_insert_with(|| self.names.take(space));
+        self.view.id(space, name).unwrap_or_else(fresh)
+    }
+}
+
+impl Owner {
+    fn of(edge: Edge) -> Option<Self> {
+        match edge.relation {
+            Relation::Grants | Relation::Groups => Some(Self::Subject(edge.from)),
+            Relation::Roles => Some(Self::Role(edge.to)),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The state itself, and the three things that an entry of the log can do to it.
+
+use std::io::{self, Read};
+use std::time::Duration;
+
+use inforce_api::MAX_CHANGES;
+use inforce_index::{Delta, Edge, Space, View, WriteError, Writer};
+use inforce_protocol::{Incarnation, Origin, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+use crate::clock::LogClock;
+use crate::expiries::Expiries;
+use crate::names::Names;
+use crate::request::{Condition, Request, Triple};
+use crate::retries::{Attempt, Key, Retries};
+use crate::{Pin, snapshot};
+
+/// The state that the log adds up to, at one position.
+pub struct Ledger {
+    position: Position,
+    index: Writer,
+    names: Names,
+    expiries: Expiries,
+    clock: LogClock,
+    retries: Retries,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Its changes were made at its own position.
+    Applied,
+    /// They had been made already, under the same id.
+    Repeated {
+        /// Where.
+        first: Position,
+    },
+    /// Its id was used before, for other changes or preconditions.
+    IdConflict,
+    /// A precondition did not hold, now or at the first attempt under this id.
+    PreconditionFailed {
+        /// The first one that failed, counted from 0.
+        index: u32,
+    },
+}
+
+/// A failure after which the ledger is of no more use.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The index ran out of memory, or its part of a snapshot is damaged.
+    #[error(transparent)]
+    Index(#[from] WriteError),
+    /// The rest of a snapshot is damaged, or could not be read.
+    #[error("cannot read the snapshot: {0}")]
+    Snapshot(#[from] io::Error),
+}
+
+impl Ledger {
+    /// The state before the log's first entry.
+    pub fn new() -> Result<Self, Error> {
+        Ok(Self {
+            position: Position::ZERO,
+            // No worker maps this region, so it needs no identity.
+            index: Writer::create(None, Origin::default(), Incarnation([0; 16]))?,
+            names: Names::default(),
+            expiries: Expiries::default(),
+            clock: LogClock::default(),
+            retries: Retries::new(),
+        })
+    }
+
+    /// Reads what [`Pin::write_snapshot`] wrote, and not a byte more.
+    pub fn restore(mut from: impl Read) -> Result<Self, Error> {
+        let mut ledger = Self::new()?;
+        (ledger.position, ledger.clock) = snapshot::read_header(&mut from)?;
+        snapshot::read_expiries(&mut from, &mut ledger.expiries)?;
+        snapshot::read_attempts(&mut from, &mut ledger.retries)?;
+        ledger.index.load(&mut from, ledger.position)?;
+        ledger.names = Names::of(ledger.index.view());
+        Ok(ledger)
+    }
+
+    /// The last position applied.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The shared memory that the grants and their reverse index take.
+    pub fn index_bytes(&self) -> u64 {
+        self.index.bytes()
+    }
+
+    /// Moves on to an entry that changes nothing here.
+    pub fn pass(&mut self, position: Position) {
+        assert!(position > self.position, "{position} does not come after {}", self.position);
+        self.position = position;
+    }
+
+    /// Applies a request that the leader appended when its wall clock read `unix_ms`.
+    pub fn apply(
+        &mut self,
+        position: Position,
+        unix_ms: u64,
+        request: &Request<'_>,
+    ) -> Result<(Outcome, Delta), Error> {
+        self.pass(position);
+        let outcome = self.judge(unix_ms, request);
+        if outcome != Outcome::Applied {
+            return Ok((outcome, Delta::default()));
+        }
+        let mut batch = Batch::new(self.index.view(), &mut self.names);
+        request.changes.iter().for_each(|op| batch.push(op, unix_ms));
+        let delta = batch.finish(&mut self.expiries);
+        Ok((outcome, self.publish(delta)?))
+    }
+
+    /// The Unix time, in milliseconds, of the first expiry that has not been applied.
+    pub fn next_expiry(&self) -> Option<u64> {
+        self.expiries.next()
+    }
+
+    /// For how long a grant has been due to expire, if any is.
+    pub fn due(&self, unix_ms: u64) -> Option<Duration> {
+        unix_ms.checked_sub(self.next_expiry()?).map(Duration::from_millis)
+    }
+
+    /// Revokes the grants that are due at `unix_ms`, but no more than one request could.
+    pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
+        self.pass(position);
+        let mut batch = Batch::new(self.index.view(), &mut self.names);
+        self.expiries.due(unix_ms).take(MAX_CHANGES).for_each(|grant| batch.remove(grant));
+        let delta = batch.finish(&mut self.expiries);
+        self.publish(delta)
+    }
+
+    /// The state at this position, for as long as the pin lives. Taking one copies nothing.
+    pub fn pin(&self) -> Pin {
+        Pin {
+            position: self.position,
+            index: self.index.pin(),
+            expiries: self.expiries.by_grant().clone(),
+            clock: self.clock,
+            attempts: self.retries.attempts().clone(),
+        }
+    }
+
+    /// Decides whether the request applies, and remembers that under its id.
+    fn judge(&mut self, unix_ms: u64, request: &Request<'_>) -> Outcome {
+        self.clock.observe(unix_ms);
+        let log_seconds = self.clock.seconds();
+        self.retries.forget_old(log_seconds);
+        let (key, fingerprint) = (Key::of(request.id), request.fingerprint());
+        let (failed, otherwise) = match self.retries.find(key) {
+            Some(first) if first.fingerprint != fingerprint => return Outcome::IdConflict,
+            Some(first) => (first.failed_precondition, Outcome::Repeated { first: first.position }),
+            None => {
+                let failed_precondition = first_failure(self.index.view(), &request.preconditions);
+                let position = self.position;
+                let first =
+                    Attempt { key, fingerprint, position, log_seconds, failed_precondition };
+                self.retries.remember(first);
+                (failed_precondition, Outcome::Applied)
+            }
+        };
+        failed.map_or(otherwise, |index| Outcome::PreconditionFailed { index: index.into() })
+    }
+
+    fn publish(&mut self, delta: Delta) -> Result<Delta, Error> {
+        if !delta.is_empty() {
+            self.index.apply_with_reverse(&delta, self.position)?;
+        }
+        Ok(delta)
+    }
+}
+
+fn first_failure(view: View<'_>, preconditions: &[Condition<'_>]) -> Option<u16> {
+    let exists = |grant| edge_of(view, grant).is_some_and(|edge| view.contains(edge));
+    let index = preconditions.iter().position(|wanted| exists(wanted.grant) != wanted.exists)?;
+    Some(index.try_into().unwrap_or(u16::MAX))
+}
+
+/// The edge that this grant would be, if the state knows all its names.
+pub(crate) fn edge_of(view: View<'_>, grant: Triple<'_>) -> Option<Edge> {
+    Some(Edge::grant(
+        view.id(Space::Subject, grant.subject)?,
+        view.id(Space::Action, grant.action)?,
+        view.id(Space::Resource, grant.resource)?,
+    ))
+}

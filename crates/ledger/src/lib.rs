@@ -1,0 +1,22 @@
+//! The nodes' state: who holds what, when grants expire, and what became of recent requests.
+//!
+//! A [`Ledger`] turns each request of the log into a [`Delta`](inforce_index::Delta) for the
+//! caches. It reads no clock and does no I/O, so the same log gives the same state, down to the
+//! ids of names, on every node. Whatever takes long (snapshots, exports, an administrator's
+//! questions) runs on a [`Pin`] while the ledger goes on.
+
+mod batch;
+mod clock;
+mod expiries;
+mod ledger;
+mod names;
+mod pin;
+mod questions;
+mod request;
+mod retries;
+mod snapshot;
+
+pub use ledger::{Error, Ledger, Outcome};
+pub use pin::Pin;
+pub use questions::TooComplex;
+pub use request::{BadRequest, Condition, Op, Request, Triple};

@@ -1,0 +1,66 @@
+//! The ledger at one position, for work that takes too long to do between two entries.
+
+use std::io::{self, Write};
+
+use inforce_index::{Id, Pinned, Relation, Space, View, WriteError};
+use inforce_protocol::Position;
+
+use crate::clock::LogClock;
+use crate::expiries::ExpiryByGrant;
+use crate::retries::Attempts;
+use crate::snapshot;
+
+/// The state at one position. While it lives, the ledger cannot reuse the memory that it frees.
+#[derive(Clone)]
+pub struct Pin {
+    pub(crate) position: Position,
+    pub(crate) index: Pinned,
+    pub(crate) expiries: ExpiryByGrant,
+    pub(crate) clock: LogClock,
+    pub(crate) attempts: Attempts,
+}
+
+impl Pin {
+    /// The position.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
+    pub fn write_snapshot(&self, mut to: impl Write) -> io::Result<()> {
+        snapshot::write_header(&mut to, self.position, self.clock)?;
+        snapshot::write_expiries(&mut to, &self.expiries)?;
+        snapshot::write_attempts(&mut to, &self.attempts)?;
+        self.index.write_snapshot_with_reverse(to).map_err(io_error)
+    }
+
+    /// Writes only what a cache needs, for [`Writer::load`](inforce_index::Writer::load).
+    pub fn write_cache_snapshot(&self, to: impl Write) -> io::Result<()> {
+        self.index.write_snapshot(to).map_err(io_error)
+    }
+
+    /// Calls `visit` with the subject, action and resource of every grant, subject by subject.
+    pub fn each_grant<E>(
+        &self,
+        mut visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let view = self.index.view();
+        let mut subject = (None, String::new());
+        view.all_edges(Relation::Grants).try_for_each(|grant| {
+            if subject.0 != Some(grant.from) {
+                subject = (Some(grant.from), name_of(view, Space::Subject, grant.from));
+            }
+            let action = name_of(view, Space::Action, grant.action);
+            visit(&subject.1, &action, &name_of(view, Space::Resource, grant.to))
+        })
+    }
+}
+
+/// The name of an id that an edge mentions.
+pub(crate) fn name_of(view: View<'_>, space: Space, id: Id) -> String {
+    view.name(space, id).expect("a name lasts as long as an edge mentions it")
+}
+
+fn io_error(error: WriteError) -> io::Error {
+    if let WriteError::Io(error) = error { error } else { io::Error::other(error) }
+}

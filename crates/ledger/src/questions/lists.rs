@@ -1,0 +1,231 @@
+//! The paged questions: what can this subject do, who can reach this resource, which names exist.
+//!
+//! Pages are in the order of names, which the index does not keep. So each page looks once at
+//! every name of the whole list, and keeps the first few after the cursor.
+
+use std::collections::BinaryHeap;
+
+use foldhash::HashSet;
+use inforce_api::{
+    Access, AccessPage, Cursor, HoldersQuery, Name, NameKind, NamesPage, NamesQuery, PageSize,
+    PermissionsQuery,
+};
+use inforce_index::{Edge, Id, Relation, Space};
+
+use super::TooComplex;
+use crate::Pin;
+
+/// The name that a list is about. Its rows are sorted by the other end of each.
+#[derive(Clone, Copy)]
+enum About {
+    Subject(Id),
+    Resource(Id),
+}
+
+/// Which part of a list a page shows.
+#[derive(Clone, Copy)]
+struct Window<'a> {
+    action: Option<&'a Name>,
+    after: Option<&'a Cursor>,
+    limit: PageSize,
+}
+
+impl Pin {
+    /// What a subject may do, and to what.
+    pub fn permissions(&self, query: &PermissionsQuery) -> Result<AccessPage, TooComplex> {
+        let PermissionsQuery { subject, action, after, limit } = query;
+        let window = Window { action: action.as_ref(), after: after.as_ref(), limit: *limit };
+        let Some(subject) = self.view().id(Space::Subject, subject) else {
+            return Ok(self.empty_page());
+        };
+        if let Some(suspended) = self.suspension(subject)? {
+            let suspended = Some(self.name(Space::Subject, suspended));
+            return Ok(AccessPage { suspended, ..self.empty_page() });
+        }
+        let groups = self.above(Space::Subject, subject)?;
+        let granted = self.far_ends(Relation::Grants, &groups, window.action)?;
+        let resources = self.below(Relation::Children, granted);
+        let first = self.first_names(Space::Resource, resources, window.candidates(), |_, name| {
+            window.includes(name)
+        });
+        self.page(About::Subject(subject), first, window)
+    }
+
+    /// Who may do what to a resource. Groups are listed beside their members.
+    pub fn holders(&self, query: &HoldersQuery) -> Result<AccessPage, TooComplex> {
+        let HoldersQuery { resource, action, after, limit } = query;
+        let window = Window { action: action.as_ref(), after: after.as_ref(), limit: *limit };
+        let Some(resource) = self.view().id(Space::Resource, resource) else {
+            return Ok(self.empty_page());
+        };
+        let parents = self.above(Space::Resource, resource)?;
+        let granted = self.far_ends(Relation::Holders, &parents, window.action)?;
+        let subjects = self.below(Relation::Members, granted);
+        let first = self.first_names(Space::Subject, subjects, window.candidates(), |id, name| {
+            window.includes(name) && !matches!(self.suspension(id), Ok(Some(_)))
+        });
+        self.page(About::Resource(resource), first, window)
+    }
+
+    /// The names of one kind that start with a prefix.
+    pub fn names(&self, query: &NamesQuery) -> NamesPage {
+        let NamesQuery { kind, prefix, after, limit } = query;
+        let (space, must_have) = match kind {
+            NameKind::Subject => (Space::Subject, None),
+            NameKind::Group => (Space::Subject, Some(Relation::Members)),
+            NameKind::Action => (Space::Action, None),
+            NameKind::Role => (Space::Action, Some(Relation::Actions)),
+            NameKind::Resource => (Space::Resource, None),
+        };
+        let view = self.view();
+        let of_kind = |&id: &Id| must_have.is_none_or(|has| view.edges(has, id).next().is_some());
+        let ids = (0..view.id_limit(space)).map(Id).filter(of_kind);
+        let first = self.first_names(space, ids, limit.get() + 1, |_, name| {
+            name.starts_with(prefix) && after.as_deref().is_none_or(|after| name > after)
+        });
+        let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
+        let next = cut(&mut names, *limit).cloned();
+        NamesPage { position: self.position, names, next }
+    }
+
+    fn empty_page(&self) -> AccessPage {
+        AccessPage { position: self.position, access: Vec::new(), next: None, suspended: None }
+    }
+
+    /// Where the grants that start at `ids` end, counting only those that include `action`.
+    fn far_ends(
+        &self,
+        relation: Relation,
+        ids: &[Id],
+        action: Option<&Name>,
+    ) -> Result<Vec<Id>, TooComplex> {
+        let roles = match action.map(|name| self.view().id(Space::Action, name)) {
+            Some(Some(action)) => Some(self.above(Space::Action, action)?),
+            Some(None) => return Ok(Vec::new()),
+            None => None,
+        };
+        let grants = ids.iter().flat_map(|&id| self.view().edges(relation, id));
+        let counts = |grant: &Edge| roles.as_ref().is_none_or(|ids| ids.contains(&grant.action));
+        Ok(grants.filter(counts).map(|grant| grant.to).collect())
+    }
+
+    /// `tops` and all that is under them, each once. Unlike a check's walk, this has no bound.
+    fn below(&self, relation: Relation, mut tops: Vec<Id>) -> Vec<Id> {
+        let mut seen = HashSet::default();
+        let mut found = Vec::new();
+        while let Some(id) = tops.pop() {
+            if seen.insert(id) {
+                found.push(id);
+                tops.extend(self.view().edges(relation, id).map(|edge| edge.to));
+            }
+        }
+        found
+    }
+
+    /// The `count` wanted ids whose names come first, in that order.
+    fn first_names(
+        &self,
+        space: Space,
+        ids: impl IntoIterator<Item = Id>,
+        count: usize,
+        wanted: impl Fn(Id, &str) -> bool,
+    ) -> Vec<Id> {
+        let mut first = BinaryHeap::with_capacity(count + 1);
+        for id in ids {
+            let Some(name) = self.view().name(space, id) else { continue };
+            let fits = first.len() < count || first.peek().is_some_and(|(last, _)| name < *last);
+            if fits && wanted(id, &name) {
+                first.push((name, id));
+                if first.len() > count {
+                    first.pop();
+                }
+            }
+        }
+        first.into_sorted_vec().into_iter().map(|(_, id)| id).collect()
+    }
+
+    fn page(&self, about: About, ends: Vec<Id>, window: Window) -> Result<AccessPage, TooComplex> {
+        let mut access = Vec::new();
+        for end in ends {
+            let rows = match about {
+                About::Subject(subject) => self.rows(subject, end, window.action)?,
+                About::Resource(resource) => self.rows(end, resource, window.action)?,
+            };
+            let is_new = |row: &Access| window.after.is_none_or(|after| about.cursor(row) > *after);
+            access.extend(rows.into_iter().filter(is_new));
+            if access.len() > window.limit.get() {
+                break;
+            }
+        }
+        let next = cut(&mut access, window.limit).map(|last| about.cursor(last));
+        Ok(AccessPage { access, next, ..self.empty_page() })
+    }
+
+    /// What `subject` may do to `resource`, by the action's name.
+    fn rows(
+        &self,
+        subject: Id,
+        resource: Id,
+        only: Option<&Name>,
+    ) -> Result<Vec<Access>, TooComplex> {
+        let actions = match only {
+            Some(name) => Vec::from_iter(self.view().id(Space::Action, name)),
+            None => self.below(Relation::Actions, self.granted_actions(subject, resource)?),
+        };
+        let mut rows = Vec::new();
+        for action in actions {
+            rows.extend(self.allowing(Edge::grant(subject, action, resource))?.map(|grant| {
+                Access {
+                    subject: self.name(Space::Subject, subject),
+                    action: self.name(Space::Action, action),
+                    resource: self.name(Space::Resource, resource),
+                    grant: self.held(grant),
+                }
+            }));
+        }
+        rows.sort_by(|one, other| one.action.cmp(&other.action));
+        Ok(rows)
+    }
+
+    /// The actions and roles of the grants that reach from `subject` to `resource`.
+    fn granted_actions(&self, subject: Id, resource: Id) -> Result<Vec<Id>, TooComplex> {
+        let parents = self.above(Space::Resource, resource)?;
+        let mut actions = Vec::new();
+        for group in self.above(Space::Subject, subject)? {
+            for &parent in &parents {
+                let onward = self.view().edges_from(Edge::grant(group, Id(0), parent));
+                actions.extend(onward.take_while(|grant| grant.to == parent).map(|g| g.action));
+            }
+        }
+        Ok(actions)
+    }
+}
+
+impl About {
+    fn cursor(self, row: &Access) -> Cursor {
+        let name = match self {
+            Self::Subject(_) => &row.resource,
+            Self::Resource(_) => &row.subject,
+        };
+        Cursor { name: name.clone(), action: row.action.clone() }
+    }
+}
+
+impl Window<'_> {
+    /// Each candidate gives at least one row, except perhaps the one that the cursor is in. One
+    /// row past the page shows that there is a next.
+    fn candidates(self) -> usize {
+        self.limit.get() + 2
+    }
+
+    fn includes(self, name: &str) -> bool {
+        self.after.is_none_or(|after| name >= after.name.as_str())
+    }
+}
+
+/// Cuts `rows` down to a page, and returns its last row if that left any out.
+fn cut<T>(rows: &mut Vec<T>, limit: PageSize) -> Option<&T> {
+    let more = rows.len() > limit.get();
+    rows.truncate(limit.get());
+    rows.last().filter(|_| more)
+}

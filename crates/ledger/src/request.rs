@@ -1,0 +1,137 @@
+//! A request as the log holds it. It borrows its names, so reading one allocates no string.
+//!
+//! The encoding is postcard, so the order of fields and variants here is part of the disk format.
+
+use inforce_api::{Change, Must, Name, Precondition, Timestamp, WriteRequest};
+use serde::{Deserialize, Serialize};
+
+/// Changes that apply in order, all at one position or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request<'a> {
+    /// Chosen by the client, so that a request that is sent twice applies once.
+    pub id: &'a str,
+    /// The administrator who sent it.
+    pub actor: &'a str,
+    /// Why, in the administrator's words.
+    pub reason: Option<&'a str>,
+    /// Judged before the first change.
+    pub preconditions: Vec<Condition<'a>>,
+    /// The changes.
+    pub changes: Vec<Op<'a>>,
+}
+
+/// The three names of a grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Triple<'a> {
+    /// A person, a service or a group.
+    pub subject: &'a str,
+    /// An action or a role.
+    pub action: &'a str,
+    /// The thing acted on.
+    pub resource: &'a str,
+}
+
+/// A [`Precondition`], borrowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition<'a> {
+    /// Exactly this grant, not one that implies it.
+    #[serde(borrow)]
+    pub grant: Triple<'a>,
+    /// Whether it must be there, or must not.
+    pub exists: bool,
+}
+
+/// A [`Change`], borrowed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`Change` explains each one")]
+pub enum Op<'a> {
+    Grant { grant: Triple<'a>, expires_unix_ms: Option<u64> },
+    Revoke { grant: Triple<'a> },
+    RevokeAll { subject: &'a str },
+    Suspend { subject: &'a str },
+    Resume { subject: &'a str },
+    Join { subject: &'a str, group: &'a str },
+    Leave { subject: &'a str, group: &'a str },
+    DefineRole { role: &'a str, actions: Vec<&'a str> },
+    SetParent { resource: &'a str, parent: &'a str },
+    UnsetParent { resource: &'a str, parent: &'a str },
+}
+
+/// Bytes that [`Request::encode`] did not write.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed request in the log: {0}")]
+pub struct BadRequest(#[from] postcard::Error);
+
+impl<'a> Request<'a> {
+    /// What `actor` asked for over HTTP.
+    pub fn new(request: &'a WriteRequest, actor: &'a str) -> Self {
+        Self {
+            id: &request.id,
+            actor,
+            reason: request.reason.as_deref(),
+            preconditions: request.preconditions.iter().map(Condition::from).collect(),
+            changes: request.changes.iter().map(Op::from).collect(),
+        }
+    }
+
+    /// The bytes for the log.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, BadRequest> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    /// Tells a retry from another request under the same id. The actor and the reason are left
+    /// out, since they do not alter what the request does.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&encode(&(&self.preconditions, &self.changes)))
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard encodes every list whose length is known")
+}
+
+impl<'a> Triple<'a> {
+    pub(crate) fn new(subject: &'a Name, action: &'a Name, resource: &'a Name) -> Self {
+        Self { subject, action, resource }
+    }
+}
+
+impl<'a> From<&'a Precondition> for Condition<'a> {
+    fn from(Precondition { must, subject, action, resource }: &'a Precondition) -> Self {
+        Self { grant: Triple::new(subject, action, resource), exists: *must == Must::Exist }
+    }
+}
+
+impl<'a> From<&'a Change> for Op<'a> {
+    fn from(change: &'a Change) -> Self {
+        match change {
+            Change::Grant { subject, action, resource, expires_at } => Self::Grant {
+                grant: Triple::new(subject, action, resource),
+                expires_unix_ms: expires_at.map(unix_ms),
+            },
+            Change::Revoke { subject, action, resource } => {
+                Self::Revoke { grant: Triple::new(subject, action, resource) }
+            }
+            Change::RevokeAll { subject } => Self::RevokeAll { subject },
+            Change::Suspend { subject } => Self::Suspend { subject },
+            Change::Resume { subject } => Self::Resume { subject },
+            Change::Join { subject, group } => Self::Join { subject, group },
+            Change::Leave { subject, group } => Self::Leave { subject, group },
+            Change::DefineRole { role, actions } => {
+                Self::DefineRole { role, actions: actions.iter().map(Name::as_str).collect() }
+            }
+            Change::SetParent { resource, parent } => Self::SetParent { resource, parent },
+            Change::UnsetParent { resource, parent } => Self::UnsetParent { resource, parent },
+        }
+    }
+}
+
+/// Any time before 1970 is as much in the past as 1970 is.
+fn unix_ms(time: Timestamp) -> u64 {
+    time.as_millisecond().try_into().unwrap_or(0)
+}

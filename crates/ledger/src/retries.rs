@@ -1,0 +1,128 @@
+//! What became of each request of the last hour, so that a retry gets the same answer.
+//!
+//! Refusals are remembered too. Otherwise a delayed first attempt could apply after its retry had
+//! been told that a precondition failed and nothing would change.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+/// An hour, and five minutes to spare: each step of a leader's clock can cost one second.
+pub(crate) const KEPT_SECONDS: u32 = 65 * 60;
+
+/// Forgetting is spread over requests, so that none pays for a whole burst of an hour ago.
+const FORGOTTEN_PER_REQUEST: usize = 8;
+
+/// One table of millions would stall the log whenever it grew.
+const SHARDS: usize = 1_024;
+
+/// Stands for a request's id, which may be long. A collision would drop a change, so the hash is
+/// a cryptographic one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Key([u8; 16]);
+
+impl Key {
+    pub(crate) fn of(id: &str) -> Self {
+        let hash = blake3::hash(id.as_bytes());
+        Self(std::array::from_fn(|byte| hash.as_bytes()[byte]))
+    }
+}
+
+/// The first attempt under one id.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub(crate) key: Key,
+    pub(crate) fingerprint: u64,
+    pub(crate) position: Position,
+    pub(crate) log_seconds: u32,
+    pub(crate) failed_precondition: Option<u16>,
+}
+
+const _: () = assert!(size_of::<Attempt>() == 40);
+const _: () = assert!(inforce_api::MAX_PRECONDITIONS <= u16::MAX as usize);
+
+/// Attempts from the oldest to the newest. A clone shares them, and costs next to nothing.
+pub(crate) type Attempts = imbl::Vector<Attempt>;
+
+pub(crate) struct Retries {
+    attempts: Attempts,
+    /// Attempts are numbered as they come, wrapping around. This is the number of the oldest.
+    oldest: u32,
+    /// Finds an attempt's number by its key.
+    numbers: Vec<HashTable<u32>>,
+    hasher: RandomState,
+}
+
+impl Retries {
+    pub(crate) fn new() -> Self {
+        let numbers = vec![HashTable::new(); SHARDS];
+        Self { attempts: Attempts::new(), oldest: 0, numbers, hasher: RandomState::default() }
+    }
+
+    pub(crate) fn attempts(&self) -> &Attempts {
+        &self.attempts
+    }
+
+    pub(crate) fn find(&self, key: Key) -> Option<Attempt> {
+        let attempt = |number: &u32| &self.attempts[number.wrapping_sub(self.oldest) as usize];
+        let hash = self.hasher.hash_one(key);
+        let number = self.numbers[shard(hash)].find(hash, |number| attempt(number).key == key)?;
+        Some(*attempt(number))
+    }
+
+    /// Adds an attempt whose key is new.
+    pub(crate) fn remember(&mut self, attempt: Attempt) {
+        let Self { attempts, oldest, numbers, hasher } = self;
+        let hash = hasher.hash_one(attempt.key);
+        let number = oldest.wrapping_add(attempts.len() as u32);
+        attempts.push_back(attempt);
+        numbers[shard(hash)].insert_unique(hash, number, |number| {
+            hasher.hash_one(attempts[number.wrapping_sub(*oldest) as usize].key)
+        });
+    }
+
+    pub(crate) fn forget_old(&mut self, log_seconds: u32) {
+        for _ in 0..FORGOTTEN_PER_REQUEST {
+            let too_old = |attempt: &&Attempt| log_seconds - attempt.log_seconds > KEPT_SECONDS;
+            let Some(attempt) = self.attempts.front().filter(too_old) else { return };
+            let hash = self.hasher.hash_one(attempt.key);
+            let entry = self.numbers[shard(hash)].find_entry(hash, |&number| number == self.oldest);
+            entry.expect("every attempt has its number in the table").remove();
+            self.attempts.pop_front();
+            self.oldest = self.oldest.wrapping_add(1);
+        }
+    }
+}
+
+/// Takes middle bits, because a table itself uses the lowest and the highest.
+fn shard(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARDS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_wrap_around_while_old_attempts_are_forgotten() {
+        let mut retries = Retries { oldest: u32::MAX - 5_000, ..Retries::new() };
+        let key = |second: u32| Key::of(&second.to_string());
+        for log_seconds in 0..10_000 {
+            retries.forget_old(log_seconds);
+            retries.remember(Attempt {
+                key: key(log_seconds),
+                fingerprint: 0,
+                position: Position(log_seconds.into()),
+                log_seconds,
+                failed_precondition: None,
+            });
+        }
+        for second in 0..10_000 {
+            let kept = (9_999 - second <= KEPT_SECONDS).then_some(Position(second.into()));
+            assert_eq!(retries.find(key(second)).map(|attempt| attempt.position), kept);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What random histories over a few names never reach: hours, bounds, many names, damage.
+
+use std::time::Duration;
+
+use inforce_api::{Grant, HoldersQuery, PermissionsQuery};
+use inforce_index::{Delta, MAX_GROUPS, Space};
+use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
+use inforce_protocol::Position;
+
+use crate::replica::Replica;
+
+const NOON: u64 = 1_800_000_000_000;
+const YEAR: u64 = 365 * 24 * 3_600_000;
+const ANA: Triple = Triple { subject: "ana", action: "read", resource: "ward/4" };
+
+fn grant(grant: Triple<'_>) -> Op<'_> {
+    Op::Grant { grant, expires_unix_ms: None }
+}
+
+fn send(ledger: &mut Ledger, unix_ms: u64, id: &str, changes: Vec<Op>) -> (Outcome, Delta) {
+    let request = Request { id, actor: "admin", reason: None, preconditions: Vec::new(), changes };
+    ledger.apply(ledger.position().next(), unix_ms, &request).unwrap()
+}
+
+fn ana_reads(ledger: &Ledger) -> bool {
+    Replica::of(&ledger.pin()).allows(&Grant::new("ana", "read", "ward/4").unwrap()).unwrap()
+}
+
+#[test]
+fn an_id_lasts_an_hour_whatever_the_leaders_clock_does_and_is_then_forgotten() {
+    let mut ledger = Ledger::new().unwrap();
+    send(&mut ledger, NOON, "first", vec![grant(ANA)]);
+    send(&mut ledger, NOON, "second", vec![Op::Revoke { grant: ANA }]);
+    let mut retry_until = |seconds: std::ops::Range<u64>| {
+        let outcomes = seconds.map(|second| {
+            let step = [0, YEAR, 0][(second / 100 % 3) as usize];
+            send(&mut ledger, NOON + step + second * 1_000, "first", vec![grant(ANA)]).0
+        });
+        outcomes.filter(|&outcome| outcome == Outcome::Applied).count()
+    };
+    assert_eq!(retry_until(0..3_601), 0);
+    assert_eq!(retry_until(3_601..4_000), 1);
+}
+
+#[test]
+fn a_renewed_grant_outlives_its_old_expiry() {
+    let mut ledger = Ledger::new().unwrap();
+    let until = |unix_ms| vec![Op::Grant { grant: ANA, expires_unix_ms: Some(unix_ms) }];
+    send(&mut ledger, NOON, "grant", until(NOON + 10));
+    assert_eq!(ledger.due(NOON + 9), None);
+    assert_eq!(ledger.due(NOON + 15), Some(Duration::from_millis(5)));
+
+    // The leader saw the expiry fall due, but a renewal reached the log first.
+    send(&mut ledger, NOON + 15, "renew", until(NOON + 20));
+    assert!(ledger.expire(Position(3), NOON + 15).unwrap().is_empty());
+    assert!(ana_reads(&ledger));
+
+    ledger.expire(Position(4), NOON + 20).unwrap();
+    assert!(!ana_reads(&ledger));
+    assert_eq!(ledger.next_expiry(), None);
+}
+
+#[test]
+fn names_that_come_and_go_reuse_their_ids() {
+    let mut ledger = Ledger::new().unwrap();
+    let mut cache = Replica::of(&ledger.pin());
+    for round in 0..5_000 {
+        let (old, new) = (format!("visitor-{round}"), format!("visitor-{}", round + 1));
+        let visit = grant(Triple { subject: &new, action: &new, resource: &new });
+        let (_, delta) =
+            send(&mut ledger, NOON, &new, vec![Op::RevokeAll { subject: &old }, visit]);
+        cache.apply(&delta, ledger.position());
+    }
+    for space in [Space::Subject, Space::Action, Space::Resource] {
+        assert!(cache.id_limit(space) <= 3, "{} ids of {space:?}", cache.id_limit(space));
+    }
+}
+
+#[test]
+fn a_walk_past_its_bound_is_an_error_in_every_answer() {
+    let mut ledger = Ledger::new().unwrap();
+    let groups: Vec<_> = (0..MAX_GROUPS).map(|group| format!("group-{group}")).collect();
+    let joins = groups.iter().map(|group| Op::Join { subject: "ana", group });
+    send(&mut ledger, NOON, "id", joins.chain([grant(ANA)]).collect());
+
+    let pin = ledger.pin();
+    let check = Grant::new("ana", "read", "ward/4").unwrap();
+    assert!(Replica::of(&pin).allows(&check).is_err());
+    assert!(pin.explain(&check).unwrap_err().to_string().contains("\"ana\""));
+    let (Grant { subject, resource, .. }, limit) = (check, Default::default());
+    assert!(pin.holders(&HoldersQuery { resource, action: None, after: None, limit }).is_err());
+    let query = PermissionsQuery { subject, action: None, after: None, limit };
+    assert!(pin.permissions(&query).is_err());
+}
+
+#[test]
+fn a_snapshot_is_read_to_its_exact_end_and_any_damage_is_noticed() {
+    let mut ledger = Ledger::new().unwrap();
+    send(&mut ledger, NOON, "id", vec![Op::Grant { grant: ANA, expires_unix_ms: Some(NOON + 1) }]);
+    ledger.pass(Position(7));
+    let mut snapshot = Vec::new();
+    ledger.pin().write_snapshot(&mut snapshot).unwrap();
+
+    let followed = [&snapshot[..], b"more"].concat();
+    let mut rest = &followed[..];
+    assert_eq!(Ledger::restore(&mut rest).unwrap().position(), Position(7));
+    assert_eq!(rest, b"more");
+
+    for byte in 0..snapshot.len() {
+        assert!(Ledger::restore(&snapshot[..byte]).is_err(), "cut at {byte}");
+        let mut damaged = snapshot.clone();
+        damaged[byte] ^= 1 << (byte % 8);
+        assert!(Ledger::restore(&damaged[..]).is_err(), "damaged at {byte}");
+    }
+}

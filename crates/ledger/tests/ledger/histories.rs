@@ -1,0 +1,267 @@
+//! Random histories over a few names, so that cycles, repeats and reused ids are everywhere.
+//!
+//! One history drives the twin, two ledgers and a cache. Checks, lists, explanations and exports
+//! must all agree with the twin, and so with each other.
+
+use std::collections::BTreeSet;
+
+use inforce_api::{
+    AccessPage, Because, Change, Cursor, Grant, HeldGrant, HoldersQuery, Must, Name, NameKind,
+    NamesQuery, PermissionsQuery, Precondition, Timestamp, Verdict, WriteRequest,
+};
+use inforce_index::Delta;
+use inforce_ledger::{Ledger, Pin, Request};
+use rand::prelude::*;
+
+use crate::replica::Replica;
+use crate::twin::{Links, Twin, above};
+
+const SEEDS: u64 = 150;
+const ROUNDS: usize = 25;
+
+/// Subjects, actions and resources all draw on these, to show that their names do not mix.
+const NAMES: [&str; 6] = ["a", "ab", "b", "3.b", "ward/4", "é"];
+
+#[test]
+fn every_answer_agrees_with_the_twin() {
+    let (mut allowed, mut denied) = (0, 0);
+    for seed in 0..SEEDS {
+        println!("seed {seed}");
+        let mut history = History::new(seed);
+        for _ in 0..ROUNDS {
+            history.advance();
+            // The pin must go on showing its own position while the ledger moves on.
+            let pin = history.ledger.pin();
+            let expected: BTreeSet<_> = checks().filter(|c| history.twin.allows(c)).collect();
+            assert_checks(&history, &pin);
+            assert_names_and_export(&history.twin, &pin);
+            history.advance();
+            assert_lists(&pin, &expected, &mut history.random);
+            allowed += expected.len();
+            denied += checks().count() - expected.len();
+        }
+    }
+    assert!(allowed > denied / 10 && denied > allowed / 10, "{allowed} allowed, {denied} denied");
+}
+
+struct History {
+    random: StdRng,
+    now: i64,
+    sent: Vec<WriteRequest>,
+    twin: Twin,
+    ledger: Ledger,
+    /// Keeps being replaced by its own snapshot, and must still choose the same ids.
+    restored: Ledger,
+    cache: Replica,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let ledger = Ledger::new().unwrap();
+        Self {
+            random: StdRng::seed_from_u64(seed),
+            now: 1_000,
+            sent: Vec::new(),
+            twin: Twin::default(),
+            cache: Replica::of(&ledger.pin()),
+            ledger,
+            restored: Ledger::new().unwrap(),
+        }
+    }
+
+    /// Appends a few entries. The cache gets them merged, perhaps on top of a snapshot from among them.
+    fn advance(&mut self) {
+        let mut merged = Delta::default();
+        for _ in 0..self.random.random_range(1..5) {
+            if self.random.random_ratio(1, 20) {
+                self.cache = Replica::of(&self.restored.pin());
+            }
+            merged.merge(self.append());
+        }
+        self.cache.apply(&merged, self.ledger.position());
+        if self.random.random_ratio(1, 5) {
+            let mut snapshot = Vec::new();
+            self.restored.pin().write_snapshot(&mut snapshot).unwrap();
+            self.restored = Ledger::restore(&snapshot[..]).unwrap();
+        }
+    }
+
+    fn append(&mut self) -> Delta {
+        self.now += self.random.random_range(0..4);
+        let (at, now) = (self.ledger.position().next(), self.now as u64);
+        let [delta, again] = if self.random.random_ratio(1, 8) {
+            self.twin.expire(self.now);
+            [&mut self.ledger, &mut self.restored].map(|ledger| ledger.expire(at, now).unwrap())
+        } else {
+            let request = self.request();
+            let expected = self.twin.apply(at, self.now, &request);
+            let logged = Request::new(&request, "admin").encode();
+            [&mut self.ledger, &mut self.restored].map(|ledger| {
+                let request = Request::decode(&logged).unwrap();
+                let (outcome, delta) = ledger.apply(at, now, &request).unwrap();
+                assert_eq!(outcome, expected);
+                delta
+            })
+        };
+        assert_eq!(delta.encode(), again.encode(), "a restored node chose other ids");
+        let next_expiry = self.twin.grants.values().flatten().min().map(|&time| time as u64);
+        assert_eq!([self.ledger.next_expiry(), self.restored.next_expiry()], [next_expiry; 2]);
+        delta
+    }
+
+    fn request(&mut self) -> WriteRequest {
+        let earlier = self.sent.choose(&mut self.random).cloned();
+        let changes = (0..self.random.random_range(0..8)).map(|_| self.change()).collect();
+        let mut request = WriteRequest::new(changes);
+        match (self.random.random_range(0..10), earlier) {
+            (0, Some(earlier)) => request = earlier,
+            (1, Some(earlier)) => request.id = earlier.id,
+            (2 | 3, _) => request.preconditions = vec![self.precondition(), self.precondition()],
+            _ => {}
+        }
+        self.sent.push(request.clone());
+        request
+    }
+
+    fn precondition(&mut self) -> Precondition {
+        let Grant { subject, action, resource } = self.often_held();
+        let must = if self.random.random() { Must::Exist } else { Must::NotExist };
+        Precondition { must, subject, action, resource }
+    }
+
+    fn change(&mut self) -> Change {
+        let [one, other, third] = [(); 3].map(|()| self.name());
+        let expiring = Timestamp::from_millisecond(self.now + self.random.random_range(-2..30));
+        let expires_at = expiring.ok().filter(|_| self.random.random());
+        let Grant { subject, action, resource } = self.often_held();
+        let parent = self.twin.parents.iter().choose(&mut self.random).cloned();
+        let (child, parent) = parent.unwrap_or((one.clone(), other.clone()));
+        match self.random.random_range(0..40) {
+            0..4 => Change::Grant { subject, action, resource, expires_at },
+            4..9 | 30.. => {
+                Change::Grant { subject: one, action: other, resource: third, expires_at }
+            }
+            9..13 => Change::Revoke { subject, action, resource },
+            13 | 14 => Change::RevokeAll { subject: one },
+            15 => Change::Suspend { subject: one },
+            16..20 => Change::Resume { subject: one },
+            20 | 21 => Change::Join { subject: one, group: other },
+            22 => Change::Leave { subject: one, group: other },
+            23 => Change::DefineRole { role: one, actions: vec![other, third] },
+            24 | 25 => Change::DefineRole { role: one, actions: Vec::new() },
+            26 | 27 => Change::SetParent { resource: one, parent: other },
+            _ => Change::UnsetParent { resource: child, parent },
+        }
+    }
+
+    fn often_held(&mut self) -> Grant {
+        let held = self.twin.grants.keys().choose(&mut self.random).cloned();
+        let any = Grant { subject: self.name(), action: self.name(), resource: self.name() };
+        held.filter(|_| self.random.random_ratio(2, 3)).unwrap_or(any)
+    }
+
+    fn name(&mut self) -> Name {
+        names().choose(&mut self.random).unwrap()
+    }
+}
+
+fn names() -> impl Iterator<Item = Name> {
+    NAMES.into_iter().map(|name| name.parse().unwrap())
+}
+
+fn checks() -> impl Iterator<Item = Grant> {
+    let pairs = NAMES.into_iter().flat_map(|subject| NAMES.map(|action| (subject, action)));
+    pairs.flat_map(|(subject, action)| NAMES.map(|at| Grant::new(subject, action, at).unwrap()))
+}
+
+fn assert_checks(History { twin, cache, .. }: &History, pin: &Pin) {
+    for check in checks() {
+        let allowed = twin.allows(&check);
+        assert_eq!(cache.allows(&check).unwrap(), allowed, "{check:?}");
+        let explanation = pin.explain(&check).unwrap();
+        assert_eq!(explanation.decision, Verdict::of(allowed), "{check:?}");
+        assert_eq!(matches!(explanation.because, Because::Granted { .. }), allowed);
+        assert_reason(twin, &check, explanation.because);
+    }
+}
+
+fn assert_reason(twin: &Twin, check: &Grant, because: Because) {
+    match because {
+        Because::Granted { grant, groups, roles, parents } => {
+            assert_chain(&twin.groups, &check.subject, &groups, &grant.subject);
+            assert_chain(&twin.roles, &check.action, &roles, &grant.action);
+            assert_chain(&twin.parents, &check.resource, &parents, &grant.resource);
+            let HeldGrant { subject, action, resource, expires_at } = grant;
+            let expiry = expires_at.map(Timestamp::as_millisecond);
+            assert_eq!(twin.grants.get(&Grant { subject, action, resource }), Some(&expiry));
+        }
+        Because::Suspended { suspended, groups } => {
+            assert!(twin.suspended.contains(&suspended));
+            assert_chain(&twin.groups, &check.subject, &groups, &suspended);
+        }
+        Because::NotGranted { groups, roles, parents } => {
+            assert!(above(&twin.groups, &check.subject).is_disjoint(&twin.suspended));
+            let with =
+                |names: Vec<Name>, own: &Name| names.into_iter().chain([own.clone()]).collect();
+            assert_eq!(above(&twin.groups, &check.subject), with(groups, &check.subject));
+            assert_eq!(above(&twin.roles, &check.action), with(roles, &check.action));
+            assert_eq!(above(&twin.parents, &check.resource), with(parents, &check.resource));
+        }
+    }
+}
+
+fn assert_chain(links: &Links, from: &Name, steps: &[Name], to: &Name) {
+    let end = steps.iter().fold(from, |below, above| {
+        assert!(links.contains(&(below.clone(), above.clone())), "{below} is not under {above}");
+        above
+    });
+    assert_eq!(end, to);
+}
+
+fn assert_lists(pin: &Pin, allowed: &BTreeSet<Grant>, random: &mut StdRng) {
+    for name in names() {
+        let action = names().choose(random).filter(|_| random.random());
+        let limit = random.random_range(1..8).try_into().unwrap();
+        let wanted = allowed.iter().filter(|row| action.as_ref().is_none_or(|a| *a == row.action));
+
+        let mut expected: Vec<_> = wanted.clone().filter(|row| row.subject == name).collect();
+        expected.sort_by_key(|row| (&row.resource, &row.action));
+        let listed = all_pages(|after| {
+            let (subject, action) = (name.clone(), action.clone());
+            pin.permissions(&PermissionsQuery { subject, action, after, limit }).unwrap()
+        });
+        assert_eq!(Vec::from_iter(&listed), expected);
+
+        let listed = all_pages(|after| {
+            let (resource, action) = (name.clone(), action.clone());
+            pin.holders(&HoldersQuery { resource, action, after, limit }).unwrap()
+        });
+        assert!(listed.iter().eq(wanted.filter(|row| row.resource == name)), "{listed:?}");
+    }
+}
+
+fn all_pages(page: impl Fn(Option<Cursor>) -> AccessPage) -> Vec<Grant> {
+    let after = |last: &AccessPage| Some(last.next.as_ref()?.to_string().parse().unwrap());
+    let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(after(last)?))));
+    let rows = pages.flat_map(|page| page.access);
+    rows.map(|row| Grant { subject: row.subject, action: row.action, resource: row.resource })
+        .collect()
+}
+
+fn assert_names_and_export(twin: &Twin, pin: &Pin) {
+    use NameKind::{Action, Group, Resource, Role, Subject};
+    let kinds = [Subject, Group, Action, Role, Resource];
+    for (kind, prefix) in kinds.into_iter().flat_map(|kind| [(kind, ""), (kind, "a")]) {
+        let limit = 2.try_into().unwrap();
+        let page = |after| pin.names(&NamesQuery { kind, prefix: prefix.into(), after, limit });
+        let pages =
+            std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
+        let listed: Vec<_> = pages.flat_map(|page| page.names).collect();
+        let expected = twin.names(kind).into_iter().filter(|name| name.starts_with(prefix));
+        assert!(listed.iter().eq(expected), "{kind:?} {prefix:?}: {listed:?}");
+    }
+    let mut exported = Vec::new();
+    pin.each_grant(|s, a, r| Grant::new(s, a, r).map(|grant| exported.push(grant))).unwrap();
+    exported.sort();
+    assert!(exported.iter().eq(twin.grants.keys()), "{exported:?}");
+}

@@ -1,0 +1,6 @@
+//! The ledger from outside: against its slow twin on random histories, and case by case.
+
+mod cases;
+mod histories;
+mod replica;
+mod twin;
