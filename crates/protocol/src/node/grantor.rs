@@ -27,6 +27,7 @@ pub struct Grantor {
     records: HashMap<Incarnation, Record, FixedState>,
     /// The incarnation that held the last vouch back. While it still does, no scan is needed.
     laggard: Option<Incarnation>,
+    leaseholders: u32,
     vouch: Vouch,
 }
 
@@ -41,6 +42,7 @@ impl Grantor {
             pace: Pace::default(),
             records: HashMap::default(),
             laggard: None,
+            leaseholders: 0,
             vouch: Vouch::default(),
         }
     }
@@ -136,7 +138,13 @@ impl Grantor {
                 reported.push(record.applied());
             }
         }
+        self.leaseholders = reported.len() as u32;
         self.pace.observe(now, &mut reported, &self.applied);
+    }
+
+    /// How many caches held a lease from this node at the last survey.
+    pub fn leaseholders(&self) -> u32 {
+        self.leaseholders
     }
 
     /// Every cache that this life has granted a lease to, unless it has left or is long gone.
