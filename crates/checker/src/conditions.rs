@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use crate::history::{Bystander, Event, Fault, Moment, Reach, Server, Span, Stage};
 
 /// A server is healthy again this long after a fault on it has ended.
-pub(crate) const CONVALESCENCE: Duration = Duration::from_secs(5);
+pub const CONVALESCENCE: Duration = Duration::from_secs(5);
 /// With a leader, an expiry commits within this time.
 const EXPIRY_BOUND: Duration = Duration::from_secs(1);
 

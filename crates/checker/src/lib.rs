@@ -21,6 +21,7 @@ pub mod ward;
 
 use std::{io, num::NonZero, path::Path, thread};
 
+pub use conditions::CONVALESCENCE;
 use conditions::Conditions;
 use history::{Event, Handle, Round};
 pub use report::{Count, Report, Rule};

@@ -1,0 +1,255 @@
+//! The administrator: sends requests at a steady rate to any node, and records every attempt.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::join_all;
+use inforce_api::{
+    GrantsReader, ProblemKind, WriteReply, WriteRequest,
+    client::{Client, Error},
+};
+use inforce_checker::{
+    history::{Attempt, Event, Export, Moment, Outcome, Request},
+    ward::{Op, TRIPLES, Triple, Ward},
+};
+use parking_lot::Mutex;
+use rand::{random_range, random_ratio, seq::IndexedRandom};
+use tokio::{
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+
+use crate::{clock::Clock, names, notice::Herald, scribe::Scribe, workload::Workload};
+
+/// With this many requests waiting, as in an outage, no more are made up.
+const MAX_IN_FLIGHT: usize = 1_000;
+/// How many decided requests are kept to be sent again.
+const MEMORY: usize = 256;
+/// An id is promised to be remembered for an hour; this leaves time for the attempt itself.
+const OLDEST_REPEAT: Duration = Duration::from_secs(55 * 60);
+const BURST_EVERY: Duration = Duration::from_secs(7);
+const EXPORT_EVERY: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Longer than any write may wait while the nodes are well.
+const ATTEMPT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the last requests have to come to an outcome.
+const CLOSING_TIME: Duration = Duration::from_secs(30);
+
+/// What the administrator sends.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct Load {
+    /// Requests a second
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) writes: u32,
+    /// Changes in the large batch that is sent every few seconds
+    #[arg(long, default_value_t = 2_000)]
+    pub(crate) burst: usize,
+    /// Independent sets of names, of about eight grants and links each
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) wards: u32,
+}
+
+/// A request as the checker knows it and as the API does.
+struct Letter {
+    id: u64,
+    aim: (Ward, Triple),
+    body: WriteRequest,
+    written: Instant,
+}
+
+pub(crate) struct Administrator {
+    pub(crate) herald: Herald,
+    clock: Clock,
+    scribe: Scribe,
+    client: Mutex<Client>,
+    decided: Mutex<Vec<Arc<Letter>>>,
+    /// When the youngest of the acknowledged requests was first sent.
+    youngest_success: Mutex<Moment>,
+}
+
+impl Administrator {
+    pub(crate) fn new(client: Client, herald: Herald, clock: Clock, scribe: Scribe) -> Arc<Self> {
+        let (decided, youngest_success) = Default::default();
+        Arc::new(Self { herald, clock, scribe, client: client.into(), decided, youngest_success })
+    }
+
+    /// Talks to these nodes from now on.
+    pub(crate) fn turn_to(&self, client: Client) {
+        *self.client.lock() = client;
+    }
+
+    pub(crate) fn has_succeeded_since(&self, moment: Moment) -> bool {
+        *self.youngest_success.lock() > moment
+    }
+
+    /// Works until `closing` completes, then sees its requests through and exports once more.
+    /// Grants expire only if `timed`, since judging them takes a clock shared with the nodes.
+    pub(crate) async fn work<T>(
+        self: &Arc<Self>,
+        load: Load,
+        seed: u64,
+        timed: bool,
+        closing: impl Future<Output = T>,
+    ) -> T {
+        let mut workload = Workload::new(seed, load.wards);
+        let periods = [Duration::from_secs(1) / load.writes, BURST_EVERY, EXPORT_EVERY];
+        let [mut writes, mut bursts, mut exports] = periods.map(interval);
+        writes.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut errands = JoinSet::new();
+        let mut closing = std::pin::pin!(closing);
+        let result = loop {
+            let room = errands.len() < MAX_IN_FLIGHT;
+            tokio::select! {
+                result = &mut closing => break result,
+                Some(errand) = errands.join_next() => errand.expect("an errand panicked"),
+                _ = writes.tick(), if room => {
+                    let request = workload.request(timed.then(|| self.clock.now()));
+                    errands.spawn(self.clone().pursue(request));
+                    if random_ratio(1, 10) {
+                        errands.spawn(self.clone().repeat());
+                    }
+                }
+                _ = bursts.tick(), if room => {
+                    errands.spawn(self.clone().pursue(workload.burst(load.burst)));
+                }
+                _ = exports.tick(), if room => {
+                    let this = self.clone();
+                    errands.spawn(async move { drop(this.export().await) });
+                }
+            }
+        };
+        self.close(errands).await;
+        result
+    }
+
+    async fn close(&self, errands: JoinSet<()>) {
+        // The checker reports each request that this leaves without an outcome.
+        drop(timeout(CLOSING_TIME, errands.join_all()).await);
+        let last_export = async {
+            while self.export().await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        if timeout(CLOSING_TIME, last_export).await.is_err() {
+            self.scribe.record(&Event::Casualty(self.clock.now(), "no last export".into()));
+        }
+        self.herald.announce(|notice| notice.over = true);
+    }
+
+    /// Sends a request until its fate is known. Some go to two nodes at once, and some are given
+    /// up after "not applied", so that the word is put to the test.
+    async fn pursue(self: Arc<Self>, request: Request) {
+        let (body, written) = (names::request(&request, self.clock), Instant::now());
+        let letter = Arc::new(Letter { id: request.id, aim: aim(&request), body, written });
+        self.scribe.record(&Event::Request(request));
+        self.herald.announce(|notice| notice.pending = letter.aim);
+        let (began, mut in_doubt) = (self.clock.now(), false);
+        loop {
+            let copies = if random_ratio(1, 20) { 2 } else { 1 };
+            let outcomes = join_all((0..copies).map(|_| self.attempt(&letter, false))).await;
+            if outcomes.iter().any(|outcome| matches!(outcome, Outcome::InForce(_))) {
+                let mut youngest = self.youngest_success.lock();
+                *youngest = began.max(*youngest);
+                break;
+            }
+            if outcomes.contains(&Outcome::PreconditionFailed) {
+                break;
+            }
+            in_doubt |= outcomes.iter().any(|outcome| *outcome != Outcome::NotApplied);
+            if !in_doubt && rand::random() {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.remember(letter);
+    }
+
+    /// Seldom replaces an old request, so that some stay for minutes.
+    fn remember(&self, letter: Arc<Letter>) {
+        let mut decided = self.decided.lock();
+        if decided.len() < MEMORY {
+            decided.push(letter);
+        } else if random_ratio(1, 50) {
+            decided[random_range(0..MEMORY)] = letter;
+        }
+    }
+
+    /// Sends an old request again, as it was or with one more change.
+    async fn repeat(self: Arc<Self>) {
+        let old = self.decided.lock().choose(&mut rand::rng()).cloned();
+        if let Some(letter) = old.filter(|letter| letter.written.elapsed() < OLDEST_REPEAT) {
+            self.attempt(&letter, random_ratio(1, 4)).await;
+        }
+    }
+
+    async fn attempt(&self, letter: &Letter, altered: bool) -> Outcome {
+        let mut body = letter.body.clone();
+        body.changes.extend(altered.then(|| names::grant(letter.aim.0, letter.aim.1).grant()));
+        let (node, told, from) = (self.any_node(), self.herald.latest().told(), self.clock.now());
+        let reply = node.write_once(0, &body).await;
+        let span = self.clock.until_now(from);
+        if let Ok(reply) = &reply {
+            self.herald.announce(|notice| {
+                if reply.position.0 > notice.told() {
+                    (notice.token, notice.acknowledged) = (Some(reply.token), letter.aim);
+                }
+            });
+        }
+        let outcome = outcome(reply);
+        let attempt = Attempt { request: letter.id, altered, told, span, outcome: outcome.clone() };
+        self.scribe.record(&Event::Attempt(attempt));
+        outcome
+    }
+
+    /// An export may fail. Only one that says it is whole is judged.
+    async fn export(&self) -> anyhow::Result<()> {
+        let told = self.herald.latest().told();
+        let mut download = self.any_node().export().await?;
+        let mut csv = Vec::new();
+        while let Some(chunk) = download.chunk().await? {
+            csv.extend(chunk);
+        }
+        let position = download.position.0;
+        let mut export = Export { told, position, grants: Vec::new(), strangers: Vec::new() };
+        for row in GrantsReader::new(csv.as_slice())? {
+            match row.as_ref().ok().and_then(names::recognise) {
+                Some(grant) => export.grants.push(grant),
+                None => export.strangers.push(format!("{row:?}")),
+            }
+        }
+        self.scribe.record(&Event::Export(export));
+        Ok(())
+    }
+
+    fn any_node(&self) -> Client {
+        self.client.lock().only(rand::random::<u16>().into()).with_patience(ATTEMPT_PATIENCE)
+    }
+}
+
+/// A question whose answer the request is likely to change.
+fn aim(request: &Request) -> (Ward, Triple) {
+    match request.changes.last() {
+        Some(&(ward, Op::Grant { grant, .. } | Op::Revoke { grant })) => (ward, grant),
+        Some(&(ward, _)) => (ward, Triple(random_range(0..TRIPLES))),
+        None => Default::default(),
+    }
+}
+
+fn outcome(reply: Result<WriteReply, Error>) -> Outcome {
+    let error = match reply {
+        Ok(reply) if reply.token.position == reply.position => {
+            return Outcome::InForce(reply.position.0);
+        }
+        Ok(reply) => return Outcome::Absurd(format!("{reply:?}")),
+        Err(error) => error,
+    };
+    match (error.kind(), error.outcome()) {
+        (Some(ProblemKind::IdReused), _) => Outcome::Conflict,
+        (Some(ProblemKind::PreconditionFailed), _) => Outcome::PreconditionFailed,
+        _ if !error.is_retryable() => Outcome::Absurd(error.to_string()),
+        (_, inforce_api::Outcome::NotApplied) => Outcome::NotApplied,
+        (_, inforce_api::Outcome::Unknown) => Outcome::Unknown,
+    }
+}

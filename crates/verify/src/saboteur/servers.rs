@@ -1,0 +1,192 @@
+//! Faults on servers and on their workers.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use inforce_checker::history::Reach;
+use inforce_fleet::Process;
+use rand::{RngExt, seq::IteratorRandom};
+use tokio::time::sleep;
+
+use super::{
+    Card, Lane,
+    disks::{self, Damage},
+    injury::{Blow, Injury},
+    links::{Obstacle, Trouble},
+};
+use crate::{stage::WIRED_SERVERS, trial::Layout};
+
+#[derive(Clone, Copy)]
+enum Harm {
+    Cache(Blow),
+    /// Its workers too.
+    Machine(Blow),
+    /// A quarter of the fleet at once.
+    Wave(Blow),
+    Disk(Damage),
+    Link(Trouble),
+    OneNodeLeft,
+    Flap,
+    Reset,
+}
+
+const DECK: &[Card<Harm>] = &[
+    ("freeze a cache", Harm::Cache(Blow::Freeze)),
+    ("kill a cache", Harm::Cache(Blow::Kill)),
+    ("stop a cache", Harm::Cache(Blow::Stop)),
+    ("freeze a whole server", Harm::Machine(Blow::Freeze)),
+    ("kill a wave of caches", Harm::Wave(Blow::Kill)),
+    ("stop a wave of caches", Harm::Wave(Blow::Stop)),
+    ("wipe a server's disk", Harm::Disk(Damage::Wipe)),
+    ("roll back a server's disk", Harm::Disk(Damage::RollBack)),
+    ("corrupt a server's disk", Harm::Disk(Damage::Corrupt)),
+    ("cut off a server", Harm::Link(Trouble::Cut)),
+    ("mute a server", Harm::Link(Trouble::Mute)),
+    ("deafen a server", Harm::Link(Trouble::Deaf)),
+    ("slow a server's links a little", Harm::Link(Trouble::Slow(Duration::from_millis(80)))),
+    ("slow a server's links a lot", Harm::Link(Trouble::Slow(Duration::from_millis(350)))),
+    ("cut a server from all nodes but one", Harm::OneNodeLeft),
+    ("make a server flap", Harm::Flap),
+    ("reset a server's connections", Harm::Reset),
+];
+
+const WORKER_DECK: &[Card<Blow>] =
+    &[("freeze workers", Blow::Freeze), ("kill workers", Blow::Kill)];
+
+/// From well within a lease to past the longest one, in milliseconds.
+const OUTAGE: std::ops::Range<u64> = 50..3_000;
+
+pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
+    // A private cache has no disk.
+    let has_disk = lane.stage.layout == Layout::Shared;
+    let deck: Vec<_> =
+        DECK.iter().copied().filter(|(_, it)| has_disk || !matches!(it, Harm::Disk(_))).collect();
+    let mut hand = Vec::new();
+    while let Some((kind, harm)) = lane.deal(&deck, &mut hand) {
+        lane.pause(200..1_500).await;
+        lane.harm_server(kind, harm).await?;
+    }
+    Ok(())
+}
+
+/// Only for shared caches: a worker with a private one is a cache, and the other lane's to harm.
+pub(super) async fn worker_lane(mut lane: Lane<'_>) -> Result<()> {
+    let (stage, mut hand) = (lane.stage, Vec::new());
+    while stage.layout == Layout::Shared
+        && let Some((kind, blow)) = lane.deal(WORKER_DECK, &mut hand)
+    {
+        lane.pause(200..1_000).await;
+        // The first server's are left to this lane, and each other's last one.
+        let others = stage.hosts[1..].iter().filter_map(|host| host.workers.last());
+        let workers = stage.hosts[0].workers.iter().chain(others);
+        let victims = workers.sample(&mut lane.random, stage.hosts.len().div_ceil(16));
+        let injury = Injury::begin(stage, kind, Reach::Workers, "");
+        lane.knock_out(injury, blow, &victims).await?;
+    }
+    Ok(())
+}
+
+impl Lane<'_> {
+    async fn harm_server(&mut self, kind: &str, harm: Harm) -> Result<()> {
+        let stage = self.stage;
+        let hosts = self.choose_hosts(harm);
+        let (host, server) = (hosts[0], &stage.hosts[hosts[0]].server);
+        let caches: Vec<_> = hosts.iter().flat_map(|&host| stage.caches(host)).collect();
+        let victims = match hosts.len() {
+            1 => server.name.clone(),
+            many => format!("{} and {} more", server.name, many - 1),
+        };
+        let reach = match harm {
+            Harm::Link(Trouble::Deaf | Trouble::Slow(_)) | Harm::Flap | Harm::Reset => {
+                Reach::Hampered(hosts)
+            }
+            _ => Reach::Silenced(hosts),
+        };
+        let mut injury = Injury::begin(stage, kind, reach, &victims);
+        let others = stage.fleet.nodes().iter().map(|node| node.name.clone()).collect();
+        let mut obstacle =
+            Obstacle { victims: vec![server.name.clone()], others, trouble: Trouble::Cut };
+        match harm {
+            Harm::Cache(blow) | Harm::Wave(blow) => {
+                return self.knock_out(injury, blow, &caches).await;
+            }
+            Harm::Machine(blow) => {
+                let mut processes = stage.processes(host);
+                if stage.layout == Layout::Shared {
+                    // The last worker is the other lane's.
+                    processes.pop();
+                }
+                return self.knock_out(injury, blow, &processes).await;
+            }
+            Harm::Disk(damage) => self.damage_checkpoint(&mut injury, host, damage).await?,
+            Harm::Link(trouble) => {
+                self.obstruct(&mut injury, &Obstacle { trouble, ..obstacle }).await
+            }
+            Harm::OneNodeLeft => {
+                obstacle.others.swap_remove(self.random.random_range(0..obstacle.others.len()));
+                self.obstruct(&mut injury, &obstacle).await;
+            }
+            Harm::Flap => injury.hold(true, self.flap(&obstacle)).await,
+            Harm::Reset => {
+                injury.hold(true, async { stage.fleet.network().reset(&server.name) }).await
+            }
+        }
+        injury.over();
+        Ok(())
+    }
+
+    /// Never the first, which must answer throughout.
+    fn choose_hosts(&mut self, harm: Harm) -> Vec<usize> {
+        let all = self.stage.hosts.len();
+        let (among, count) = match harm {
+            Harm::Cache(_) | Harm::Machine(_) | Harm::Disk(_) => (all, 1),
+            Harm::Wave(_) => (all, all.div_ceil(4)),
+            _ => (all.min(WIRED_SERVERS), 1),
+        };
+        (1..among).sample(&mut self.random, count)
+    }
+
+    async fn knock_out(
+        &mut self,
+        mut injury: Injury<'_>,
+        blow: Blow,
+        victims: &[&Process],
+    ) -> Result<()> {
+        let fired = blow.deal(victims).await;
+        injury.hold(fired, self.pause(OUTAGE)).await;
+        blow.undo(victims).await?;
+        injury.over();
+        Ok(())
+    }
+
+    async fn obstruct(&mut self, injury: &mut Injury<'_>, obstacle: &Obstacle) {
+        self.links.raise(obstacle);
+        injury.hold(true, self.pause(OUTAGE)).await;
+        self.links.lift(obstacle);
+    }
+
+    async fn flap(&mut self, obstacle: &Obstacle) {
+        for _ in 0..4 {
+            self.links.raise(obstacle);
+            self.pause(100..800).await;
+            self.links.lift(obstacle);
+            self.pause(20..300).await;
+        }
+    }
+
+    /// The agent is first given time to catch up and then stopped, so that it has a checkpoint.
+    async fn damage_checkpoint(
+        &mut self,
+        injury: &mut Injury<'_>,
+        host: usize,
+        damage: Damage,
+    ) -> Result<()> {
+        let server = &self.stage.hosts[host].server;
+        disks::back_up(server, &server.data)?;
+        sleep(Duration::from_secs(1)).await;
+        let fired =
+            Blow::Stop.deal(&[server]).await && damage.inflict(&server.data, &mut self.random)?;
+        injury.hold(fired, self.pause(OUTAGE)).await;
+        server.start()
+    }
+}
