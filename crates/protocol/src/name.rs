@@ -77,6 +77,13 @@ name! {
     CacheName
 }
 
+/// The customary name of a numbered node, such as `node-1`.
+impl From<u64> for NodeName {
+    fn from(number: u64) -> Self {
+        Self(label(&format!("node-{number}")).expect("a word and a number make a name"))
+    }
+}
+
 /// One life of a cache, named at random. A restart starts a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub [u8; 16]);

@@ -1,0 +1,22 @@
+//! What a log is started with.
+
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+
+use inforce_link::{Dialer, NodeAddress};
+
+/// The longest command: room for a request of 64 MiB and its envelope.
+pub const MAX_COMMAND_BYTES: usize = 80 << 20;
+
+/// What a [`Log`](crate::Log) is started with.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The folder that holds the log. It may be missing, empty, old or damaged.
+    pub data: PathBuf,
+    /// Reaches the other nodes. Its certificate names this one.
+    pub dialer: Dialer,
+    /// Where to ask for the cluster, whatever the disk remembers. It may include this node.
+    pub seeds: Vec<NodeAddress>,
+    /// Takes a snapshot after this many entries, instead of the usual quarter of a million.
+    pub snapshot_every: Option<NonZeroU64>,
+}

@@ -1,0 +1,161 @@
+//! The data folder, in which one rename replaces the whole log (D2).
+//!
+//! ```text
+//! log-7/format, wal/, snapshot     the log: the highest number counts
+//! copy/                            its successor, until that is complete and renamed to log-8
+//! damaged-1798773609123/           a log that failed its checksums, kept for the operator (D3)
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Disk, damaged, sync_folder};
+use crate::Stopped;
+use crate::error::Halt;
+
+/// Raised whenever anything in a log's folder changes shape.
+const FORMAT: &str = "inforce log 1";
+const FORMAT_FILE: &str = "format";
+const LOG_PREFIX: &str = "log-";
+const COPY_FOLDER: &str = "copy";
+
+/// A data folder, locked against other processes. All its methods block.
+#[derive(Clone)]
+pub(crate) struct Folder {
+    path: PathBuf,
+    halt: Halt,
+    _lock: Arc<File>,
+}
+
+impl Folder {
+    /// Opens the folder and the log in it. A missing or damaged log opens as an empty one (D3).
+    pub(crate) fn open(path: PathBuf, halt: Halt) -> Result<(Self, Disk), Stopped> {
+        let opened = lock(&path).and_then(|lock| {
+            let folder = Self { path: path.clone(), halt, _lock: Arc::new(lock) };
+            folder.open_or_create().map(|disk| (folder, disk))
+        });
+        opened.map_err(|error| match error.kind() {
+            io::ErrorKind::Unsupported | io::ErrorKind::WouldBlock => {
+                Stopped::Unusable { folder: path, reason: error.to_string() }
+            }
+            _ => Stopped::disk(path, error),
+        })
+    }
+
+    /// Begins an empty log beside the current one.
+    pub(crate) fn begin_copy(&self) -> io::Result<Disk> {
+        let path = self.path.join(COPY_FOLDER);
+        remove(&path)?;
+        fs::create_dir(&path)?;
+        let mut format = File::create(path.join(FORMAT_FILE))?;
+        format.write_all(sealed(FORMAT).as_bytes())?;
+        format.sync_all()?;
+        Disk::open(path, self.halt.clone())
+    }
+
+    /// Makes a synced copy the log, and opens it anew in its new place.
+    pub(crate) fn swap_in(&self, copy: &Disk) -> io::Result<Disk> {
+        copy.close();
+        let number = self.numbers()?.last().map_or(1, |last| last + 1);
+        fs::rename(self.path.join(COPY_FOLDER), self.log(number))?;
+        sync_folder(&self.path)?;
+        self.tidy()?;
+        Disk::open(self.log(number), self.halt.clone())
+    }
+
+    /// Removes replaced logs and an unfinished copy.
+    pub(crate) fn tidy(&self) -> io::Result<()> {
+        for number in self.numbers()?.into_iter().rev().skip(1) {
+            remove(&self.log(number))?;
+        }
+        remove(&self.path.join(COPY_FOLDER))
+    }
+
+    fn open_or_create(&self) -> io::Result<Disk> {
+        // A rename that a killed process left unsynced must not be undone later.
+        sync_folder(&self.path)?;
+        self.tidy()?;
+        if let Some(path) = self.numbers()?.pop().map(|number| self.log(number)) {
+            match check_format(&path).and_then(|()| Disk::open(path.clone(), self.halt.clone())) {
+                Err(error) if is_damage(&error) => self.set_aside(&path, &error)?,
+                outcome => return outcome,
+            }
+        }
+        self.swap_in(&self.begin_copy()?)
+    }
+
+    fn set_aside(&self, log: &Path, damage: &io::Error) -> io::Result<()> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let aside = self.path.join(format!("damaged-{}", now.as_millis()));
+        tracing::error!(
+            "the log is damaged ({damage}); it is set aside as {} and will be copied from a peer",
+            aside.display()
+        );
+        fs::rename(log, aside)
+    }
+
+    fn numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for file in fs::read_dir(&self.path)? {
+            let name = file?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix(LOG_PREFIX));
+            numbers.extend(number.and_then(|number| number.parse::<u64>().ok()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    fn log(&self, number: u64) -> PathBuf {
+        self.path.join(format!("{LOG_PREFIX}{number}"))
+    }
+}
+
+fn lock(path: &Path) -> io::Result<File> {
+    let absolute = std::path::absolute(path)?;
+    let missing = absolute.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(path)?;
+    absolute.ancestors().skip(1).take(missing).try_for_each(sync_folder)?;
+    let folder = File::open(path)?;
+    folder.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => {
+            io::Error::new(io::ErrorKind::WouldBlock, "another node is running in it")
+        }
+        TryLockError::Error(error) => error,
+    })?;
+    Ok(folder)
+}
+
+/// With a checksum, so that a flipped bit cannot pass for another version.
+fn sealed(format: &str) -> String {
+    format!("{format}\n{:016x}\n", xxh3_64(format.as_bytes()))
+}
+
+fn check_format(log: &Path) -> io::Result<()> {
+    let text = fs::read_to_string(log.join(FORMAT_FILE))?;
+    match text.lines().next().filter(|format| sealed(format) == text) {
+        Some(FORMAT) => Ok(()),
+        Some(other) => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!("its format is \"{other}\", and this version reads only \"{FORMAT}\""),
+        )),
+        None => Err(damaged("its format file is unreadable")),
+    }
+}
+
+/// Whether the bytes are wrong, rather than the disk unable: a full disk is not a damaged one.
+fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, Other, UnexpectedEof};
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | Other | UnexpectedEof)
+}
+
+fn remove(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}

@@ -1,0 +1,148 @@
+//! A log on disk: its entries, its vote and its snapshot.
+//!
+//! Compaction keeps the log short enough to hold in memory, so the files are read once, at the
+//! start. After that no read and no write makes the caller wait for the disk.
+
+mod contents;
+mod folder;
+mod record;
+mod snapshot;
+mod wal;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+pub(crate) use self::contents::{Contents, Edit};
+pub(crate) use self::folder::Folder;
+pub(crate) use self::snapshot::{Draft, Header, Snapshot};
+use self::wal::{Synced, Wal};
+use crate::Stopped;
+use crate::error::Halt;
+use crate::types::LogId;
+
+const WAL_FOLDER: &str = "wal";
+const SNAPSHOT_FILE: &str = "snapshot";
+
+/// An open log. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Disk(Arc<Open>);
+
+struct Open {
+    path: PathBuf,
+    contents: Mutex<Contents>,
+    wal: Wal,
+    halt: Halt,
+    /// Held while the snapshot file is replaced, so that an older one never wins.
+    publishing: Mutex<()>,
+}
+
+impl Disk {
+    /// Reads and verifies everything under `path`, and syncs it: a killed process may have left
+    /// writes that only the page cache holds. Blocks.
+    fn open(path: PathBuf, halt: Halt) -> io::Result<Self> {
+        snapshot::remove_drafts(&path)?;
+        let snapshot = Snapshot::open(path.join(SNAPSHOT_FILE))?;
+        snapshot.as_ref().map(Snapshot::verify).transpose()?;
+        let header = snapshot.map(|snapshot| snapshot.header).unwrap_or_default();
+        let (wal, contents) = Wal::open(&path.join(WAL_FOLDER), header, halt.clone())?;
+        sync_folder(&path)?;
+        let contents = Mutex::new(contents);
+        Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing: Mutex::default() })))
+    }
+
+    /// What the log holds, unsynced edits included.
+    pub(crate) fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.contents.lock()
+    }
+
+    /// Makes an edit, which reaches the disk in order with all others.
+    pub(crate) fn write(&self, edit: Edit) {
+        self.write_then(edit, None);
+    }
+
+    /// As [`Disk::write`], and calls `synced` once the edit is durable.
+    pub(crate) fn write_then(&self, edit: Edit, synced: Option<Synced>) {
+        let mut contents = self.contents();
+        contents.edit(edit.clone());
+        self.0.wal.write(Some(edit), contents.committed(), synced);
+    }
+
+    /// Notes a commit. It rides along with the next write, unless it settles a change of members,
+    /// which a repair after a power cut needs to know (D1).
+    pub(crate) fn commit(&self, id: LogId) {
+        let mut contents = self.contents();
+        if contents.commit(id) {
+            self.0.wal.write(None, contents.committed(), None);
+        }
+    }
+
+    /// Waits until every earlier edit and commit is durable.
+    pub(crate) async fn sync(&self) -> io::Result<()> {
+        let (done, outcome) = oneshot::channel();
+        {
+            let contents = self.contents();
+            let synced: Synced = Box::new(|| _ = done.send(()));
+            self.0.wal.write(None, contents.committed(), Some(synced));
+        }
+        match outcome.await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(io::Error::other(self.0.halt.stopped().await)),
+        }
+    }
+
+    /// Finishes the writes and closes the files. Blocks.
+    pub(crate) fn close(&self) {
+        self.0.wal.close();
+    }
+
+    /// The current snapshot, which stays readable after another has replaced it. Blocks.
+    pub(crate) fn snapshot(&self) -> io::Result<Option<Snapshot>> {
+        Snapshot::open(self.0.path.join(SNAPSHOT_FILE))
+    }
+
+    /// Begins a new snapshot file. Blocks.
+    pub(crate) fn draft(&self) -> io::Result<Draft> {
+        Draft::create(&self.0.path)
+    }
+
+    /// Makes a finished draft the current snapshot, durably, unless that is as recent. Blocks.
+    pub(crate) fn publish(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let _publishing = self.0.publishing.lock();
+        if snapshot.header.last > self.contents().snapshot().last {
+            fs::rename(snapshot.path(), self.0.path.join(SNAPSHOT_FILE))?;
+            sync_folder(&self.0.path)?;
+            self.contents().set_snapshot(snapshot.header.clone());
+        }
+        Ok(())
+    }
+
+    /// Stops the node because a write to this disk failed, and hands the error on.
+    pub(crate) fn fail(&self, cause: io::Error) -> io::Error {
+        let symptom = io::Error::new(cause.kind(), cause.to_string());
+        self.0.halt.stop(Stopped::disk(&self.0.path, cause));
+        symptom
+    }
+}
+
+/// Runs slow or blocking work where it delays no heartbeat.
+pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn damaged(what: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
+}

@@ -1,0 +1,41 @@
+//! How a value is written inside raft-log's records and at the head of a snapshot: its length in
+//! four bytes, then the value in postcard. The checksum around it is the container's.
+
+use std::io::{self, Read, Write};
+
+use raft_log::codeq::{Decode, Encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::damaged;
+use crate::MAX_COMMAND_BYTES;
+
+const MAX_RECORD_BYTES: usize = MAX_COMMAND_BYTES + (1 << 20);
+
+/// A value in its form on disk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Record<T>(pub(super) T);
+
+impl<T: Serialize> Encode for Record<T> {
+    fn encode<W: Write>(&self, mut to: W) -> io::Result<usize> {
+        let bytes = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
+        let length = u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes();
+        to.write_all(&length)?;
+        to.write_all(&bytes)?;
+        Ok(length.len() + bytes.len())
+    }
+}
+
+impl<T: DeserializeOwned> Decode for Record<T> {
+    fn decode<R: Read>(mut from: R) -> io::Result<Self> {
+        let mut length = [0; size_of::<u32>()];
+        from.read_exact(&mut length)?;
+        let length = u32::from_le_bytes(length) as usize;
+        if length > MAX_RECORD_BYTES {
+            return Err(damaged(format!("a record claims {length} bytes")));
+        }
+        let mut bytes = vec![0; length];
+        from.read_exact(&mut bytes)?;
+        postcard::from_bytes(&bytes).map(Self).map_err(damaged)
+    }
+}

@@ -1,0 +1,193 @@
+//! Snapshot files: a mark with the version, a header, the machine's bytes, and a checksum of all.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use openraft::type_config::alias::StoredMembershipOf;
+use raft_log::codeq::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use tempfile::{NamedTempFile, TempPath};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::damaged;
+use super::record::Record;
+use crate::WriteSnapshot;
+use crate::types::{LogId, Membership, Types};
+
+const MARK: &[u8] = b"inforce snapshot 1\n";
+const CHECKSUM_BYTES: u64 = size_of::<u128>() as u64;
+const DRAFT_PREFIX: &str = "draft-";
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// One sync at the end would make the log's own syncs wait for the whole file.
+const SYNC_EVERY_BYTES: usize = 4 << 20;
+
+/// Where in the log a snapshot stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub(crate) last: Option<LogId>,
+    pub(crate) members: StoredMembershipOf<Types>,
+    /// The membership before that one, whose voters a repair still asks (D1).
+    pub(crate) former_members: Membership,
+}
+
+impl Header {
+    /// Moves past one more entry, which may change the members.
+    pub(crate) fn advance(&mut self, id: LogId, members: Option<Membership>) {
+        self.last = Some(id);
+        if let Some(members) = members {
+            self.former_members = self.members.membership().clone();
+            self.members = StoredMembershipOf::<Types>::new(Some(id), members);
+        }
+    }
+}
+
+/// An open snapshot file. All its methods block.
+#[derive(Debug)]
+pub(crate) struct Snapshot {
+    pub(crate) header: Header,
+    file: File,
+    /// Where the machine's bytes are. The checksum follows.
+    body: Range<u64>,
+    place: Place,
+}
+
+#[derive(Debug)]
+enum Place {
+    Published(PathBuf),
+    /// Removed on drop, unless it has been renamed by then.
+    Draft(TempPath),
+}
+
+impl Snapshot {
+    /// Opens the file at `path`, if there is one, and reads its header only.
+    pub(super) fn open(path: PathBuf) -> io::Result<Option<Self>> {
+        match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => Self::read(file?, Place::Published(path)).map(Some),
+        }
+    }
+
+    fn read(file: File, place: Place) -> io::Result<Self> {
+        let end = file.metadata()?.len().saturating_sub(CHECKSUM_BYTES);
+        let mut head = Span { file: &file, range: 0..end };
+        let mut mark = [0; MARK.len()];
+        head.read_exact(&mut mark)?;
+        if mark != MARK {
+            return Err(damaged("the snapshot does not begin as one of this version"));
+        }
+        let Record(header) = Record::decode(&mut head)?;
+        Ok(Self { header, body: head.range, file, place })
+    }
+
+    /// Reads the whole file and compares its checksum.
+    pub(crate) fn verify(&self) -> io::Result<()> {
+        let mut hash = Xxh3::new();
+        let mut covered = Span { file: &self.file, range: 0..self.body.end };
+        let mut buffer = vec![0; BUFFER_BYTES];
+        while let count @ 1.. = covered.read(&mut buffer)? {
+            hash.update(&buffer[..count]);
+        }
+        let expected = self.bytes(self.body.end, CHECKSUM_BYTES)?;
+        let matches = expected == hash.digest128().to_le_bytes();
+        matches.then_some(()).ok_or_else(|| damaged("the snapshot fails its checksum"))
+    }
+
+    /// What the machine wrote.
+    pub(crate) fn body(&self) -> impl Read {
+        BufReader::with_capacity(BUFFER_BYTES, Span { file: &self.file, range: self.body.clone() })
+    }
+
+    /// Up to `count` bytes of the file itself; none at its end.
+    pub(crate) fn bytes(&self, offset: u64, count: u64) -> io::Result<Vec<u8>> {
+        let end = offset.saturating_add(count).min(self.body.end + CHECKSUM_BYTES);
+        let mut bytes = vec![0; end.saturating_sub(offset) as usize];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    pub(super) fn path(&self) -> &Path {
+        match &self.place {
+            Place::Published(path) => path,
+            Place::Draft(path) => path,
+        }
+    }
+}
+
+/// Part of a file, read without moving the file's own cursor.
+struct Span<'a> {
+    file: &'a File,
+    range: Range<u64>,
+}
+
+impl Read for Span<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let wanted = (self.range.end - self.range.start).min(buffer.len() as u64) as usize;
+        let count = self.file.read_at(&mut buffer[..wanted], self.range.start)?;
+        self.range.start += count as u64;
+        Ok(count)
+    }
+}
+
+/// A snapshot file that is being written. All its methods block.
+pub(crate) struct Draft {
+    file: NamedTempFile,
+    hash: Xxh3,
+    unsynced: usize,
+}
+
+impl Draft {
+    pub(super) fn create(folder: &Path) -> io::Result<Self> {
+        let file = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?;
+        Ok(Self { file, hash: Xxh3::new(), unsynced: 0 })
+    }
+
+    /// Writes a whole snapshot of a machine's state.
+    pub(crate) fn fill(mut self, header: Header, state: WriteSnapshot) -> io::Result<Snapshot> {
+        let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, &mut self);
+        buffered.write_all(MARK)?;
+        Record(header).encode(&mut buffered)?;
+        state(&mut buffered)?;
+        buffered.into_inner()?;
+        self.file.write_all(&self.hash.digest128().to_le_bytes())?;
+        self.finish()
+    }
+
+    /// Syncs the bytes written, which must be those of a whole snapshot file.
+    pub(crate) fn finish(self) -> io::Result<Snapshot> {
+        let (file, path) = self.file.into_parts();
+        file.sync_all()?;
+        Snapshot::read(file, Place::Draft(path))
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let room = SYNC_EVERY_BYTES - self.unsynced;
+        let count = self.file.write(&bytes[..bytes.len().min(room)])?;
+        self.hash.update(&bytes[..count]);
+        self.unsynced = (self.unsynced + count) % SYNC_EVERY_BYTES;
+        if count == room {
+            self.file.as_file().sync_data()?;
+        }
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Removes what a crash left half written.
+pub(super) fn remove_drafts(folder: &Path) -> io::Result<()> {
+    for file in fs::read_dir(folder)? {
+        let file = file?;
+        if file.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
+            fs::remove_file(file.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! The thread that writes edits to raft-log, and syncs them in groups.
+//!
+//! raft-log encodes and checksums on its caller's thread, and blocks it when its queue is full.
+//! For a large entry that takes long enough to cost an election, so Raft's thread never calls it.
+
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+use std::{fs, io, iter};
+
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use raft_log::RaftLog;
+use raft_log::api::raft_log_writer::RaftLogWriter;
+
+use super::record::Record;
+use super::{Contents, Edit, Header, damaged};
+use crate::Stopped;
+use crate::error::Halt;
+use crate::types::{Entry, LogId, Types, Vote};
+
+/// Files are removed whole, on the path of writes, so they are kept small.
+const FILE_BYTES: usize = 16 << 20;
+const READ_BUFFER_BYTES: usize = 1 << 20;
+
+/// The most writes that share a sync.
+const MAX_GROUP: usize = 4096;
+
+/// Called once a write is durable.
+pub(crate) type Synced = Box<dyn FnOnce() + Send>;
+
+struct Job {
+    edit: Option<Edit>,
+    committed: Option<LogId>,
+    synced: Option<Synced>,
+}
+
+/// The way to the writing thread, until it is closed.
+///
+/// The queue needs no bound of its own: its entries share their bytes with the log in memory.
+pub(super) struct Wal(Mutex<Option<(mpsc::Sender<Job>, JoinHandle<()>)>>);
+
+impl Wal {
+    /// Opens the files, makes them go on from `snapshot`, and syncs them.
+    ///
+    /// A torn last record is cut off. Damage can look the same and cut off more, which leaves an
+    /// old disk; the repair that follows every start sees to that.
+    pub(super) fn open(path: &Path, snapshot: Header, halt: Halt) -> io::Result<(Self, Contents)> {
+        fs::create_dir_all(path)?;
+        let mut files = Files(RaftLog::open(Arc::new(config(path)?))?);
+        let mut contents = files.read(snapshot)?;
+        for edit in contents.edits_to_meet_snapshot() {
+            contents.edit(edit.clone());
+            files.edit(edit)?;
+        }
+        files.sync(Vec::new())?;
+
+        let (jobs, queue) = mpsc::channel();
+        let path = path.to_owned();
+        let thread = std::thread::Builder::new().name("log-disk".into()).spawn(move || {
+            if let Err(cause) = files.work(&queue) {
+                halt.stop(Stopped::disk(path, cause));
+            }
+        })?;
+        Ok((Self(Mutex::new(Some((jobs, thread)))), contents))
+    }
+
+    /// Queues a write. After a failure `synced` is dropped uncalled, so nothing is acknowledged.
+    pub(super) fn write(
+        &self,
+        edit: Option<Edit>,
+        committed: Option<LogId>,
+        synced: Option<Synced>,
+    ) {
+        if let Some((jobs, _)) = &*self.0.lock() {
+            _ = jobs.send(Job { edit, committed, synced });
+        }
+    }
+
+    pub(super) fn close(&self) {
+        let open = self.0.lock().take();
+        if let Some((jobs, thread)) = open {
+            drop(jobs);
+            _ = thread.join();
+        }
+    }
+}
+
+fn config(path: &Path) -> io::Result<raft_log::Config> {
+    let path = path.to_str().ok_or(io::Error::from(io::ErrorKind::InvalidFilename))?;
+    let mut config = raft_log::Config::new(path);
+    config.wal.chunk_max_size = Some(FILE_BYTES);
+    config.wal.read_buffer_size = Some(READ_BUFFER_BYTES);
+    // Whatever arrives during one sync shares the next, so nothing waits for company.
+    config.wal.flush_batch_wait = Some(Duration::ZERO);
+    Ok(config)
+}
+
+struct Files(RaftLog<Schema>);
+
+impl Files {
+    fn read(&self, snapshot: Header) -> io::Result<Contents> {
+        let state = self.0.log_state();
+        let mut contents = Contents::default();
+        state.vote().into_iter().for_each(|vote| contents.edit(Edit::Vote(vote.0)));
+        state.purged().into_iter().for_each(|id| contents.edit(Edit::Purge(id.0)));
+        for record in self.0.read(0, u64::MAX) {
+            let (Record(log_id), Record(payload)) = record?;
+            if log_id.index != contents.last().next_index() {
+                return Err(damaged(format!("the entries before {log_id} are missing")));
+            }
+            contents.edit(Edit::Append(vec![Entry { log_id, payload }]));
+        }
+        if contents.last() != self.last() || contents.purged() > snapshot.last {
+            return Err(damaged("neither the log nor the snapshot holds some of the entries"));
+        }
+        state.committed().into_iter().for_each(|id| _ = contents.commit(id.0));
+        contents.set_snapshot(snapshot);
+        Ok(contents)
+    }
+
+    fn work(&mut self, queue: &mpsc::Receiver<Job>) -> io::Result<()> {
+        while let Ok(first) = queue.recv() {
+            let (mut waiting, mut committed) = (Vec::new(), None);
+            for job in iter::once(first).chain(queue.try_iter()).take(MAX_GROUP) {
+                job.edit.map(|edit| self.edit(edit)).transpose().map_err(|e| self.cause(e))?;
+                committed = job.committed.map(Record);
+                waiting.extend(job.synced);
+            }
+            if let Some(id) = committed.filter(|id| Some(id) > self.0.log_state().committed()) {
+                self.0.commit(id)?;
+            }
+            self.sync(waiting).map_err(|error| self.cause(error))?;
+        }
+        Ok(())
+    }
+
+    fn edit(&mut self, edit: Edit) -> io::Result<()> {
+        match edit {
+            Edit::Vote(vote) => self.0.save_vote(Record(vote)),
+            Edit::Append(entries) => {
+                self.0.append(entries.into_iter().map(|e| (Record(e.log_id), Record(e.payload))))
+            }
+            Edit::Truncate(from) if from >= self.last().next_index() => return Ok(()),
+            Edit::Truncate(from) => self.0.truncate(from),
+            Edit::Purge(upto) => self.0.purge(Record(upto)),
+        }
+        .map(drop)
+    }
+
+    fn sync(&mut self, waiting: Vec<Synced>) -> io::Result<()> {
+        let (done, outcome) = mpsc::sync_channel(1);
+        self.0.flush(true, Some(Group { waiting, done }))?;
+        outcome.recv().map_err(io::Error::other)?
+    }
+
+    /// Once raft-log's worker has failed, its callers see only a closed channel.
+    fn cause(&self, symptom: io::Error) -> io::Error {
+        self.0.wait_worker_idle().err().unwrap_or(symptom)
+    }
+
+    fn last(&self) -> Option<LogId> {
+        self.0.log_state().last().map(|id| id.0)
+    }
+}
+
+/// The writes that share one sync.
+struct Group {
+    waiting: Vec<Synced>,
+    done: mpsc::SyncSender<io::Result<()>>,
+}
+
+impl raft_log::Callback for Group {
+    fn send(self, outcome: io::Result<()>) {
+        if outcome.is_ok() {
+            self.waiting.into_iter().for_each(|synced| synced());
+        }
+        self.done.send(outcome);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Schema;
+
+impl raft_log::Types for Schema {
+    type LogId = Record<LogId>;
+    type LogPayload = Record<<Types as openraft::RaftTypeConfig>::Payload>;
+    type Vote = Record<Vote>;
+    type Callback = Group;
+    type UserData = ();
+
+    fn log_index(id: &Self::LogId) -> u64 {
+        id.0.index
+    }
+
+    /// Payloads in raft-log's cache share their bytes with the log in memory.
+    fn payload_size(_: &Self::LogPayload) -> u64 {
+        0
+    }
+}

@@ -1,0 +1,128 @@
+//! A [`Machine`] on its own thread, as openraft's state machine.
+
+use std::io;
+use std::sync::mpsc;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::entry::RaftEntry;
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use tokio::sync::oneshot;
+
+use crate::disk::{Disk, Header, Snapshot, off_thread};
+use crate::types::{LogId, Types, committed};
+use crate::{Machine, WriteSnapshot};
+
+type Job = Box<dyn FnOnce(&mut dyn Machine) + Send>;
+
+/// Runs one job at a time on the machine's thread, which ends when this is dropped.
+pub(crate) struct Applier {
+    jobs: mpsc::SyncSender<Job>,
+    disk: Disk,
+    applied: Header,
+}
+
+impl Applier {
+    pub(super) fn start(mut machine: Box<dyn Machine>, disk: Disk) -> io::Result<Self> {
+        let (jobs, queue) = mpsc::sync_channel::<Job>(1);
+        std::thread::Builder::new()
+            .name("log-machine".into())
+            .spawn(move || queue.into_iter().for_each(|job| job(&mut *machine)))?;
+        Ok(Self { jobs, disk, applied: Header::default() })
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut dyn Machine) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let (done, outcome) = oneshot::channel();
+        _ = self.jobs.send(Box::new(move |machine| _ = done.send(job(machine))));
+        outcome.await.map_err(|_| io::Error::other("the state machine panicked"))
+    }
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = Snapshot;
+    type SnapshotBuilder = Builder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied.last, self.applied.members.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let batch: Vec<_> = entries.try_collect().await?;
+        for (entry, _) in &batch {
+            self.applied.advance(entry.log_id, entry.get_membership());
+        }
+        self.run(move |machine| {
+            let (entries, responders): (Vec<_>, Vec<_>) =
+                batch.into_iter().map(|(entry, responder)| (committed(entry), responder)).unzip();
+            let replies = machine.apply(&entries);
+            assert_eq!(replies.len(), entries.len(), "a machine replies once to each entry");
+            for (responder, reply) in responders.into_iter().zip(replies) {
+                if let Some(responder) = responder {
+                    responder.send(reply);
+                }
+            }
+        })
+        .await
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Builder {
+        let state = self.run(|machine| machine.snapshot()).await.ok();
+        Builder { disk: self.disk.clone(), header: self.applied.clone(), state: state.into() }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        snapshot: Snapshot,
+    ) -> io::Result<()> {
+        let (disk, header) = (self.disk.clone(), snapshot.header.clone());
+        self.run(move |machine| {
+            disk.publish(&snapshot).map_err(|cause| disk.fail(cause))?;
+            machine.restore(&mut snapshot.body())
+        })
+        .await??;
+        self.applied = header;
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Snapshot>>> {
+        let disk = self.disk.clone();
+        Ok(off_thread(move || disk.snapshot()).await?.map(Into::into))
+    }
+}
+
+/// A pinned state, waiting to be written.
+pub(crate) struct Builder {
+    disk: Disk,
+    header: Header,
+    /// None if the machine has panicked. The mutex only makes this `Sync`, as openraft demands.
+    state: parking_lot::Mutex<Option<WriteSnapshot>>,
+}
+
+impl RaftSnapshotBuilder<Types> for Builder {
+    type SnapshotData = Snapshot;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Snapshot>> {
+        let state = self.state.get_mut().take().ok_or(io::Error::other("no state was pinned"))?;
+        let (disk, header) = (self.disk.clone(), self.header.clone());
+        let written = off_thread(move || {
+            let snapshot = disk.draft()?.fill(header, state)?;
+            disk.publish(&snapshot).map(|()| snapshot)
+        });
+        written.await.map(Into::into).map_err(|cause| self.disk.fail(cause))
+    }
+}
+
+impl From<Snapshot> for SnapshotOf<Types, Snapshot> {
+    fn from(snapshot: Snapshot) -> Self {
+        let Header { last, members, .. } = snapshot.header.clone();
+        let meta = SnapshotMetaOf::<Types> { last_log_id: last, last_membership: members };
+        Self { meta, snapshot }
+    }
+}

@@ -1,0 +1,58 @@
+//! When to take a snapshot, and how much of the log to keep behind it.
+
+use std::num::NonZeroU64;
+
+use openraft::LogIdOptionExt;
+use openraft::errors::Fatal;
+
+use crate::disk::{Contents, Disk};
+use crate::types::{Raft, Types};
+
+/// Eight minutes of 500 changes a second, which a start replays in a moment.
+const SNAPSHOT_EVERY_ENTRIES: u64 = 250_000;
+
+/// The log is held in memory, so its bytes count as well.
+const SNAPSHOT_EVERY_BYTES: usize = 256 << 20;
+
+/// Dropping entries takes Raft's thread, so it is done a little at a time.
+const MAX_PURGE_ENTRIES: u64 = 4096;
+
+/// Snapshots after so many entries or bytes, and keeps half as many for nodes that fall behind.
+pub(super) struct Compaction {
+    every: u64,
+}
+
+impl Compaction {
+    pub(super) fn new(every: Option<NonZeroU64>) -> Self {
+        Self { every: every.map_or(SNAPSHOT_EVERY_ENTRIES, NonZeroU64::get) }
+    }
+
+    /// Asks Raft for whatever is due. Raft ignores a request for a snapshot while it builds one.
+    pub(super) async fn step(&self, raft: &Raft, disk: &Disk) -> Result<(), Fatal<Types>> {
+        let (snapshot, purge) = {
+            let log = disk.contents();
+            (self.is_snapshot_due(&log), self.purge_due(&log))
+        };
+        if snapshot {
+            raft.trigger().snapshot().await?;
+        }
+        if let Some(upto) = purge {
+            raft.trigger().purge_log(upto).await?;
+        }
+        Ok(())
+    }
+
+    fn is_snapshot_due(&self, log: &Contents) -> bool {
+        let (start, end) = (log.snapshot().last.next_index(), log.committed().next_index());
+        let bytes = log.weight_from(start).saturating_sub(log.weight_from(end));
+        end.saturating_sub(start) >= self.every || bytes >= SNAPSHOT_EVERY_BYTES
+    }
+
+    fn purge_due(&self, log: &Contents) -> Option<u64> {
+        let (start, end) = (log.purged().next_index(), log.last().next_index());
+        let keep_from = end.saturating_sub(self.every / 2);
+        let keep_from = keep_from.max(log.start_of_last(SNAPSHOT_EVERY_BYTES / 2));
+        let keep_from = keep_from.min(log.snapshot().last.next_index());
+        (keep_from > start).then(|| keep_from.min(start + MAX_PURGE_ENTRIES) - 1)
+    }
+}

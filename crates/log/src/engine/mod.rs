@@ -1,0 +1,102 @@
+//! openraft, fitted to this crate's disk, links and machine.
+
+mod applier;
+mod compaction;
+mod network;
+mod storage;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, SnapshotPolicy};
+
+pub(crate) use self::applier::Applier;
+use self::compaction::Compaction;
+use self::network::Network;
+use crate::disk::Disk;
+use crate::life::Life;
+use crate::order::Leader;
+use crate::types::{Raft, node_address};
+use crate::{Machine, Stopped};
+
+const HEARTBEAT_MS: u64 = 50;
+
+/// A follower stands after a silence of the longest timeout plus a random one: 550 to 700 ms.
+/// That outlasts the stalls of a busy machine, and replaces a lost leader within a second.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..350;
+
+/// An isolated leader goes on calling itself one, so it is believed only this long.
+const LEADER_SILENCE: Duration = Duration::from_secs(1);
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// Raft's queues hold small notes, and are so long that Raft never waits for room in one. The
+/// proposals in flight, which the router bounds, are what limits them.
+const QUEUE_LENGTH: u64 = 1 << 20;
+
+/// The most entries in one message; their bytes are limited too.
+const MAX_BATCH_ENTRIES: u64 = 4096;
+
+/// Loads the machine from a repaired disk and starts Raft.
+pub(crate) async fn start(
+    life: &Arc<Life>,
+    disk: Disk,
+    machine: Box<dyn Machine>,
+) -> Result<Raft, Stopped> {
+    let config = openraft::Config {
+        cluster_name: "inforce".into(),
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.start,
+        election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        max_payload_entries: MAX_BATCH_ENTRIES,
+        backoff: Some("20ms 40ms 80ms ...100ms".into()),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        api_channel_size: Some(QUEUE_LENGTH),
+        state_machine_channel_size: Some(QUEUE_LENGTH),
+        ..openraft::Config::default()
+    };
+    let config = Arc::new(config.validate().map_err(failed)?);
+    let applier = Applier::start(machine, disk.clone()).map_err(failed)?;
+    Raft::new(life.name, config, Network(life.clone()), disk, applier).await.map_err(failed)
+}
+
+/// Follows the leader and compacts the log, for as long as Raft runs.
+pub(crate) async fn tend(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infallible, Stopped> {
+    let compaction = Compaction::new(life.config.snapshot_every);
+    let mut changes = raft.server_metrics();
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Ok(()) = changes.changed() => {}
+            _ = ticks.tick() => {
+                // Raft's metrics stay healthy after its task has panicked; a question does not.
+                raft.is_initialized().await.map_err(failed)?;
+                compaction.step(raft, disk).await.map_err(failed)?;
+            }
+        }
+        life.router.follow(leader(raft));
+    }
+}
+
+fn leader(raft: &Raft) -> Option<Leader> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let name = metrics.current_leader?;
+    let silence = if name == metrics.id {
+        metrics.last_quorum_acked.map(|at| at.elapsed()).unwrap_or_default()
+    } else {
+        metrics.last_leader_contact?.elapsed()
+    };
+    let node = node_address((&name, metrics.membership_config.get_node(&name)?));
+    (silence < LEADER_SILENCE).then_some(Leader { node, term: metrics.current_term })
+}
+
+fn failed(error: impl ToString) -> Stopped {
+    Stopped::Failed(error.to_string())
+}

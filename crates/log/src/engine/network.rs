@@ -1,0 +1,148 @@
+//! [`Line`]s as openraft's network.
+//!
+//! openraft asks for separate clients for votes, heartbeats, entries and snapshots. Each gets its
+//! own connection, so heartbeats and votes never queue behind data.
+
+use std::sync::Arc;
+
+use futures_util::{Stream, StreamExt};
+use inforce_protocol::NodeName;
+use openraft::async_runtime::WatchReceiver;
+use openraft::base::{BoxFuture, BoxStream};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+
+use crate::disk::Snapshot;
+use crate::life::Life;
+use crate::net::{CallError, Line, Reply, Request};
+use crate::types::{Types, Vote, node_address};
+
+/// How many messages may be on their way to one follower. What is proposed meanwhile is batched.
+const WINDOW: usize = 64;
+
+type Outcome<T> = Result<T, RPCError<Types>>;
+
+pub(super) struct Network(pub(super) Arc<Life>);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, name: NodeName, address: &String) -> Client {
+        Client { line: self.0.line(node_address((&name, address))), life: self.0.clone() }
+    }
+}
+
+pub(super) struct Client {
+    line: Line,
+    life: Arc<Life>,
+}
+
+impl Client {
+    /// Queues the request at once, so that requests leave in the order of the calls.
+    fn append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> impl Future<Output = Outcome<AppendResult<Types>>> + use<> {
+        let reply = self.line.call(Request::Append(request));
+        async {
+            match reply.await {
+                Ok(Reply::Appended(outcome)) => Ok(outcome.map_err(Into::into)),
+                other => Err(unreachable(other).into()),
+            }
+        }
+    }
+
+    async fn ballot(&self, request: Request) -> Outcome<VoteResponse<Types>> {
+        match self.line.call(request).await {
+            Ok(Reply::Voted(response)) => Ok(response),
+            other => Err(unreachable(other).into()),
+        }
+    }
+}
+
+// No call has a deadline: its size may be anything, and a line fails when its peer falls silent.
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Snapshot;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<AppendResult<Types>> {
+        self.append(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Outcome<BoxStream<'s, Outcome<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let replies = requests.map(|request| self.append(request)).buffered(WINDOW);
+        Box::pin(std::future::ready(Ok(replies.boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<VoteResponse<Types>> {
+        self.ballot(Request::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<VoteResponse<Types>> {
+        self.ballot(Request::PreVote(request)).await
+    }
+
+    /// The follower fetches the snapshot, as in a repair. It may get a later one than this.
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        _: SnapshotOf<Types, Snapshot>,
+        cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let own = self.life.raft.get().and_then(|raft| {
+            let members = raft.metrics().borrow_watched().membership_config.clone();
+            Some(node_address((&self.life.name, members.get_node(&self.life.name)?)))
+        });
+        let from = own.ok_or_else(|| ReplicationClosed::new("the leader is no member"))?;
+        tokio::select! {
+            closed = cancelled => Err(closed.into()),
+            reply = self.line.call(Request::Install { vote, from }) => match reply {
+                Ok(Reply::Installed(response)) => Ok(response),
+                other => Err(unreachable(other).into()),
+            },
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<TransferLeaderResponse<Types>> {
+        match self.line.call(Request::TakeOver(request)).await {
+            Ok(Reply::TookOver(response)) => Ok(response),
+            other => Err(unreachable(other).into()),
+        }
+    }
+}
+
+fn unreachable(outcome: Result<Reply, CallError>) -> Unreachable<Types> {
+    match outcome {
+        Ok(_) => Unreachable::new(&std::io::Error::other("it is repairing its disk")),
+        Err(error) => Unreachable::new(&error),
+    }
+}

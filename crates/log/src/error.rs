@@ -1,0 +1,109 @@
+//! What can go wrong, told apart by what the caller should do next.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use inforce_protocol::NodeName;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+/// A proposal that got no position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ProposeError {
+    /// It is certain that no log holds the proposal, now or ever.
+    #[error("no leader took the change: a majority of the nodes must be up and connected")]
+    NotApplied,
+    /// The proposal may have committed, or may commit yet.
+    #[error("the leader was lost before it answered: the change may or may not have been made")]
+    Unknown,
+}
+
+/// A change of members or of leader that was not confirmed. Asking again is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ChangeError {
+    /// No leader answered.
+    #[error(transparent)]
+    Unanswered(#[from] ProposeError),
+    /// The leader would not do it, for this reason.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Why [`init`](crate::init) or [`excuse`](crate::excuse) did nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum OperateError {
+    /// A node did not answer. It may still be starting.
+    #[error("{node} does not answer: {reason}")]
+    Unreachable {
+        /// The node.
+        node: NodeName,
+        /// What became of the attempt.
+        reason: String,
+    },
+    /// D3.
+    #[error("{0} has a log already, so a cluster exists; to grow it, add a node instead")]
+    NotEmpty(NodeName),
+    /// The list of nodes is empty, or has one name twice.
+    #[error("name every node once")]
+    BadMembers,
+    /// D4: there is nothing to excuse.
+    #[error("no node is waiting for {0}")]
+    NotAwaited(NodeName),
+    /// D4: too few would be left to know what was committed.
+    #[error("without {0} no majority remains; bring a node back, or restore a backup")]
+    NoMajority(NodeName),
+}
+
+/// Why a log has stopped. It acknowledges nothing from then on.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Stopped {
+    /// A read, a write or a sync failed.
+    #[error(
+        "the disk under {} failed: {cause}. Nothing unwritten was acknowledged; \
+         make room or mend the disk, then start the node again",
+        folder.display()
+    )]
+    Disk {
+        /// Where the log lives.
+        folder: PathBuf,
+        /// What the system said.
+        cause: Arc<io::Error>,
+    },
+    /// The folder is in use, or was written by another version.
+    #[error("cannot use {}: {reason}", folder.display())]
+    Unusable {
+        /// Where the log lives.
+        folder: PathBuf,
+        /// What stands in the way.
+        reason: String,
+    },
+    /// Raft or the machine gave up.
+    #[error("the log has failed: {0}")]
+    Failed(String),
+    /// Its owner stopped it.
+    #[error("the log was stopped")]
+    Asked,
+}
+
+impl Stopped {
+    pub(crate) fn disk(folder: impl Into<PathBuf>, cause: io::Error) -> Self {
+        Self::Disk { folder: folder.into(), cause: Arc::new(cause) }
+    }
+}
+
+/// Stops a log from any of its threads. The first reason is kept: later ones are its effects.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Halt(watch::Sender<Option<Stopped>>);
+
+impl Halt {
+    pub(crate) fn stop(&self, reason: Stopped) {
+        self.0.send_modify(|first| _ = first.get_or_insert(reason));
+    }
+
+    pub(crate) async fn stopped(&self) -> Stopped {
+        let mut reasons = self.0.subscribe();
+        let reason = reasons.wait_for(Option::is_some).await;
+        reason.ok().and_then(|reason| reason.clone()).unwrap_or(Stopped::Asked)
+    }
+}

@@ -1,0 +1,145 @@
+//! One life of a node's log: open the disk, repair it, then run Raft until something stops it.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock};
+
+use inforce_link::{Identity, NodeAddress, Purpose};
+use inforce_protocol::{NodeName, Position};
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, Runtime};
+
+use crate::disk::{Disk, Folder, off_thread};
+use crate::error::Halt;
+use crate::net::Line;
+use crate::order::Router;
+use crate::repair::Report;
+use crate::types::{Raft, node_address, position};
+use crate::{Config, Machine, Phase, Status, Stopped, engine, repair};
+
+/// What the tasks of one life share.
+pub(crate) struct Life {
+    pub(crate) name: NodeName,
+    /// Tells this start from every other (D1).
+    pub(crate) id: u64,
+    pub(crate) config: Config,
+    pub(crate) runtime: Handle,
+    pub(crate) halt: Halt,
+    pub(crate) router: Router,
+    /// Set only after the repair, so until then no Raft message is sent or answered.
+    pub(crate) raft: OnceLock<Raft>,
+    /// Set once it is open, and replaced if the repair swaps in a copy.
+    pub(crate) disk: Mutex<Option<Disk>>,
+    /// The members that an operator has excused from this life's repair (D4).
+    pub(crate) excused: Mutex<BTreeSet<NodeName>>,
+    /// Held while a leader's snapshot is fetched, so that its retries do not fetch another.
+    pub(crate) installing: tokio::sync::Mutex<()>,
+    phase: Mutex<Phase>,
+}
+
+impl Life {
+    pub(crate) fn new(config: Config, runtime: Handle) -> io::Result<Self> {
+        let Identity::Node(name) = *config.dialer.identity() else {
+            return Err(io::Error::other("a log needs the certificate of a node"));
+        };
+        Ok(Self {
+            name,
+            id: rand::random(),
+            config,
+            runtime,
+            halt: Halt::default(),
+            router: Router::default(),
+            raft: OnceLock::new(),
+            disk: Mutex::default(),
+            excused: Mutex::default(),
+            installing: tokio::sync::Mutex::default(),
+            phase: Mutex::default(),
+        })
+    }
+
+    /// Blocks until the log has stopped and let go of its folder.
+    pub(crate) fn live(self: Arc<Self>, runtime: Runtime, machine: Box<dyn Machine>) {
+        let mut folder = None;
+        let reason = catch_unwind(AssertUnwindSafe(|| {
+            runtime.block_on(async {
+                tokio::select! {
+                    reason = self.halt.stopped() => reason,
+                    Err(reason) = self.run(&mut folder, machine) => reason,
+                }
+            })
+        }));
+        self.halt.stop(reason.unwrap_or_else(|_| Stopped::Failed("its thread panicked".into())));
+        self.router.follow(None);
+        drop(runtime);
+        if let Some(disk) = self.disk() {
+            disk.close();
+        }
+    }
+
+    async fn run(
+        self: &Arc<Self>,
+        folder: &mut Option<Folder>,
+        machine: Box<dyn Machine>,
+    ) -> Result<Infallible, Stopped> {
+        let (data, halt) = (self.config.data.clone(), self.halt.clone());
+        let (opened, disk) = off_thread(move || Folder::open(data, halt)).await?;
+        *self.disk.lock() = Some(disk.clone());
+        let repaired = repair::run(self, folder.insert(opened), disk).await;
+        let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        self.enter(Phase::Loading);
+        let raft = engine::start(self, disk.clone(), machine).await?;
+        let raft = self.raft.get_or_init(|| raft);
+        self.enter(Phase::Running);
+        engine::tend(self, raft, &disk).await
+    }
+
+    pub(crate) fn disk(&self) -> Option<Disk> {
+        self.disk.lock().clone()
+    }
+
+    /// A new line to another node, which dials when it is first used.
+    pub(crate) fn line(&self, node: NodeAddress) -> Line {
+        Line::new(&self.runtime, self.config.dialer.clone(), node, Purpose::Raft)
+    }
+
+    pub(crate) fn report(&self) -> Option<Report> {
+        let leads = self.raft.get().is_some_and(Raft::is_leader);
+        Some(Report { leads, ..Report::new(self.id, &self.disk()?.contents()) })
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        self.phase.lock().clone()
+    }
+
+    pub(crate) fn enter(&self, phase: Phase) {
+        if std::mem::replace(&mut *self.phase.lock(), phase.clone()) != phase {
+            tracing::info!("{} is {phase}", self.name);
+        }
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let Some(raft) = self.raft.get() else {
+            return Status { phase: self.phase(), ..Status::default() };
+        };
+        let metrics = raft.metrics().borrow_watched().clone();
+        let replicated = metrics.replication.into_iter().flatten();
+        Status {
+            phase: self.phase(),
+            leader: self.router.leader(),
+            term: metrics.current_term,
+            committed: Position::max(
+                position(metrics.local_committed),
+                position(metrics.cluster_committed),
+            ),
+            applied: position(metrics.last_applied),
+            snapshot: position(metrics.snapshot),
+            compacted: position(metrics.purged),
+            nodes: metrics.membership_config.nodes().map(node_address).collect(),
+            voters: metrics.membership_config.voter_ids().collect(),
+            replicated: replicated.map(|(node, matched)| (node, position(matched))).collect(),
+        }
+    }
+}

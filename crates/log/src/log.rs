@@ -1,0 +1,138 @@
+//! The handle that a node holds.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inforce_link::{Identity, Link, NodeAddress, Purpose};
+use inforce_protocol::{NodeName, Position};
+use tokio::sync::watch;
+
+use crate::life::Life;
+use crate::order::{Done, Order};
+use crate::types::position;
+use crate::{ChangeError, Config, Machine, ProposeError, Status, Stopped, net};
+
+/// A barrier changes nothing, so one that was lost with its leader is simply sent again.
+const BARRIER_ATTEMPTS: usize = 3;
+
+/// One node's part in the replicated log. It stops when the last clone is dropped.
+///
+/// Its methods work on any node and from any tokio runtime.
+#[derive(Clone)]
+pub struct Log(Arc<Owner>);
+
+struct Owner {
+    life: Arc<Life>,
+    /// Its sender is dropped once the folder is free again.
+    running: watch::Receiver<()>,
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.life.halt.stop(Stopped::Asked);
+    }
+}
+
+impl Log {
+    /// Starts the log's threads and returns. The disk is opened and repaired in the background,
+    /// and what goes wrong there is told by [`Log::stopped`].
+    pub fn start(config: Config, machine: impl Machine) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_name("log-bulk")
+            .enable_all()
+            .build()?;
+        let life = Arc::new(Life::new(config, runtime.handle().clone())?);
+        let (alive, running) = watch::channel(());
+        let owner = Owner { life: life.clone(), running };
+        std::thread::Builder::new().name("log-raft".into()).spawn(move || {
+            life.live(runtime, Box::new(machine));
+            drop(alive);
+        })?;
+        Ok(Self(Arc::new(owner)))
+    }
+
+    /// This node's name.
+    pub fn name(&self) -> NodeName {
+        self.0.life.name
+    }
+
+    /// Takes over a link that was accepted for [`Purpose::Raft`] or [`Purpose::Operate`].
+    pub fn serve(&self, peer: Identity, purpose: Purpose, link: Link) {
+        let life = self.0.life.clone();
+        self.0.life.runtime.spawn(async move {
+            let Err(error) = net::serve(life, purpose, link).await;
+            tracing::debug!(?peer, %purpose, %error, "a link has ended");
+        });
+    }
+
+    /// Commits `command`, and returns its position and the reply of the leader's machine. This
+    /// node's machine may apply it a moment later.
+    ///
+    /// It waits a few seconds for a leader, and never appends the command twice.
+    pub async fn propose(&self, command: Bytes) -> Result<(Position, Bytes), ProposeError> {
+        let done = self.append(Some(command)).await?;
+        Ok((position(done.id), done.reply))
+    }
+
+    /// The position of an entry that was appended after this call and has committed: a read index
+    /// confirmed by a quorum (N4).
+    pub async fn barrier(&self) -> Result<Position, ProposeError> {
+        for _ in 0..BARRIER_ATTEMPTS {
+            match self.append(None).await {
+                Err(ProposeError::Unknown) => {}
+                outcome => return outcome.map(|done| position(done.id)),
+            }
+        }
+        Err(ProposeError::Unknown)
+    }
+
+    /// Announces `node` as a learner, or gives a member a new address (R3).
+    pub async fn add_learner(&self, node: NodeAddress) -> Result<Position, ChangeError> {
+        self.change(Order::AddLearner(node)).await
+    }
+
+    /// Makes these members the voters; the old voters stay learners (R3). Returns the position of
+    /// the entry that names the new roster. If it fails half way, calling it again completes it.
+    pub async fn set_voters(&self, voters: BTreeSet<NodeName>) -> Result<Position, ChangeError> {
+        self.change(Order::SetVoters(voters)).await
+    }
+
+    /// Forgets a learner. Until then a former voter is still asked in repairs (D1).
+    pub async fn remove_learner(&self, node: NodeName) -> Result<Position, ChangeError> {
+        self.change(Order::RemoveLearner(node)).await
+    }
+
+    /// Returns once another node than `from` leads, moving the leadership if need be.
+    pub async fn hand_over_leadership(&self, from: NodeName) -> Result<(), ChangeError> {
+        self.change(Order::HandOver(from)).await.map(drop)
+    }
+
+    /// This node's view of the log. Cheap.
+    pub fn status(&self) -> Status {
+        self.0.life.status()
+    }
+
+    /// Waits until the log stops. Unless that was asked for, the process should say why and exit.
+    pub async fn stopped(&self) -> Stopped {
+        self.0.life.halt.stopped().await
+    }
+
+    /// Stops the log, and waits until its folder is free.
+    pub async fn stop(&self) {
+        self.0.life.halt.stop(Stopped::Asked);
+        _ = self.0.running.clone().changed().await;
+    }
+
+    async fn append(&self, command: Option<Bytes>) -> Result<Done, ProposeError> {
+        self.0.life.route(Order::Append(command)).await.map_err(|error| match error {
+            ChangeError::Unanswered(error) => error,
+            ChangeError::Refused(_) => ProposeError::NotApplied,
+        })
+    }
+
+    async fn change(&self, order: Order) -> Result<Position, ChangeError> {
+        Ok(position(self.0.life.route(order).await?.id))
+    }
+}

@@ -1,0 +1,67 @@
+//! What the log asks of the state that it replicates.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use inforce_link::NodeAddress;
+use inforce_protocol::{NodeName, Position};
+use serde::{Deserialize, Serialize};
+
+/// Writes out a state that [`Machine::snapshot`] has pinned.
+pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+/// A deterministic state, which starts empty. It runs on a thread of its own and may block.
+pub trait Machine: Send + 'static {
+    /// Applies entries at consecutive positions, and returns one reply for each.
+    fn apply(&mut self, entries: &[Committed]) -> Vec<Bytes>;
+
+    /// Pins the current state, cheaply. Another thread writes it out while applying goes on.
+    fn snapshot(&mut self) -> WriteSnapshot;
+
+    /// Replaces the state with a later one, which a snapshot wrote. Its checksum has been verified.
+    fn restore(&mut self, from: &mut dyn Read) -> io::Result<()>;
+}
+
+/// An entry that a majority holds on disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committed {
+    /// Its place in the log. The first entry names the first members, at position 1.
+    pub position: Position,
+    /// The term of the leader that appended it.
+    pub term: u64,
+    /// What it says.
+    pub body: Body,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// Nothing: a leader has begun its term.
+    Blank,
+    /// The members have changed.
+    Members {
+        /// Voters and learners.
+        nodes: Vec<NodeAddress>,
+        /// The roster from here on, or none while Raft passes from one set of voters to the next.
+        voters: Option<BTreeSet<NodeName>>,
+    },
+    /// Somebody proposed it.
+    Proposed {
+        /// Who appended it, and when.
+        stamp: Stamp,
+        /// The command, or none for a barrier.
+        command: Option<Bytes>,
+    },
+}
+
+/// Put on a proposal by the leader that appends it.
+///
+/// One life of a leader never writes two entries at one position in one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Random for each start of the leader.
+    pub life: u64,
+    /// The leader's wall clock, which may go back.
+    pub unix_ms: u64,
+}

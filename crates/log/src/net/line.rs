@@ -1,0 +1,128 @@
+//! The calling side of a link, which dials whenever there is a call and no connection.
+//!
+//! A reply can only come on the connection that carried its request, so it counts only in the life
+//! that asked (D1). No request is ever sent twice.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use inforce_link::{Dialer, Link, NodeAddress, Purpose, Receiver};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::wire::{self, WireError};
+use super::{MAX_CALLS, Reply, Request};
+
+/// Short, so that a healed network is noticed soon: the system's own retries back off.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Caller = oneshot::Sender<Result<Reply, CallError>>;
+type Call = (Request, Caller);
+
+/// A call that got no reply.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum CallError {
+    /// It is certain that the peer will never see the request.
+    #[error("{0}")]
+    NotSent(String),
+    #[error("the connection broke before the reply came")]
+    Lost,
+}
+
+/// Calls one node. The connection closes when the last clone is dropped and no call waits.
+#[derive(Clone)]
+pub(crate) struct Line {
+    peer: NodeAddress,
+    calls: mpsc::Sender<Call>,
+}
+
+impl Line {
+    pub(crate) fn new(on: &Handle, dialer: Dialer, peer: NodeAddress, purpose: Purpose) -> Self {
+        let (calls, queue) = mpsc::channel(MAX_CALLS);
+        on.spawn(operate(dialer, peer.clone(), purpose, queue));
+        Self { peer, calls }
+    }
+
+    pub(crate) fn peer(&self) -> &NodeAddress {
+        &self.peer
+    }
+
+    /// Queues `request` at once. Dropping the future withdraws it, if it has not left yet.
+    pub(crate) fn call(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Reply, CallError>> + use<> {
+        let (caller, reply) = oneshot::channel();
+        let queued = self.calls.try_send((request, caller));
+        let queued = queued.map_err(|error| CallError::NotSent(error.to_string()));
+        let line = self.calls.clone();
+        async move {
+            let _keep_open = line;
+            queued?;
+            reply.await.unwrap_or(Err(CallError::Lost))
+        }
+    }
+}
+
+async fn operate(
+    dialer: Dialer,
+    peer: NodeAddress,
+    purpose: Purpose,
+    mut queue: mpsc::Receiver<Call>,
+) {
+    while let Some(first) = queue.recv().await {
+        let reason = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
+            Ok(Ok(link)) => {
+                let Err(error) = converse(link, first, &mut queue).await;
+                tracing::debug!(%peer, %error, "a connection has ended");
+                continue;
+            }
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no connection to {} within {DIAL_TIMEOUT:?}", peer.address),
+        };
+        let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_CALLS);
+        for (_, caller) in std::iter::once(first).chain(waiting) {
+            _ = caller.send(Err(CallError::NotSent(reason.clone())));
+        }
+    }
+}
+
+async fn converse(
+    link: Link,
+    first: Call,
+    queue: &mut mpsc::Receiver<Call>,
+) -> Result<Infallible, WireError> {
+    let (sender, receiver) = link.split();
+    let callers = Mutex::new(HashMap::new());
+    let mut number = 0;
+    let sending = wire::send_all(sender, Some(first), queue, |(request, caller): Call| {
+        if caller.is_closed() {
+            return None;
+        }
+        number += 1;
+        callers.lock().insert(number, caller);
+        Some((number, request))
+    });
+    // Reading first: a call is better refused for certain than written to a closed connection.
+    tokio::select! {
+        biased;
+        ended = deliver(receiver, &callers) => ended,
+        ended = sending => ended,
+    }
+}
+
+async fn deliver(
+    mut receiver: Receiver,
+    callers: &Mutex<HashMap<u64, Caller>>,
+) -> Result<Infallible, WireError> {
+    loop {
+        for (number, reply) in wire::receive(&mut receiver).await? {
+            if let Some(caller) = callers.lock().remove(&number) {
+                _ = caller.send(Ok(reply));
+            }
+        }
+    }
+}

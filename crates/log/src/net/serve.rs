@@ -1,0 +1,85 @@
+//! The answering side of a link.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use inforce_link::{Link, Purpose, Receiver};
+use tokio::sync::mpsc;
+
+use super::transfer::{self, Offer};
+use super::wire::{self, Numbered, WireError};
+use super::{BATCH_BYTES, MAX_CALLS, Reply, Request};
+use crate::life::Life;
+use crate::repair::Piece;
+
+/// Answers the calls on `link` until it fails.
+pub(crate) async fn serve(
+    life: Arc<Life>,
+    purpose: Purpose,
+    mut link: Link,
+) -> Result<Infallible, WireError> {
+    link.rehome()?;
+    let (sender, receiver) = link.split();
+    let (replies, mut queue) = mpsc::channel(MAX_CALLS);
+    let connection = Arc::new(Connection { life, purpose, offer: Offer::default() });
+    tokio::select! {
+        ended = connection.listen(receiver, replies) => ended,
+        ended = wire::send_all(sender, None, &mut queue, Some) => ended,
+    }
+}
+
+struct Connection {
+    life: Arc<Life>,
+    purpose: Purpose,
+    offer: Offer,
+}
+
+impl Connection {
+    /// Each call gets a task. They start in order, so pipelined entries reach Raft in order; and
+    /// they outlive the connection, so a change of members is not abandoned half way.
+    async fn listen(
+        self: Arc<Self>,
+        mut receiver: Receiver,
+        replies: mpsc::Sender<Numbered<Reply>>,
+    ) -> Result<Infallible, WireError> {
+        loop {
+            for (number, request) in wire::receive(&mut receiver).await? {
+                let slot = replies.clone().reserve_owned().await.map_err(|_| WireError::HungUp)?;
+                let connection = self.clone();
+                tokio::spawn(async move {
+                    let reply = connection.answer(request).await;
+                    slot.send((number, reply.unwrap_or(Reply::Unavailable)));
+                });
+            }
+        }
+    }
+
+    async fn answer(&self, request: Request) -> Option<Reply> {
+        let life = &*self.life;
+        let raft = life.raft.get();
+        // Rare calls are boxed, to keep the task of a common one small.
+        Some(match request {
+            Request::Report => Reply::Report(life.report()?),
+            Request::Found(members) => Reply::Operated(Box::pin(life.found(members)).await),
+            Request::Excuse(member) => Reply::Operated(life.excuse(member)),
+            _ if self.purpose != Purpose::Raft => return None,
+            Request::Entries { after } => {
+                Reply::Entries(Piece::cut(&life.disk()?.contents(), after, BATCH_BYTES))
+            }
+            Request::OpenSnapshot => self.offer.open(life.disk()?).await?,
+            Request::ReadSnapshot { offset } => self.offer.read(offset).await?,
+            Request::Order(order) => Reply::Obeyed(life.obey(order).await),
+            Request::Append(request) => {
+                Reply::Appended(raft?.append_entries(request).await.ok()?.map_err(Into::into))
+            }
+            Request::Vote(request) => Reply::Voted(raft?.vote(request).await.ok()?),
+            Request::PreVote(request) => Reply::Voted(raft?.pre_vote(request).await.ok()?),
+            Request::TakeOver(request) => {
+                Reply::TookOver(Box::pin(raft?.handle_transfer_leader(request)).await.ok()?)
+            }
+            Request::Install { vote, from } => {
+                Box::pin(transfer::install(life, raft?, vote, from)).await?
+            }
+        })
+    }
+}

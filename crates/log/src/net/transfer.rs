@@ -1,0 +1,95 @@
+//! Streams a snapshot file from one node to another, for a repair and for Raft alike.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use inforce_link::NodeAddress;
+use parking_lot::Mutex;
+
+use super::{BATCH_BYTES, Line, Reply, Request};
+use crate::disk::{Disk, Draft, Snapshot, off_thread};
+use crate::life::Life;
+use crate::types::{Raft, Vote};
+
+/// How many reads are asked for ahead, so that network and disk work at once.
+const READ_AHEAD: usize = 4;
+
+/// The snapshot that one connection is reading. Being open, it outlasts its replacement.
+#[derive(Default)]
+pub(super) struct Offer(Mutex<Option<Arc<Snapshot>>>);
+
+impl Offer {
+    pub(super) async fn open(&self, disk: Disk) -> Option<Reply> {
+        let opening = off_thread(move || (disk.snapshot(), disk.contents().term()));
+        let (snapshot, term) = opening.await;
+        let snapshot = snapshot.ok()?.map(Arc::new);
+        let exists = snapshot.is_some();
+        *self.0.lock() = snapshot;
+        Some(Reply::SnapshotOpened { exists, term })
+    }
+
+    pub(super) async fn read(&self, offset: u64) -> Option<Reply> {
+        let snapshot = self.0.lock().clone()?;
+        let bytes = off_thread(move || snapshot.bytes(offset, BATCH_BYTES as u64)).await;
+        Some(Reply::SnapshotBytes(bytes.ok()?.into()))
+    }
+}
+
+/// What a peer had to offer.
+pub(crate) struct Fetched {
+    /// Verified and synced, but not published. None if the peer has taken no snapshot yet.
+    pub(crate) snapshot: Option<Snapshot>,
+    pub(crate) term: u64,
+}
+
+/// Copies a peer's snapshot to `disk`. None if the peer fails; an error only if the disk does.
+pub(crate) async fn fetch_snapshot(line: Line, disk: Disk) -> io::Result<Option<Fetched>> {
+    let Ok(Reply::SnapshotOpened { exists, term }) = line.call(Request::OpenSnapshot).await else {
+        return Ok(None);
+    };
+    if !exists {
+        return Ok(Some(Fetched { snapshot: None, term }));
+    }
+    let Some(draft) = download(&line, off_thread(move || disk.draft()).await?).await? else {
+        return Ok(None);
+    };
+    let verified = off_thread(move || draft.finish().and_then(|s| s.verify().map(|()| s)));
+    match verified.await {
+        Ok(snapshot) => Ok(Some(Fetched { snapshot: Some(snapshot), term })),
+        Err(error) if error.raw_os_error().is_some() => Err(error),
+        Err(error) => {
+            tracing::error!("the snapshot of {} is damaged: {error}", line.peer().name);
+            Ok(None)
+        }
+    }
+}
+
+async fn download(line: &Line, mut draft: Draft) -> io::Result<Option<Draft>> {
+    let offsets = stream::iter((0..).step_by(BATCH_BYTES));
+    let reads = offsets.map(|offset| line.call(Request::ReadSnapshot { offset }));
+    let mut reads = reads.buffered(READ_AHEAD);
+    while let Some(Ok(Reply::SnapshotBytes(bytes))) = reads.next().await {
+        if bytes.is_empty() {
+            return Ok(Some(draft));
+        }
+        draft = off_thread(move || draft.write_all(&bytes).map(|()| draft)).await?;
+    }
+    Ok(None)
+}
+
+/// Fetches the snapshot of the leader that cast `vote`, and hands it to Raft.
+pub(super) async fn install(
+    life: &Life,
+    raft: &Raft,
+    vote: Vote,
+    leader: NodeAddress,
+) -> Option<Reply> {
+    let _only_one = life.installing.try_lock().ok()?;
+    let disk = life.disk()?;
+    let fetched = fetch_snapshot(life.line(leader), disk.clone()).await;
+    let fetched = fetched.map_err(|cause| disk.fail(cause)).ok()??;
+    // In a later term the sender's snapshot may hold entries that this vote cannot speak for.
+    let snapshot = fetched.snapshot.filter(|_| fetched.term == vote.leader_id.term)?;
+    raft.install_full_snapshot(vote, snapshot.into()).await.ok().map(Reply::Installed)
+}

@@ -1,0 +1,127 @@
+//! Batches of numbered messages, cut into short frames.
+//!
+//! Short frames keep a large message from holding Raft's thread, and show that the peer is alive
+//! however long the message takes. A side with nothing to say sends an empty batch, so silence
+//! always means a fault, and no call needs a deadline that depends on its size.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use inforce_link::{LinkError, Receiver, Sender};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::task::yield_now;
+use tokio::time::timeout;
+
+use super::BATCH_BYTES;
+use crate::MAX_COMMAND_BYTES;
+use crate::disk::off_thread;
+
+const FRAME_BYTES: usize = 128 << 10;
+const MAX_BATCH_MESSAGES: usize = 1024;
+const MAX_BATCH_BYTES: usize = MAX_COMMAND_BYTES + 4 * BATCH_BYTES;
+
+/// Larger batches are encoded and decoded on another thread.
+const INLINE_BYTES: usize = 2 * BATCH_BYTES;
+
+const KEEPALIVE: Duration = Duration::from_millis(250);
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+
+/// Something that can be sent.
+pub(super) trait Message: Serialize + DeserializeOwned + Send + 'static {
+    /// About how many bytes of bulk it carries.
+    fn weight(&self) -> usize;
+}
+
+/// A reply bears the number of its request.
+pub(super) type Numbered<M> = (u64, M);
+
+/// Why a connection has ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum WireError {
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error("it has been silent for {MAX_SILENCE:?}")]
+    Silent,
+    #[error("it sent a message of more than {MAX_BATCH_BYTES} bytes")]
+    Oversized,
+    #[error("a message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("this side has hung up")]
+    HungUp,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Part<'a> {
+    is_last: bool,
+    #[serde(serialize_with = "as_bytes")]
+    bytes: &'a [u8],
+}
+
+/// serde would otherwise treat a slice as a list, a byte at a time.
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
+}
+
+/// Sends `first` and then whatever `queue` yields, each passed through `prepare`.
+pub(super) async fn send_all<T, M: Message>(
+    mut sender: Sender,
+    mut first: Option<T>,
+    queue: &mut mpsc::Receiver<T>,
+    mut prepare: impl FnMut(T) -> Option<Numbered<M>>,
+) -> Result<Infallible, WireError> {
+    loop {
+        let (mut batch, mut weight) = (Vec::new(), 0);
+        let waiting = first.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()));
+        for message in waiting.filter_map(&mut prepare).take(MAX_BATCH_MESSAGES) {
+            weight += message.1.weight();
+            batch.push(message);
+            if weight >= BATCH_BYTES {
+                break;
+            }
+        }
+        let bytes = compute(weight, move || postcard::to_stdvec(&batch)).await?;
+        send(&mut sender, &bytes).await?;
+        first = match timeout(KEEPALIVE, queue.recv()).await {
+            Ok(item) => Some(item.ok_or(WireError::HungUp)?),
+            Err(_) => None,
+        };
+    }
+}
+
+async fn send(sender: &mut Sender, bytes: &[u8]) -> Result<(), LinkError> {
+    let mut frames = bytes.chunks(FRAME_BYTES).peekable();
+    while let Some(bytes) = frames.next() {
+        let is_last = frames.peek().is_none();
+        sender.send(&Part { is_last, bytes }).await?;
+        if !is_last {
+            yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+/// The next batch, which may be empty. Not cancel-safe.
+pub(super) async fn receive<M: Message>(
+    receiver: &mut Receiver,
+) -> Result<Vec<Numbered<M>>, WireError> {
+    let mut bytes = Vec::new();
+    loop {
+        let frame = timeout(MAX_SILENCE, receiver.receive_frame());
+        let frame = frame.await.map_err(|_| WireError::Silent)??;
+        let part: Part = frame.decode()?;
+        if bytes.len() + part.bytes.len() > MAX_BATCH_BYTES {
+            return Err(WireError::Oversized);
+        }
+        bytes.extend_from_slice(part.bytes);
+        if part.is_last {
+            return Ok(compute(bytes.len(), move || postcard::from_bytes(&bytes)).await?);
+        }
+        yield_now().await;
+    }
+}
+
+async fn compute<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= INLINE_BYTES { work() } else { off_thread(work).await }
+}

@@ -1,0 +1,150 @@
+//! The repair's world in a running node: real links, and the real disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use inforce_link::NodeAddress;
+use inforce_protocol::NodeName;
+use tokio::time::{sleep, timeout};
+
+use super::{Piece, Repair, Report, Side, World};
+use crate::Phase;
+use crate::disk::{Contents, Disk, Edit, Folder, off_thread};
+use crate::life::Life;
+use crate::net::{Line, Reply, Request, fetch_snapshot};
+use crate::order::Order;
+use crate::types::{Addresses, LogId, addresses, node_address};
+
+/// A frozen peer delays a round by this much.
+const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A leader that needs this node for a majority would never answer.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Repairs `disk`, and returns it or the copy that has replaced it.
+pub(crate) async fn run(life: &Life, folder: &Folder, disk: Disk) -> io::Result<Disk> {
+    let world = Live { life, folder, own: disk, copy: None, lines: BTreeMap::new() };
+    let seeds = addresses(&life.config.seeds);
+    let mut repair = Repair { name: life.name, life: life.id, seeds, world };
+    repair.run().await?;
+    repair.world.discard_copy().await?;
+    Ok(repair.world.own)
+}
+
+struct Live<'a> {
+    life: &'a Life,
+    folder: &'a Folder,
+    own: Disk,
+    copy: Option<Disk>,
+    lines: BTreeMap<NodeAddress, Line>,
+}
+
+impl Live<'_> {
+    fn line(&mut self, peer: &NodeAddress) -> &Line {
+        self.lines.entry(peer.clone()).or_insert_with(|| self.life.line(peer.clone()))
+    }
+
+    fn disk(&self, side: Side) -> &Disk {
+        match side {
+            Side::Own => &self.own,
+            Side::Copy => self.copy.as_ref().expect("a copy is begun before it is used"),
+        }
+    }
+
+    async fn discard_copy(&mut self) -> io::Result<()> {
+        let Some(copy) = self.copy.take() else { return Ok(()) };
+        let folder = self.folder.clone();
+        off_thread(move || {
+            copy.close();
+            folder.tidy()
+        })
+        .await
+    }
+}
+
+impl World for Live<'_> {
+    async fn ask(&mut self, peers: &Addresses) -> BTreeMap<NodeName, Report> {
+        let calls = peers.iter().map(|peer| self.line(&node_address(peer)).call(Request::Report));
+        let replies = join_all(calls.map(|call| timeout(REPORT_PATIENCE, call))).await;
+        let reports = peers.keys().zip(replies).filter_map(|(name, reply)| match reply {
+            Ok(Ok(Reply::Report(report))) => Some((*name, report)),
+            _ => None,
+        });
+        reports.collect()
+    }
+
+    async fn commit_elsewhere(&mut self, leader: &NodeAddress) -> Option<LogId> {
+        let barrier = self.line(leader).call(Request::Order(Order::Append(None)));
+        match timeout(COMMIT_PATIENCE, barrier).await {
+            Ok(Ok(Reply::Obeyed(Ok(done)))) => done.id,
+            _ => None,
+        }
+    }
+
+    async fn fetch(&mut self, peer: &NodeAddress, after: Option<LogId>) -> Option<Piece> {
+        match self.line(peer).call(Request::Entries { after }).await {
+            Ok(Reply::Entries(piece)) => Some(piece),
+            _ => None,
+        }
+    }
+
+    async fn begin_copy(&mut self, peer: &NodeAddress) -> io::Result<Option<u64>> {
+        self.discard_copy().await?;
+        let folder = self.folder.clone();
+        let copy = self.copy.insert(off_thread(move || folder.begin_copy()).await?).clone();
+        let Some(fetched) = fetch_snapshot(self.life.line(peer.clone()), copy.clone()).await?
+        else {
+            return Ok(None);
+        };
+        if let Some(snapshot) = fetched.snapshot {
+            let last = snapshot.header.last;
+            off_thread(move || copy.publish(&snapshot)).await?;
+            last.into_iter().for_each(|last| self.write(Side::Copy, Edit::Purge(last)));
+        }
+        Ok(Some(fetched.term))
+    }
+
+    async fn swap_in_copy(&mut self) -> io::Result<()> {
+        let (old, copy) = (self.own.clone(), self.disk(Side::Copy).clone());
+        let folder = self.folder.clone();
+        let swapping = off_thread(move || {
+            old.close();
+            folder.swap_in(&copy)
+        });
+        (self.own, self.copy) = (swapping.await?, None);
+        *self.life.disk.lock() = Some(self.own.clone());
+        Ok(())
+    }
+
+    fn read<T>(&self, side: Side, read: impl FnOnce(&Contents) -> T) -> T {
+        read(&self.disk(side).contents())
+    }
+
+    fn write(&mut self, side: Side, edit: Edit) {
+        self.disk(side).write(edit);
+    }
+
+    fn commit(&mut self, side: Side, id: LogId) {
+        self.disk(side).commit(id);
+    }
+
+    async fn sync(&mut self, side: Side) -> io::Result<()> {
+        self.disk(side).sync().await
+    }
+
+    fn excused(&self) -> BTreeSet<NodeName> {
+        self.life.excused.lock().clone()
+    }
+
+    fn announce(&mut self, phase: Phase) {
+        self.life.enter(phase);
+    }
+
+    async fn pause(&mut self) {
+        sleep(PAUSE).await;
+    }
+}

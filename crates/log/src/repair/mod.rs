@@ -1,0 +1,193 @@
+//! The repair that every start goes through before Raft runs (D1 and D2).
+//!
+//! Raft assumes that a disk forgets nothing, and a node cannot tell from its own disk that it was
+//! rolled back. So it first learns from the others how high its log and its term could have been,
+//! and raises both that far.
+//!
+//! The decisions are made here with no I/O, clock or runtime: all of that is behind [`World`].
+
+mod live;
+mod report;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use inforce_link::NodeAddress;
+use inforce_protocol::NodeName;
+use openraft::LogIdOptionExt;
+
+pub(crate) use self::live::run;
+pub(crate) use self::report::{Piece, Report};
+use self::survey::{Survey, Target, Verdict};
+use crate::Phase;
+use crate::disk::{Contents, Edit};
+use crate::types::{Addresses, LogId, Vote, node_address};
+
+/// A peer may compact its log while its snapshot is being copied; its next snapshot is later.
+const COPY_ATTEMPTS: usize = 3;
+
+/// The node's own log, or the copy that is being made beside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Side {
+    Own,
+    Copy,
+}
+
+/// A node's disk and its peers. A peer that fails gives `None`; an error is the disk's, and final.
+trait World {
+    /// Asks all of `peers` at once, and returns the reports of those that answered.
+    async fn ask(&mut self, peers: &Addresses) -> BTreeMap<NodeName, Report>;
+
+    /// Has `leader` commit a new entry, and returns the entry's id.
+    async fn commit_elsewhere(&mut self, leader: &NodeAddress) -> Option<LogId>;
+
+    async fn fetch(&mut self, peer: &NodeAddress, after: Option<LogId>) -> Option<Piece>;
+
+    /// Begins the copy anew from `peer`'s snapshot, and returns the peer's term.
+    async fn begin_copy(&mut self, peer: &NodeAddress) -> io::Result<Option<u64>>;
+
+    /// Replaces the node's log with the synced copy, atomically.
+    async fn swap_in_copy(&mut self) -> io::Result<()>;
+
+    fn read<T>(&self, side: Side, read: impl FnOnce(&Contents) -> T) -> T;
+    fn write(&mut self, side: Side, edit: Edit);
+    fn commit(&mut self, side: Side, id: LogId);
+    async fn sync(&mut self, side: Side) -> io::Result<()>;
+
+    /// D4.
+    fn excused(&self) -> BTreeSet<NodeName>;
+    fn announce(&mut self, phase: Phase);
+    async fn pause(&mut self);
+}
+
+/// One life's repair.
+struct Repair<W> {
+    name: NodeName,
+    life: u64,
+    seeds: Addresses,
+    world: W,
+}
+
+impl<W: World> Repair<W> {
+    /// When this returns, Raft may start.
+    async fn run(&mut self) -> io::Result<()> {
+        loop {
+            let target = self.find_target().await;
+            if self.reach(&target).await? {
+                self.raise_term(Side::Own, target.term);
+                return self.world.sync(Side::Own).await;
+            }
+            self.world.pause().await;
+        }
+    }
+
+    /// D1.
+    async fn find_target(&mut self) -> Target {
+        let mut survey = Survey::new(self.name, self.seeds.clone());
+        loop {
+            let peers = survey.peers(&self.own_report());
+            let heard = self.world.ask(&peers).await;
+            let leaders = peers.iter().filter(|(name, _)| heard.get(name).is_some_and(|r| r.leads));
+            for leader in leaders.map(node_address) {
+                if let Some(id) = self.world.commit_elsewhere(&leader).await {
+                    let term = id.leader_id.term;
+                    return Target { term, last: Some(id), holders: vec![leader] };
+                }
+            }
+            match survey.judge(self.own_report(), heard, &self.world.excused()) {
+                Verdict::Found(target) => return target,
+                Verdict::AskAgain => {}
+                Verdict::Wait(phase) => {
+                    self.world.announce(phase);
+                    self.world.pause().await;
+                }
+            }
+        }
+    }
+
+    /// D2. False if no peer has the target any more.
+    async fn reach(&mut self, target: &Target) -> io::Result<bool> {
+        if self.last(Side::Own) >= target.last {
+            return Ok(true);
+        }
+        for peer in &target.holders {
+            self.world.announce(Phase::Copying(peer.name));
+            // After an ordinary restart the log only lacks its end. Adding that drops nothing, so
+            // it needs no copy, and spares the transfer of the whole state.
+            match self.extend(Side::Own, peer, target).await? {
+                Extended::Reached => return Ok(true),
+                Extended::Gap if self.copy(peer, target).await? => return Ok(true),
+                Extended::Gap | Extended::PeerFailed => {}
+            }
+        }
+        Ok(false)
+    }
+
+    async fn copy(&mut self, peer: &NodeAddress, target: &Target) -> io::Result<bool> {
+        for _ in 0..COPY_ATTEMPTS {
+            let Some(term) = self.world.begin_copy(peer).await? else { break };
+            if let Some(vote) = self.world.read(Side::Own, Contents::vote) {
+                self.world.write(Side::Copy, Edit::Vote(vote));
+            }
+            self.raise_term(Side::Copy, term.max(target.term));
+            match self.extend(Side::Copy, peer, target).await? {
+                Extended::Reached => {
+                    self.world.sync(Side::Copy).await?;
+                    return self.world.swap_in_copy().await.map(|()| true);
+                }
+                Extended::Gap => {}
+                Extended::PeerFailed => break,
+            }
+        }
+        Ok(false)
+    }
+
+    /// Appends pieces of `peer`'s log, each of which continues the last, up to the target.
+    async fn extend(
+        &mut self,
+        side: Side,
+        peer: &NodeAddress,
+        target: &Target,
+    ) -> io::Result<Extended> {
+        while self.last(side) < target.last {
+            let Some(piece) = self.world.fetch(peer, self.last(side)).await else {
+                return Ok(Extended::PeerFailed);
+            };
+            if !piece.continues(self.last(side)) {
+                return Ok(Extended::Gap);
+            }
+            self.raise_term(side, piece.term);
+            self.world.write(side, Edit::Append(piece.entries));
+            let known = piece.committed.min(self.last(side).next_index()).checked_sub(1);
+            if let Some(id) = known.and_then(|index| self.world.read(side, |log| log.id_at(index)))
+            {
+                self.world.commit(side, id);
+            }
+            self.world.sync(side).await?;
+        }
+        Ok(Extended::Reached)
+    }
+
+    /// The node may have voted in `term` and forgotten it. A vote for itself bars any other.
+    fn raise_term(&mut self, side: Side, term: u64) {
+        if self.world.read(side, Contents::term) < term {
+            self.world.write(side, Edit::Vote(Vote::new(term, self.name)));
+        }
+    }
+
+    fn last(&self, side: Side) -> Option<LogId> {
+        self.world.read(side, Contents::last)
+    }
+
+    fn own_report(&self) -> Report {
+        self.world.read(Side::Own, |log| Report::new(self.life, log))
+    }
+}
+
+enum Extended {
+    Reached,
+    /// The peer's log does not go on from this one: it differs, or is compacted, or ends here.
+    Gap,
+    PeerFailed,
+}

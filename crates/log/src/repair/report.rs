@@ -1,0 +1,79 @@
+//! What a node tells a peer that is repairing. It does so at any time, in its own repair too.
+
+use std::collections::BTreeSet;
+
+use inforce_protocol::NodeName;
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Contents;
+use crate::types::{Addresses, Entry, LogId};
+
+/// A node's state at one moment, unsynced entries included (D1).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) life: u64,
+    pub(crate) term: u64,
+    pub(crate) last: Option<LogId>,
+    pub(crate) electorate: Electorate,
+    /// Whether it takes itself for the leader. Only a hint of whom to ask.
+    pub(crate) leads: bool,
+}
+
+impl Report {
+    pub(crate) fn new(life: u64, log: &Contents) -> Self {
+        let last = log.last().max(log.snapshot().last);
+        Self { life, term: log.term(), last, electorate: Electorate::new(log), leads: false }
+    }
+}
+
+/// Who may have voted, or acknowledged an entry, by one node's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Electorate {
+    /// The voters, and those that were until lately. A removed voter is kept until a later change
+    /// of members has committed, since that one was written after the removal had (D1).
+    pub(crate) voters: Addresses,
+    /// The current voters: one set, or two during a change.
+    sets: Vec<BTreeSet<NodeName>>,
+}
+
+impl Electorate {
+    fn new(log: &Contents) -> Self {
+        let memberships = log.recent_memberships();
+        let voters = memberships.iter().flat_map(|members| {
+            members.voter_ids().filter_map(|name| Some((name, members.get_node(&name)?.clone())))
+        });
+        let sets = memberships.last().map(|members| members.get_joint_config().clone());
+        Self { voters: voters.collect(), sets: sets.unwrap_or_default() }
+    }
+
+    /// D4.
+    pub(crate) fn has_majority_without(&self, absent: &BTreeSet<NodeName>) -> bool {
+        self.sets.iter().all(|set| set.difference(absent).count() > set.len() / 2)
+    }
+}
+
+/// Some entries of a node's log, read at one moment with its term (D2).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    after: Option<LogId>,
+    /// Empty if the log does not go on from `after`.
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) term: u64,
+    /// How many of the log's entries, from its very first, are known to be committed.
+    pub(crate) committed: u64,
+}
+
+impl Piece {
+    /// About `bytes` of the entries that follow `after`.
+    pub(crate) fn cut(log: &Contents, after: Option<LogId>, bytes: usize) -> Self {
+        let end = if log.holds(after) { u64::MAX } else { 0 };
+        let entries = log.batch(after.next_index()..end, bytes);
+        Self { after, entries, term: log.term(), committed: log.committed().next_index() }
+    }
+
+    /// Whether the piece makes a log that ends in `last` longer.
+    pub(super) fn continues(&self, last: Option<LogId>) -> bool {
+        self.after == last && !self.entries.is_empty()
+    }
+}

@@ -1,0 +1,98 @@
+//! D1(b): without a leader, a node asks every other voter, round after round.
+//!
+//! One round is not enough. A leader may commit an entry just after one voter has answered, and
+//! lose its own unsynced copy in a restart just before it answers itself. Two rounds that reach
+//! the same lives rule that out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use inforce_link::NodeAddress;
+use inforce_protocol::NodeName;
+
+use super::Report;
+use crate::Phase;
+use crate::types::{Addresses, LogId, node_address};
+
+/// How high the node's term and log could have been before it started: T and M of D1.
+#[derive(Debug, PartialEq)]
+pub(super) struct Target {
+    pub(super) term: u64,
+    pub(super) last: Option<LogId>,
+    /// The peers whose logs reached `last`.
+    pub(super) holders: Vec<NodeAddress>,
+}
+
+/// What follows from a round.
+#[derive(Debug, PartialEq)]
+pub(super) enum Verdict {
+    Found(Target),
+    AskAgain,
+    Wait(Phase),
+}
+
+/// The rounds so far. Each must begin after the last has ended.
+pub(super) struct Survey {
+    name: NodeName,
+    /// Every node that anybody has named. Asking one too many does no harm.
+    known: Addresses,
+    /// Who answered in the last round.
+    lives: BTreeMap<NodeName, u64>,
+}
+
+impl Survey {
+    pub(super) fn new(name: NodeName, seeds: Addresses) -> Self {
+        Self { name, known: seeds, lives: BTreeMap::new() }
+    }
+
+    /// Whom to ask in the next round. The node's own disk may be old, so its addresses come last.
+    pub(super) fn peers(&mut self, own: &Report) -> Addresses {
+        for (name, address) in &own.electorate.voters {
+            self.known.entry(*name).or_insert_with(|| address.clone());
+        }
+        self.known.remove(&self.name);
+        self.known.clone()
+    }
+
+    pub(super) fn judge(
+        &mut self,
+        own: Report,
+        heard: BTreeMap<NodeName, Report>,
+        excused: &BTreeSet<NodeName>,
+    ) -> Verdict {
+        let lives = heard.iter().map(|(name, report)| (*name, report.life)).collect();
+        let before = std::mem::replace(&mut self.lives, lives);
+        let highest = [&own].into_iter().chain(heard.values()).max_by_key(|report| report.last);
+        let electorate = &highest.unwrap_or(&own).electorate;
+        if electorate.voters.is_empty() {
+            return Verdict::Wait(Phase::AwaitingInit);
+        }
+
+        let others = electorate.voters.iter().filter(|(name, _)| **name != self.name);
+        let (present, absent): (Addresses, Addresses) = others
+            .map(|(name, address)| (*name, address.clone()))
+            .partition(|(name, _)| heard.contains_key(name));
+        let absent_names: BTreeSet<_> = absent.keys().copied().collect();
+        self.known.extend(absent);
+
+        let awaited = if electorate.has_majority_without(&absent_names) {
+            &absent_names - excused
+        } else {
+            absent_names
+        };
+        if !awaited.is_empty() {
+            Verdict::Wait(Phase::WaitingFor(awaited))
+        } else if present.keys().all(|name| before.get(name) == self.lives.get(name)) {
+            Verdict::Found(self.target(&heard))
+        } else {
+            Verdict::AskAgain
+        }
+    }
+
+    fn target(&self, heard: &BTreeMap<NodeName, Report>) -> Target {
+        let term = heard.values().map(|report| report.term).max().unwrap_or(0);
+        let last = heard.values().filter_map(|report| report.last).max();
+        let holds = |name| heard.get(name).is_some_and(|report| report.last == last);
+        let holders = self.known.iter().filter(|(name, _)| holds(*name));
+        Target { term, last, holders: holders.map(node_address).collect() }
+    }
+}

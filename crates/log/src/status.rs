@@ -1,0 +1,66 @@
+//! What a log says about itself. None of it is fit to decide anything that must be right.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use inforce_link::NodeAddress;
+use inforce_protocol::{NodeName, Position};
+
+/// One node's view of the log.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// How far its start has come. The other fields are empty until it is running.
+    pub phase: Phase,
+    /// The leader, if this node has heard from one in the last second.
+    pub leader: Option<NodeName>,
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// The last position that it knows to be committed.
+    pub committed: Position,
+    /// The last position that its machine has applied.
+    pub applied: Position,
+    /// The position of its snapshot.
+    pub snapshot: Position,
+    /// The last position that it has dropped from its log.
+    pub compacted: Position,
+    /// Voters and learners, by the last membership in its log.
+    pub nodes: Vec<NodeAddress>,
+    /// The voters; both the old and the new ones during a change.
+    pub voters: BTreeSet<NodeName>,
+    /// On the leader, how far each member's log is known to match.
+    pub replicated: BTreeMap<NodeName, Position>,
+}
+
+/// The steps of a start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// It reads its disk.
+    #[default]
+    Opening,
+    /// D1: no node that it reaches knows of a cluster.
+    AwaitingInit,
+    /// D1: there is no leader, and these members do not answer.
+    WaitingFor(BTreeSet<NodeName>),
+    /// D2: it copies what it lacks from this member.
+    Copying(NodeName),
+    /// Its machine loads the snapshot and the log.
+    Loading,
+    /// It takes part in Raft.
+    Running,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Opening => f.write_str("reading its disk"),
+            Self::AwaitingInit => f.write_str("waiting for `inforce init`, or for its cluster"),
+            Self::WaitingFor(members) => {
+                let names: Vec<_> = members.iter().map(NodeName::as_str).collect();
+                write!(f, "waiting for a leader, or for {}", names.join(" and "))
+            }
+            Self::Copying(source) => write!(f, "copying the log from {source}"),
+            Self::Loading => f.write_str("loading its state"),
+            Self::Running => f.write_str("running"),
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Logs in one process, on real sockets and real folders, around a machine that keeps a list.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, NodeAddress};
+use inforce_log::{Body, Committed, Config, Log, Machine, Phase, ProposeError, WriteSnapshot};
+use inforce_protocol::{NodeName, Position};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+/// Generous: it only bounds how long a failing test hangs.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Every command applied, by position. Its reply to a command is the command's length.
+#[derive(Clone, Default)]
+pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>);
+
+impl Machine for List {
+    fn apply(&mut self, entries: &[Committed]) -> Vec<Bytes> {
+        let apply = |entry: &Committed| match &entry.body {
+            Body::Proposed { command: Some(command), .. } => {
+                self.0.lock().push((entry.position, command.clone()));
+                command.len().to_string().into()
+            }
+            _ => Bytes::new(),
+        };
+        entries.iter().map(apply).collect()
+    }
+
+    fn snapshot(&mut self) -> WriteSnapshot {
+        let list = self.0.lock().clone();
+        Box::new(move |to: &mut dyn Write| to.write_all(&postcard::to_stdvec(&list).unwrap()))
+    }
+
+    fn restore(&mut self, from: &mut dyn Read) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        from.read_to_end(&mut bytes)?;
+        *self.0.lock() = postcard::from_bytes(&bytes).unwrap();
+        Ok(())
+    }
+}
+
+struct Node {
+    address: NodeAddress,
+    credentials: Credentials,
+    /// The port stays bound while the node is down, and hangs up on whoever calls.
+    running: Arc<Mutex<Option<(Log, List)>>>,
+}
+
+pub(crate) struct Cluster {
+    nodes: Vec<Node>,
+    founders: usize,
+    snapshot_every: Option<NonZeroU64>,
+    pub(crate) operator: Dialer,
+    acknowledged: Mutex<Vec<(Position, Bytes)>>,
+    folder: TempDir,
+}
+
+impl Cluster {
+    /// A running cluster of `founders` nodes, and two more nodes that are not started.
+    pub(crate) async fn start(founders: usize, snapshot_every: Option<u64>) -> Self {
+        let cluster = Self::prepare(founders, snapshot_every).await;
+        (0..founders).for_each(|node| cluster.boot(node));
+        cluster.reaches(0..founders, |phase| *phase == Phase::AwaitingInit).await;
+        inforce_log::init(&cluster.operator, &cluster.seeds()).await.unwrap();
+        cluster.runs(0..founders).await;
+        cluster
+    }
+
+    pub(crate) async fn prepare(founders: usize, snapshot_every: Option<u64>) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let authority = Authority::create(&folder.path().join("authority")).unwrap();
+        let issue = |identity: Identity| {
+            let place = folder.path().join(format!("tls-{identity}").replace([' ', '/'], "-"));
+            authority.issue(&identity, Authority::DEFAULT_LIFETIME, &place).unwrap();
+            Credentials::load(place).unwrap()
+        };
+        let mut nodes = Vec::new();
+        for name in (0..founders + 2).map(name) {
+            nodes.push(Node::listen(name, issue(Identity::Node(name))).await);
+        }
+        let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
+        let snapshot_every = snapshot_every.and_then(NonZeroU64::new);
+        Self { nodes, founders, snapshot_every, operator, acknowledged: Mutex::default(), folder }
+    }
+
+    pub(crate) fn address(&self, node: usize) -> NodeAddress {
+        self.nodes[node].address.clone()
+    }
+
+    pub(crate) fn seeds(&self) -> Vec<NodeAddress> {
+        (0..self.founders).map(|node| self.address(node)).collect()
+    }
+
+    pub(crate) fn data(&self, node: usize) -> PathBuf {
+        self.folder.path().join(name(node).as_str())
+    }
+
+    pub(crate) fn config(&self, node: usize) -> Config {
+        Config {
+            data: self.data(node),
+            dialer: Dialer::new(self.nodes[node].credentials.clone(), Vec::new()),
+            seeds: self.seeds(),
+            snapshot_every: self.snapshot_every,
+        }
+    }
+
+    pub(crate) fn boot(&self, node: usize) {
+        let list = List::default();
+        let log = Log::start(self.config(node), list.clone()).unwrap();
+        *self.nodes[node].running.lock() = Some((log, list));
+    }
+
+    pub(crate) async fn stop(&self, node: usize) {
+        let (log, _) = self.nodes[node].running.lock().take().unwrap();
+        log.stop().await;
+    }
+
+    pub(crate) fn log(&self, node: usize) -> Log {
+        self.nodes[node].running.lock().as_ref().unwrap().0.clone()
+    }
+
+    pub(crate) async fn leader(&self, seen_by: usize) -> usize {
+        until("a leader", || self.log(seen_by).status().leader.is_some()).await;
+        let leader = self.log(seen_by).status().leader;
+        (0..self.nodes.len()).find(|node| Some(name(*node)) == leader).unwrap()
+    }
+
+    pub(crate) async fn reaches(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+        wanted: impl Fn(&Phase) -> bool,
+    ) {
+        for node in nodes {
+            let what = format!("the next phase of {}", name(node));
+            until(&what, || wanted(&self.log(node).status().phase)).await;
+        }
+    }
+
+    pub(crate) async fn runs(&self, nodes: impl IntoIterator<Item = usize>) {
+        self.reaches(nodes, |phase| *phase == Phase::Running).await;
+    }
+
+    /// Proposes `command`, and remembers it if that is acknowledged.
+    pub(crate) async fn propose(&self, node: usize, command: Bytes) -> Result<(), ProposeError> {
+        let (position, reply) = self.log(node).propose(command.clone()).await?;
+        assert_eq!(reply, command.len().to_string());
+        self.acknowledged.lock().push((position, command));
+        Ok(())
+    }
+
+    /// Commits `count` new commands at once, once a leader is established.
+    pub(crate) async fn write(&self, node: usize, count: usize) {
+        self.log(node).barrier().await.unwrap();
+        let commands = (0..count).map(|_| self.propose(node, unique_command()));
+        futures_util::future::try_join_all(commands).await.unwrap();
+    }
+
+    /// Asserts that `nodes` come to hold the same list, with every acknowledged command at its
+    /// position and no command twice.
+    pub(crate) async fn agree(&self, nodes: impl IntoIterator<Item = usize>) {
+        let mut lists = Vec::new();
+        for node in nodes {
+            self.runs([node]).await;
+            let end = self.log(node).barrier().await.unwrap();
+            until("the barrier", || self.log(node).status().applied >= end).await;
+            lists.push(self.nodes[node].running.lock().as_ref().unwrap().1.0.lock().clone());
+        }
+        assert!(lists.iter().all(|list| *list == lists[0]), "the nodes hold different lists");
+        let commands: BTreeSet<_> = lists[0].iter().map(|(_, command)| command).collect();
+        assert_eq!(commands.len(), lists[0].len(), "a command was applied twice");
+        for written in self.acknowledged.lock().iter() {
+            assert!(lists[0].binary_search(written).is_ok(), "position {} is lost", written.0);
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(|node| drop(node.running.lock().take()));
+    }
+}
+
+impl Node {
+    async fn listen(name: NodeName, credentials: Credentials) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = NodeAddress { name, address: listener.local_addr().unwrap().to_string() };
+        let node = Self { address, credentials, running: Arc::default() };
+        let (acceptor, running) = (Acceptor::new(node.credentials.clone()), node.running.clone());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let Some((log, _)) = running.lock().clone() else { continue };
+                let acceptor = acceptor.clone();
+                tokio::spawn(async move {
+                    if let Ok((peer, purpose, link)) = acceptor.accept(socket).await {
+                        log.serve(peer, purpose, link);
+                    }
+                });
+            }
+        });
+        node
+    }
+}
+
+pub(crate) fn name(node: usize) -> NodeName {
+    NodeName::from(node as u64)
+}
+
+pub(crate) fn unique_command() -> Bytes {
+    format!("{:0100x}", rand::random::<u128>()).into()
+}
+
+pub(crate) async fn until(what: &str, mut happened: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !happened() {
+        assert!(Instant::now() < deadline, "waited in vain for {what}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Every file under `folder`, sorted.
+pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    let mut all: Vec<_> =
+        paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    all.sort();
+    all
+}
+
+pub(crate) fn copy_folder(from: &Path, to: &Path) {
+    for file in files(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        std::fs::copy(file, copy).unwrap();
+    }
+}

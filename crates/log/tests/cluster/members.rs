@@ -1,0 +1,84 @@
+//! Creating a cluster (D3), changing its members, and moving its leadership.
+
+use inforce_log::{ChangeError, OperateError, Phase, init};
+
+use crate::harness::{Cluster, name, until};
+
+#[tokio::test]
+async fn only_init_creates_a_cluster_and_only_once() {
+    let cluster = Cluster::prepare(3, None).await;
+    let (operator, members) = (&cluster.operator, cluster.seeds());
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::AwaitingInit).await;
+    let absent = init(operator, &members).await;
+    assert!(matches!(absent, Err(OperateError::Unreachable { node, .. }) if node == name(2)));
+
+    cluster.boot(2);
+    cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
+    let (first, second) = tokio::join!(init(operator, &members), init(operator, &members));
+    assert!(first.is_ok() != second.is_ok(), "{first:?} and {second:?}");
+    cluster.write(1, 10).await;
+
+    // The founder's empty disk is no reason to found again, even while it cannot repair.
+    cluster.stop(0).await;
+    cluster.stop(2).await;
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.boot(0);
+    cluster.reaches([0], |phase| matches!(phase, Phase::WaitingFor(_))).await;
+    assert_eq!(init(operator, &members).await, Err(OperateError::NotEmpty(name(1))));
+    cluster.boot(2);
+    cluster.agree(0..3).await;
+}
+
+#[tokio::test]
+async fn a_node_is_replaced_and_then_no_longer_waited_for() {
+    let cluster = Cluster::start(3, Some(50)).await;
+    cluster.write(0, 200).await;
+    cluster.boot(3);
+    cluster.runs([3]).await;
+    // By now the log that the newcomer copied is compacted, so Raft must send it a snapshot.
+    let copied = cluster.log(0).barrier().await.unwrap();
+    cluster.write(0, 200).await;
+    until("compaction", || (0..3).all(|node| cluster.log(node).status().compacted > copied)).await;
+
+    let log = cluster.log(1);
+    log.add_learner(cluster.address(3)).await.unwrap();
+    cluster.agree(0..4).await;
+    log.hand_over_leadership(name(0)).await.unwrap();
+    log.set_voters([1, 2, 3].map(name).into()).await.unwrap();
+    assert!(matches!(log.remove_learner(name(2)).await, Err(ChangeError::Refused(_))));
+    log.remove_learner(name(0)).await.unwrap();
+    cluster.agree(1..4).await;
+
+    for node in 0..4 {
+        cluster.stop(node).await;
+    }
+    (1..4).for_each(|node| cluster.boot(node));
+    cluster.agree(1..4).await;
+}
+
+#[tokio::test]
+async fn a_former_voter_is_waited_for_until_it_is_forgotten() {
+    let cluster = Cluster::start(4, None).await;
+    cluster.log(0).hand_over_leadership(name(3)).await.unwrap();
+    cluster.log(0).set_voters([0, 1, 2].map(name).into()).await.unwrap();
+    cluster.agree(0..4).await;
+    for node in 0..4 {
+        cluster.stop(node).await;
+    }
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..3, |phase| *phase == Phase::WaitingFor([name(3)].into())).await;
+}
+
+#[tokio::test]
+async fn leadership_moves_on_request() {
+    let cluster = Cluster::start(3, None).await;
+    for _ in 0..4 {
+        cluster.write(0, 10).await;
+        let leader = cluster.leader(0).await;
+        cluster.log(0).hand_over_leadership(name(leader)).await.unwrap();
+        cluster.log(0).barrier().await.unwrap();
+        assert_ne!(cluster.leader(0).await, leader);
+    }
+    cluster.agree(0..3).await;
+}

@@ -1,0 +1,86 @@
+//! Proposals through any node, in bulk, and across the loss of a leader.
+
+use bytes::Bytes;
+use inforce_log::{Log, ProposeError, Stopped};
+
+use crate::harness::{Cluster, List, unique_command, until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn twenty_thousand_at_once_commit_through_each_node_without_an_election() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 1).await;
+    let term = cluster.log(0).status().term;
+    for node in 0..3 {
+        cluster.write(node, 20_000).await;
+    }
+    cluster.agree(0..3).await;
+    assert_eq!(cluster.log(0).status().term, term);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_request_causes_no_election() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 1).await;
+    let term = cluster.log(0).status().term;
+    let follower = (cluster.leader(0).await + 1) % 3;
+    cluster.propose(follower, Bytes::from(vec![7; 64 << 20])).await.unwrap();
+    cluster.agree(0..3).await;
+    assert_eq!(cluster.log(0).status().term, term);
+
+    let too_long = Bytes::from(vec![0; inforce_log::MAX_COMMAND_BYTES + 1]);
+    assert_eq!(cluster.propose(follower, too_long).await, Err(ProposeError::NotApplied));
+}
+
+#[tokio::test]
+async fn a_proposal_waits_out_an_election() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 10).await;
+    let leader = cluster.leader(0).await;
+    cluster.stop(leader).await;
+    let survivors = [(leader + 1) % 3, (leader + 2) % 3];
+    for node in survivors {
+        let outcome = cluster.propose(node, unique_command()).await;
+        assert_ne!(outcome, Err(ProposeError::NotApplied));
+    }
+    cluster.write(survivors[0], 10).await;
+    cluster.agree(survivors).await;
+}
+
+#[tokio::test]
+async fn without_a_majority_nothing_is_acknowledged_and_not_applied_is_true() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 1).await;
+    let leader = cluster.leader(0).await;
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    for node in others {
+        cluster.stop(node).await;
+    }
+    until("the leader to doubt itself", || cluster.log(leader).status().leader.is_none()).await;
+    let refused = unique_command();
+    assert_eq!(cluster.propose(leader, refused.clone()).await, Err(ProposeError::NotApplied));
+
+    others.into_iter().for_each(|node| cluster.boot(node));
+    cluster.runs(others).await;
+    // Had the refused command been appended, this would be its second time.
+    cluster.log(leader).barrier().await.unwrap();
+    cluster.propose(leader, refused).await.unwrap();
+    cluster.agree(0..3).await;
+}
+
+#[tokio::test]
+async fn the_log_is_compacted_and_a_restart_reads_the_snapshot() {
+    let cluster = Cluster::start(1, Some(100)).await;
+    cluster.write(0, 500).await;
+    until("compaction", || cluster.log(0).status().compacted.0 > 300).await;
+    cluster.stop(0).await;
+    cluster.boot(0);
+    cluster.agree([0]).await;
+}
+
+#[tokio::test]
+async fn a_folder_serves_one_node_at_a_time() {
+    let cluster = Cluster::start(1, None).await;
+    let twin = Log::start(cluster.config(0), List::default()).unwrap();
+    assert!(matches!(twin.stopped().await, Stopped::Unusable { .. }));
+    cluster.write(0, 1).await;
+}

@@ -1,0 +1,112 @@
+//! Disks that come back empty, old or damaged (D1 to D4).
+
+use std::fs;
+
+use inforce_log::{OperateError, Phase, excuse};
+
+use crate::harness::{Cluster, copy_folder, files, name, until};
+
+/// The case that loses data under plain Raft. Only nodes 0 and 1 hold the last changes; then node
+/// 1 forgets them while node 0 is down, and could elect node 2, which never had them.
+async fn a_forgetful_node_waits_for_the_only_good_copy(forget: impl FnOnce(&Cluster)) {
+    let cluster = Cluster::start(3, Some(100)).await;
+    cluster.write(0, 150).await;
+    cluster.agree(0..3).await;
+    until("a snapshot", || cluster.log(1).status().snapshot.0 > 0).await;
+    cluster.stop(1).await;
+    copy_folder(&cluster.data(1), &cluster.data(4));
+    cluster.boot(1);
+    cluster.runs([1]).await;
+    cluster.stop(2).await;
+    cluster.write(0, 20).await;
+
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    forget(&cluster);
+    (1..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(1..3, |phase| *phase == Phase::WaitingFor([name(0)].into())).await;
+    cluster.boot(0);
+    cluster.agree(0..3).await;
+}
+
+fn flip_a_bit(cluster: &Cluster, suffix: &str) {
+    let all = files(&cluster.data(1));
+    let file = all.iter().find(|file| file.to_string_lossy().ends_with(suffix)).unwrap();
+    let mut bytes = fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_disk() {
+    a_forgetful_node_waits_for_the_only_good_copy(|cluster| {
+        fs::remove_dir_all(cluster.data(1)).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_old_disk() {
+    a_forgetful_node_waits_for_the_only_good_copy(|cluster| {
+        fs::remove_dir_all(cluster.data(1)).unwrap();
+        copy_folder(&cluster.data(4), &cluster.data(1));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_damaged_log() {
+    a_forgetful_node_waits_for_the_only_good_copy(|cluster| flip_a_bit(cluster, ".wal")).await;
+}
+
+#[tokio::test]
+async fn a_damaged_snapshot() {
+    a_forgetful_node_waits_for_the_only_good_copy(|cluster| flip_a_bit(cluster, "snapshot")).await;
+}
+
+#[tokio::test]
+async fn each_node_in_turn_is_wiped_beside_a_working_leader() {
+    let cluster = Cluster::start(3, Some(20)).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        fs::remove_dir_all(cluster.data(node)).unwrap();
+        cluster.write((node + 1) % 3, 100).await;
+        cluster.boot(node);
+        while cluster.log(node).status().phase != Phase::Running {
+            cluster.write((node + 1) % 3, 10).await;
+        }
+    }
+    cluster.agree(0..3).await;
+}
+
+#[tokio::test]
+async fn of_five_one_is_repaired_while_another_is_dead() {
+    let cluster = Cluster::start(5, None).await;
+    cluster.write(0, 10).await;
+    cluster.stop(3).await;
+    cluster.stop(4).await;
+    fs::remove_dir_all(cluster.data(3)).unwrap();
+    cluster.boot(3);
+    cluster.agree(0..4).await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_gone_can_be_excused_while_a_majority_remains() {
+    let cluster = Cluster::start(3, None).await;
+    let (operator, nodes) = (&cluster.operator, cluster.seeds());
+    cluster.write(0, 10).await;
+    assert_eq!(excuse(operator, &nodes, name(2)).await, Err(OperateError::NotAwaited(name(2))));
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+
+    cluster.boot(0);
+    cluster.reaches([0], |phase| matches!(phase, Phase::WaitingFor(_))).await;
+    assert_eq!(excuse(operator, &nodes, name(2)).await, Err(OperateError::NoMajority(name(2))));
+
+    cluster.boot(1);
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    assert_eq!(excuse(operator, &nodes, name(2)).await, Ok(vec![name(0), name(1)]));
+    cluster.agree(0..2).await;
+}
