@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use inforce_link::NodeAddress;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::write_private;
@@ -60,6 +61,11 @@ impl ClusterFile {
 }
 
 impl MemberEntry {
+    /// A node's name and address together.
+    pub fn node_address(&self) -> Option<NodeAddress> {
+        Some(NodeAddress { name: self.name.parse().ok()?, address: self.address.clone()? })
+    }
+
     fn new(name: &str, process: &Process, data: &Path, tls: &Path) -> Self {
         Self {
             name: name.to_owned(),

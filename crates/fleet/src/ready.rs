@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use inforce_api::client::Client;
-use inforce_api::{CacheState, NodeState, Status};
+use inforce_api::{NodeState, Status};
+use inforce_worker::Cache;
 use tokio::time::sleep;
 
 use crate::{Fleet, Node, Process, Server};
@@ -34,17 +35,14 @@ impl Fleet {
 
     /// Waits until each of these servers' caches answers checks.
     pub async fn wait_for_servers(&self, servers: &[Arc<Server>]) -> Result<()> {
-        let (client, deadline) = (self.impatient_client(), Instant::now() + self.config().patience);
-        loop {
-            let caches = client.status().await.map(|status| status.caches).unwrap_or_default();
-            let answers = |name: &str| {
-                caches.iter().any(|c| c.name.as_str() == name && c.state == CacheState::Current)
-            };
-            let Some(late) = servers.iter().find(|server| !answers(&server.name)) else {
-                return Ok(());
-            };
-            pause(&late.name, late, deadline).await?;
+        let deadline = Instant::now() + self.config().patience;
+        for server in servers {
+            let cache = Cache::open(&server.cache);
+            while cache.status().is_err() {
+                pause(&server.name, server, deadline).await?;
+            }
         }
+        Ok(())
     }
 
     /// Waits for a node that says itself that it leads.

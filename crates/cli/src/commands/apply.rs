@@ -1,0 +1,74 @@
+//! `inforce apply`: a file of changes, at one position or not at all.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use inforce_api::{Change, MAX_CHANGES, Precondition, Reason, RequestId, WriteRequest};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::Deserializer;
+
+use super::change::Write;
+use crate::failure::BadInput;
+use crate::output::Output;
+
+/// Make all the changes in a file at once, or none of them
+///
+/// The file is JSON: a request as POST /v1/changes takes it (its id may be left out), a list of
+/// changes, or one change to a line.
+#[derive(clap::Args)]
+#[command(after_help = r#"Example:
+  inforce apply - --cluster demo <<END
+  {"op": "revoke", "subject": "ana", "action": "read", "resource": "ward/4"}
+  {"op": "grant",  "subject": "ana", "action": "read", "resource": "ward/5"}
+  END"#)]
+pub(crate) struct Args {
+    /// The changes, or - for standard input.
+    file: PathBuf,
+    #[command(flatten)]
+    write: Write,
+}
+
+/// A request whose id may be left out.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Draft {
+    #[serde(default = "RequestId::random")]
+    id: RequestId,
+    reason: Option<Reason>,
+    #[serde(default)]
+    preconditions: Vec<Precondition>,
+    changes: Vec<Change>,
+}
+
+/// Just enough of an object to tell a request from a change.
+#[derive(Deserialize)]
+struct Glance {
+    changes: Option<IgnoredAny>,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let request = read(&args.file).with_context(|| args.file.display().to_string());
+    args.write.send(request.context(BadInput)?, output).await
+}
+
+fn read(file: &Path) -> Result<WriteRequest> {
+    let stdin = || io::read_to_string(io::stdin());
+    let request = parse(&if file == "-" { stdin() } else { std::fs::read_to_string(file) }?)?;
+    ensure!(request.changes.len() <= MAX_CHANGES, "a request holds at most {MAX_CHANGES} changes");
+    Ok(request)
+}
+
+fn parse(text: &str) -> Result<WriteRequest> {
+    if text.trim_start().starts_with('[') {
+        return Ok(WriteRequest::new(serde_json::from_str(text)?));
+    }
+    let first: Glance =
+        Deserializer::from_str(text).into_iter().next().context("it is empty")??;
+    if first.changes.is_some() {
+        let Draft { id, reason, preconditions, changes } = serde_json::from_str(text)?;
+        return Ok(WriteRequest { id, reason, preconditions, changes });
+    }
+    Ok(WriteRequest::new(Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?))
+}

@@ -1,0 +1,186 @@
+//! `inforce grant`, `revoke` and the other commands that make one change.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use inforce_api::{Change, Name, Outcome, Reason, RequestId, Timestamp, WriteReply, WriteRequest};
+
+use crate::connection::Connection;
+use crate::output::{Output, count};
+
+/// The commands that make one change.
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Let a subject do an action to a resource
+    #[command(after_help = "Examples:
+  inforce grant ana read ward/4 --cluster demo
+  inforce grant locum-7 read ward/4 --expires 12h --reason 'night shift' --cluster demo")]
+    Grant {
+        #[command(flatten)]
+        grant: Grant,
+        /// When the grant ends by itself: after a time such as 12h, or at one in RFC 3339.
+        #[arg(long, value_name = "WHEN", value_parser = expiry)]
+        expires: Option<Timestamp>,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// Take a grant away
+    #[command(after_help = "Example:
+  inforce revoke ana read ward/4 --reason 'moved to ward 5' --cluster demo")]
+    Revoke {
+        #[command(flatten)]
+        grant: Grant,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// Take away every grant and membership of a subject
+    #[command(after_help = "Example:\n  inforce revoke-all ana --reason left --cluster demo")]
+    RevokeAll(Subject),
+    /// Lock a subject out, whatever it holds
+    #[command(after_help = "Example:\n  inforce suspend ana --reason 'lost badge' --cluster demo")]
+    Suspend(Subject),
+    /// Lift a suspension
+    #[command(after_help = "Example:\n  inforce resume ana --cluster demo")]
+    Resume(Subject),
+    /// Put a subject in a group
+    #[command(after_help = "Example:\n  inforce join ana nurses --cluster demo")]
+    Join(Membership),
+    /// Take a subject out of a group
+    #[command(after_help = "Example:\n  inforce leave ana nurses --cluster demo")]
+    Leave(Membership),
+    /// Make a role stand for a list of actions
+    #[command(after_help = "Example:\n  inforce define-role carer read annotate --cluster demo")]
+    DefineRole {
+        /// The role, which can then be granted like an action.
+        role: Name,
+        /// All its actions, which may be roles themselves. With none, the role is removed.
+        actions: Vec<Name>,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// Put a resource under another, whose grants then reach it
+    #[command(after_help = "Example:\n  inforce set-parent chart/17 ward/4 --cluster demo")]
+    SetParent(Parentage),
+    /// Take a resource out from under another
+    #[command(after_help = "Example:\n  inforce unset-parent chart/17 ward/4 --cluster demo")]
+    UnsetParent(Parentage),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Grant {
+    /// A person, a service or a group.
+    subject: Name,
+    /// An action or a role.
+    action: Name,
+    /// The thing acted on.
+    resource: Name,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Subject {
+    /// A person, a service or a group.
+    subject: Name,
+    #[command(flatten)]
+    write: Write,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Membership {
+    /// A person, a service or another group.
+    subject: Name,
+    /// The group.
+    group: Name,
+    #[command(flatten)]
+    write: Write,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Parentage {
+    /// The resource below.
+    resource: Name,
+    /// The resource above.
+    parent: Name,
+    #[command(flatten)]
+    write: Write,
+}
+
+// The flags of every command that sends one request.
+#[derive(clap::Args)]
+pub(crate) struct Write {
+    /// Why, for the audit trail.
+    #[arg(long)]
+    reason: Option<Reason>,
+    /// Names the request. Sent again under the same id, within an hour, it applies only once.
+    #[arg(long)]
+    id: Option<RequestId>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
+    let (change, write) = match command {
+        Command::Grant { grant: Grant { subject, action, resource }, expires, write } => {
+            (Change::Grant { subject, action, resource, expires_at: expires }, write)
+        }
+        Command::Revoke { grant: Grant { subject, action, resource }, write } => {
+            (Change::Revoke { subject, action, resource }, write)
+        }
+        Command::RevokeAll(Subject { subject, write }) => (Change::RevokeAll { subject }, write),
+        Command::Suspend(Subject { subject, write }) => (Change::Suspend { subject }, write),
+        Command::Resume(Subject { subject, write }) => (Change::Resume { subject }, write),
+        Command::Join(Membership { subject, group, write }) => {
+            (Change::Join { subject, group }, write)
+        }
+        Command::Leave(Membership { subject, group, write }) => {
+            (Change::Leave { subject, group }, write)
+        }
+        Command::DefineRole { role, actions, write } => {
+            (Change::DefineRole { role, actions }, write)
+        }
+        Command::SetParent(Parentage { resource, parent, write }) => {
+            (Change::SetParent { resource, parent }, write)
+        }
+        Command::UnsetParent(Parentage { resource, parent, write }) => {
+            (Change::UnsetParent { resource, parent }, write)
+        }
+    };
+    write.send(WriteRequest::new(vec![change]), output).await
+}
+
+impl Write {
+    /// Sends `request`, with the id and reason of the flags if given, and says that it is in force.
+    pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
+        request.id = self.id.unwrap_or(request.id);
+        request.reason = self.reason.or(request.reason);
+        match self.connection.client()?.write(&request).await {
+            Ok(reply) => output.show(&reply, describe(&reply)),
+            Err(error) if error.outcome() == Outcome::NotApplied => {
+                Err(error).context("nothing was changed")
+            }
+            Err(error) => Err(error).context(format!(
+                "the change may or may not have been made; repeat it with --id {} to be sure",
+                request.id
+            )),
+        }
+    }
+}
+
+fn describe(reply: &WriteReply) -> String {
+    let fenced = match reply.fenced {
+        0 => String::new(),
+        fenced => format!(", {fenced} fenced out and refusing"),
+    };
+    let (caches, WriteReply { position, waited_ms, token, .. }) =
+        (count(reply.caches, "cache"), reply);
+    format!(
+        "in force after {waited_ms} ms: on {caches}{fenced} (position {position}, token {token})"
+    )
+}
+
+fn expiry(text: &str) -> Result<Timestamp> {
+    let after = |span: Duration| Ok(Timestamp::now().checked_add(span)?);
+    humantime::parse_duration(text).map_or_else(
+        |_| text.parse().context("give a time such as 12h, or 2030-01-31T17:00:00Z"),
+        after,
+    )
+}

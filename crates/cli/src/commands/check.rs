@@ -1,0 +1,147 @@
+//! `inforce check`: a worker that answers one check, or a stream of them.
+
+use std::io::{self, BufRead, Read};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use inforce_api::{CheckRequest, Name};
+use inforce_worker::{Cache, CheckError, Decision, Demand, Position, Token};
+use serde::Serialize;
+
+use crate::failure::TRY_AGAIN;
+use crate::output::{Output, word};
+
+const DENIED: u8 = 1;
+/// `EX_SOFTWARE`. It must not be mistaken for a denial, nor for a refusal that will pass.
+const NO_ANSWER: u8 = 70;
+
+/// Three names of the greatest length fit, even with every byte escaped.
+const MAX_LINE_BYTES: u64 = 32 << 10;
+
+/// Ask a server's cache whether a subject may do an action to a resource
+///
+/// Exits with 0 if allowed, 1 if denied, 2 for bad usage, 75 if the cache refuses because it cannot
+/// prove that it is current, and 70 if groups, roles or parents are nested beyond the bounds.
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  inforce check ana read ward/4 --cache /dev/shm/inforce/cache
+  echo '{"subject": "ana", "action": "read", "resource": "ward/4"}' |
+    inforce check --stdin --cache /dev/shm/inforce/cache"#)]
+pub(crate) struct Args {
+    /// Who acts.
+    #[arg(required_unless_present = "stdin", conflicts_with = "stdin")]
+    subject: Option<Name>,
+    /// What they do.
+    #[arg(required_unless_present = "stdin")]
+    action: Option<Name>,
+    /// What they do it to.
+    #[arg(required_unless_present = "stdin")]
+    resource: Option<Name>,
+    /// The region that this server's agent keeps.
+    #[arg(long, value_name = "PATH")]
+    cache: PathBuf,
+    /// Read one check a line, in JSON, and answer each at once with a line.
+    #[arg(long)]
+    stdin: bool,
+    /// Refuse unless the answer reflects the write that returned this token.
+    #[arg(long, value_name = "TOKEN")]
+    at_least: Option<Token>,
+    /// Wait this long for the cache to become current before refusing.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Verdict {
+    Allow,
+    Deny,
+    Refused,
+}
+
+#[derive(Serialize)]
+struct Answer {
+    decision: Verdict,
+    /// With a refusal, the position of this worker's latest answer.
+    position: Position,
+    #[serde(flatten)]
+    why: Option<Why>,
+}
+
+#[derive(Serialize)]
+struct Why {
+    reason: &'static str,
+    detail: String,
+    retryable: bool,
+}
+
+struct Worker {
+    cache: Cache,
+    at_least: Option<Token>,
+    wait: Option<Duration>,
+    answered: Position,
+}
+
+pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
+    let (cache, Args { at_least, wait, .. }) = (Cache::open(&args.cache), &args);
+    let mut worker = Worker { cache, at_least: *at_least, wait: *wait, answered: Position::ZERO };
+    let (Some(subject), Some(action), Some(resource)) = (args.subject, args.action, args.resource)
+    else {
+        return worker.serve(io::stdin().lock()).map(|()| ExitCode::SUCCESS);
+    };
+    let answer =
+        worker.answer(&CheckRequest { subject, action, resource, at_least: None, wait_ms: None });
+    let detail = answer.why.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
+    output.show(&answer, word(answer.decision) + &detail)?;
+    Ok(match answer.decision {
+        Verdict::Allow => ExitCode::SUCCESS,
+        Verdict::Deny => DENIED.into(),
+        Verdict::Refused if answer.why.is_some_and(|why| why.retryable) => TRY_AGAIN.into(),
+        Verdict::Refused => NO_ANSWER.into(),
+    })
+}
+
+impl Worker {
+    /// A bad line gets an answer too, or the caller would match later answers to the wrong checks.
+    fn serve(&mut self, mut input: impl BufRead) -> Result<()> {
+        let mut line = Vec::new();
+        while input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
+            let answer = if line.len() as u64 == MAX_LINE_BYTES && !line.ends_with(b"\n") {
+                input.skip_until(b'\n')?;
+                self.refuse("bad_request", "the line is too long", false)
+            } else {
+                match serde_json::from_slice(&line) {
+                    Ok(request) => self.answer(&request),
+                    Err(error) => self.refuse("bad_request", error, false),
+                }
+            };
+            Output::Json.show(&answer, "")?;
+            line.clear();
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, request: &CheckRequest) -> Answer {
+        let CheckRequest { subject, action, resource, at_least, wait_ms } = request;
+        let wait = wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
+        let wait_until = wait.and_then(|wait| Instant::now().checked_add(wait));
+        let demand = Demand { at_least: at_least.or(self.at_least), wait_until };
+        match self.cache.check_with(subject, action, resource, demand) {
+            Ok(Decision { allowed, position }) => {
+                self.answered = position;
+                let decision = if allowed { Verdict::Allow } else { Verdict::Deny };
+                Answer { decision, position, why: None }
+            }
+            Err(CheckError::NotCurrent(refusal)) => self.refuse(refusal.code(), refusal, true),
+            Err(CheckError::BadName(error)) => self.refuse("bad_request", error, false),
+            Err(CheckError::WalkTooLong(error)) => self.refuse("too_complex", error, false),
+        }
+    }
+
+    fn refuse(&self, reason: &'static str, detail: impl ToString, retryable: bool) -> Answer {
+        let why = Some(Why { reason, detail: detail.to_string(), retryable });
+        Answer { decision: Verdict::Refused, position: self.answered, why }
+    }
+}

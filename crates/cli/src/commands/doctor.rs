@@ -1,0 +1,154 @@
+//! `inforce doctor`: looks for what would keep a member from working on this machine.
+
+mod machine;
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use inforce_api::{CacheState, NodeState};
+use inforce_link::{Credentials, Dialer, Identity, KEY_FILE, NodeAddress, Purpose};
+use inforce_worker::Cache;
+use jiff::{SignedDuration, Timestamp};
+use serde::Serialize;
+
+use super::cert::Summary;
+use crate::connection::Connection;
+use crate::output::{Output, count, table, word};
+
+const RENEW_WITHIN: SignedDuration = SignedDuration::from_hours(30 * 24);
+
+/// Check this machine's clock, memory, limits and certificates, and that it reaches the nodes
+///
+/// Give it the flags, variables or config file of the member that runs here. It exits with 1 if
+/// anything fails; warnings do not count.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce doctor --cluster demo
+  inforce doctor --tls tls/web-17 --cache /dev/shm/inforce/cache --node node-1=10.0.0.1:7400")]
+pub(crate) struct Args {
+    /// A member's credentials.
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// The region that this server's agent keeps, or will.
+    #[arg(long, value_name = "PATH")]
+    cache: Option<PathBuf>,
+    /// Nodes to dial with those credentials.
+    #[arg(long = "node", value_name = "NAME=ADDR", value_delimiter = ',')]
+    nodes: Vec<NodeAddress>,
+    /// The same, as a node's own flags name them.
+    #[arg(long = "peer", value_name = "NAME=ADDR", value_delimiter = ',')]
+    peers: Vec<NodeAddress>,
+    /// Dial a node at another address than its own.
+    #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
+    routes: Vec<NodeAddress>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Grade {
+    Ok,
+    Warning,
+    Failed,
+}
+
+/// A grade, and what led to it or what to do about it.
+type Verdict = Result<(Grade, String)>;
+
+#[derive(Serialize)]
+struct Finding {
+    check: String,
+    result: Grade,
+    detail: String,
+}
+
+impl Finding {
+    fn new(check: impl ToString, verdict: Verdict) -> Self {
+        let (result, detail) =
+            verdict.unwrap_or_else(|error| (Grade::Failed, format!("{error:#}")));
+        Self { check: check.to_string(), result, detail }
+    }
+}
+
+pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
+    args.nodes.append(&mut args.peers);
+    args.stand_in_for_first_server()?;
+    let mut findings = vec![
+        Finding::new("clock", machine::clock()),
+        Finding::new("shared memory", machine::shared_memory(args.cache.as_deref())),
+        Finding::new("open files", Ok(machine::open_files())),
+    ];
+    findings.extend(args.tls.iter().map(|tls| Finding::new("certificate", certificate(tls))));
+    let dials =
+        args.nodes.iter().map(async |node| Finding::new(node.name, dial(&args, node).await));
+    findings.extend(join_all(dials).await);
+    findings.extend(args.cache.iter().map(|path| Finding::new("cache", cache(path))));
+    if args.connection.is_given() {
+        findings.push(Finding::new("cluster", cluster(&args.connection).await));
+    }
+    let rows = findings.iter().map(|it| [it.check.clone(), word(it.result), it.detail.clone()]);
+    output.show(&findings, table(["CHECK", "RESULT", "DETAIL"], rows))?;
+    let failed = findings.iter().filter(|finding| finding.result == Grade::Failed).count();
+    ensure!(failed == 0, "{} failed", count(failed, "check"));
+    Ok(())
+}
+
+impl Args {
+    /// With `--cluster`, whatever was not given is taken from its first server.
+    fn stand_in_for_first_server(&mut self) -> Result<()> {
+        let Some(cluster) = self.connection.cluster_file()? else { return Ok(()) };
+        let Some(server) = cluster.servers.into_iter().next() else { return Ok(()) };
+        self.tls.get_or_insert(server.tls);
+        self.cache = self.cache.take().or(server.cache);
+        if self.nodes.is_empty() {
+            self.nodes = cluster.nodes.iter().filter_map(|node| node.node_address()).collect();
+        }
+        Ok(())
+    }
+}
+
+fn certificate(tls: &Path) -> Verdict {
+    let summary = Summary::of(tls)?;
+    let left = summary.expires_at.duration_since(Timestamp::now());
+    ensure!(left.is_positive(), "{summary}: it has expired; run `inforce cert renew`");
+    let key = tls.join(KEY_FILE);
+    let is_public = key.metadata()?.permissions().mode() & 0o007 != 0;
+    ensure!(!is_public, "every user can read {}: chmod 600 it, and renew it", key.display());
+    Ok(if left < RENEW_WITHIN {
+        (Grade::Warning, format!("{summary}: run `inforce cert renew` soon"))
+    } else {
+        (Grade::Ok, summary.to_string())
+    })
+}
+
+async fn dial(args: &Args, node: &NodeAddress) -> Verdict {
+    let Some(tls) = &args.tls else { anyhow::bail!("give --tls to dial it with") };
+    let dialer = Dialer::new(Credentials::load(tls)?, args.routes.clone());
+    let is_cache = matches!(dialer.identity(), Identity::Cache(_));
+    let started = Instant::now();
+    let link = dialer.dial(node, if is_cache { Purpose::Lease } else { Purpose::Operate }).await;
+    link.map_err(|error| anyhow::anyhow!("at {}: {error}", node.address))?;
+    Ok((Grade::Ok, format!("proved its name at {} in {:.0?}", node.address, started.elapsed())))
+}
+
+fn cache(path: &Path) -> Verdict {
+    let token = Cache::open(path).status()?;
+    Ok((Grade::Ok, format!("answers from position {}", token.position)))
+}
+
+async fn cluster(connection: &Connection) -> Verdict {
+    let status = connection.client()?.status().await?;
+    let Some(leader) = status.leader else { anyhow::bail!("no leader; see `inforce status`") };
+    let serving = status.nodes.iter().filter(|node| node.state == NodeState::Serving).count();
+    let current = status.caches.iter().filter(|cache| cache.state == CacheState::Current).count();
+    let (nodes, caches) = (status.nodes.len(), status.caches.len());
+    let grade = if (serving, current) == (nodes, caches) { Grade::Ok } else { Grade::Warning };
+    Ok((
+        grade,
+        format!("{leader} leads; {serving}/{nodes} nodes serve, {current}/{caches} caches current"),
+    ))
+}

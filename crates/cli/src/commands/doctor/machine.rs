@@ -1,0 +1,55 @@
+//! What inforce needs of the kernel.
+
+use std::path::Path;
+
+use anyhow::Context;
+use rustix::process::{Resource, getrlimit};
+
+use super::{Grade, Verdict};
+
+const CLOCK_SOURCE: &str = "/sys/devices/system/clocksource/clocksource0/current_clocksource";
+/// The sources that a process can read without a system call. Every check reads the clock once.
+const QUICK_CLOCKS: [&str; 4] =
+    ["tsc", "kvm-clock", "arch_sys_counter", "hyperv_clocksource_tsc_page"];
+
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+/// A container gets 64 MB unless it asks for more, which few real sets of grants fit in twice.
+const AMPLE_SHARED_MB: u64 = 256;
+
+/// A node holds two links for each cache.
+const AMPLE_OPEN_FILES: u64 = 8_192;
+
+pub(super) fn clock() -> Verdict {
+    let Ok(source) = std::fs::read_to_string(CLOCK_SOURCE) else {
+        return Ok((Grade::Warning, format!("unknown, since {CLOCK_SOURCE} cannot be read")));
+    };
+    Ok(match source.trim() {
+        quick if QUICK_CLOCKS.contains(&quick) => (Grade::Ok, quick.to_owned()),
+        "jiffies" | "refined-jiffies" => (Grade::Failed, "jiffies is too coarse for leases".into()),
+        slow => (Grade::Warning, format!("{slow} may cost every check a system call")),
+    })
+}
+
+pub(super) fn shared_memory(cache: Option<&Path>) -> Verdict {
+    let cache = std::path::absolute(cache.unwrap_or(Path::new("/dev/shm/cache")))?;
+    let folder = cache.ancestors().skip(1).find(|folder| folder.exists()).context("no folder")?;
+    let space = rustix::fs::statvfs(folder)?;
+    let free_mb = space.f_bavail * space.f_frsize / 1_000_000;
+    let free = format!("{free_mb} MB free in {}", folder.display());
+    Ok(if rustix::fs::statfs(folder)?.f_type != TMPFS_MAGIC {
+        (Grade::Warning, format!("{free}, but on a disk: put the cache under /dev/shm"))
+    } else if free_mb < AMPLE_SHARED_MB {
+        (Grade::Warning, format!("only {free}: a restarting agent holds two regions for a moment"))
+    } else {
+        (Grade::Ok, free)
+    })
+}
+
+/// Members raise their own limit as far as they may, so only the hard one matters.
+pub(super) fn open_files() -> (Grade, String) {
+    match getrlimit(Resource::Nofile).maximum {
+        None => (Grade::Ok, "unlimited".to_owned()),
+        Some(limit @ AMPLE_OPEN_FILES..) => (Grade::Ok, format!("up to {limit}")),
+        Some(limit) => (Grade::Warning, format!("only {limit}: a node needs two for each cache")),
+    }
+}

@@ -1,0 +1,115 @@
+//! `inforce import`: a grants file of any size, checked whole and then sent in batches.
+
+mod bookmark;
+mod source;
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use inforce_api::client::Client;
+use inforce_api::{Reason, WriteRequest};
+use inforce_protocol::{Position, Token};
+use serde::Serialize;
+
+use self::bookmark::Bookmark;
+pub(super) use self::source::Source;
+use crate::connection::Connection;
+use crate::failure::BadInput;
+use crate::output::{Output, count};
+
+/// Enough to keep parsing, replication and applying all busy, and too few to crowd out other writers.
+const BATCHES_IN_FLIGHT: usize = 4;
+
+/// Add the grants in a CSV file
+///
+/// The file has the header subject,action,resource. All of it is checked before anything is
+/// changed. It is then sent in batches, each of which comes into force by itself.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce import grants.csv --cluster demo
+  inforce export --cluster old | inforce import - --cluster new")]
+pub(crate) struct Args {
+    /// The grants, or - for standard input.
+    file: PathBuf,
+    /// Go on where an interrupted import of this very file stopped, so that what has been revoked
+    /// since is not granted again.
+    #[arg(long)]
+    resume: bool,
+    /// Why, for the audit trail.
+    #[arg(long)]
+    reason: Option<Reason>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// An import that is in force.
+#[derive(Serialize)]
+pub(super) struct Imported {
+    grants: u64,
+    position: Position,
+    token: Token,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let (started, client) = (Instant::now(), args.connection.client()?);
+    let source = check(&args.file)?;
+    let imported = send(source, &client, args.reason, args.resume).await?;
+    let (grants, seconds) = (count(imported.grants, "grant"), started.elapsed().as_secs_f64());
+    let position = imported.position;
+    output.show(&imported, format!("{grants} in force after {seconds:.1} s (position {position})"))
+}
+
+/// Reads the whole file once, to find a bad row before anything is changed.
+pub(super) fn check(file: &Path) -> Result<Source> {
+    let bar = progress_bar("checking {wide_bar} {bytes}/{total_bytes}");
+    Source::check(file, &bar).with_context(|| file.display().to_string()).context(BadInput)
+}
+
+/// Sends a checked file, and returns once all of it is in force.
+pub(super) async fn send(
+    source: Source,
+    client: &Client,
+    reason: Option<Reason>,
+    resume: bool,
+) -> Result<Imported> {
+    // An empty write names the cluster's history, which a bookmark is only good for.
+    let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
+    let mut bookmark = Bookmark::open(source.digest(), last.token.origin, resume)?;
+    let (grants, skipped) = (source.grants(), bookmark.grants_done());
+    let bar = progress_bar("importing {wide_bar} {human_pos}/{human_len} grants, {eta} left");
+    bar.set_length(grants);
+    bar.set_position(skipped);
+    let (mut batches, run) = (source.batches(skipped), bookmark.run().clone());
+    let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
+        .map(async |batch| {
+            let batch = batch.context("the file changed during the import")?;
+            let id = format!("import-{run}-{}", batch.end).parse()?;
+            let request = WriteRequest::new(batch.changes);
+            let request = WriteRequest { id, reason: reason.clone(), ..request };
+            anyhow::Ok((batch.end, client.write(&request).await?))
+        })
+        .buffered(BATCHES_IN_FLIGHT);
+    while let Some(reply) = replies.next().await {
+        let done = bookmark.grants_done();
+        let (end, reply) = reply.with_context(|| {
+            format!(
+                "stopped with the first {done} of {grants} grants in force; go on with --resume"
+            )
+        })?;
+        bookmark.advance(end);
+        bar.set_position(end);
+        last = std::cmp::max_by_key(last, reply, |reply| reply.position);
+    }
+    anyhow::ensure!(bookmark.grants_done() == grants, "the file changed during the import");
+    bookmark.finish();
+    Ok(Imported { grants, position: last.position, token: last.token })
+}
+
+/// Drawn only on a terminal.
+fn progress_bar(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is well formed");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,75 @@
+//! How far the import of one file into one cluster has come.
+//!
+//! It is kept in the user's state folder, since the file's own may be read-only. It may lag by the
+//! batches in flight: those are sent again under the ids that they had, and so apply once.
+
+use std::path::PathBuf;
+use std::{env, fs, io};
+
+use anyhow::{Context, Result};
+use inforce_api::RequestId;
+use inforce_protocol::Origin;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::BadInput;
+
+/// How far an import has come.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    #[serde(skip)]
+    path: PathBuf,
+    run: RequestId,
+    grants_done: u64,
+}
+
+impl Bookmark {
+    pub(super) fn open(file: blake3::Hash, cluster: Origin, resume: bool) -> Result<Self> {
+        let path = state_folder().join(format!("import-{:.32}-{:016x}", file.to_hex(), cluster.0));
+        if resume {
+            let saved = fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
+            let missing =
+                "no import of this file into this cluster is unfinished: leave --resume out";
+            return Ok(Self { path, ..saved.context(missing).context(BadInput)? });
+        }
+        let bookmark = Self { path, run: RequestId::random(), grants_done: 0 };
+        if let Err(error) = bookmark.save() {
+            eprintln!(
+                "warning: this import cannot be resumed: {}: {error}",
+                bookmark.path.display()
+            );
+        }
+        Ok(bookmark)
+    }
+
+    /// Shared by the ids of all batches of this import.
+    pub(super) fn run(&self) -> &RequestId {
+        &self.run
+    }
+
+    pub(super) fn grants_done(&self) -> u64 {
+        self.grants_done
+    }
+
+    /// A bookmark that cannot be written is no reason to stop importing.
+    pub(super) fn advance(&mut self, grants_done: u64) {
+        self.grants_done = grants_done;
+        let _ = self.save();
+    }
+
+    pub(super) fn finish(self) {
+        let _ = fs::remove_file(self.path);
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let draft = self.path.with_extension("new");
+        fs::create_dir_all(state_folder())?;
+        fs::write(&draft, serde_json::to_vec(self)?)?;
+        fs::rename(draft, &self.path)
+    }
+}
+
+fn state_folder() -> PathBuf {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let home = || env::home_dir().map(|home| home.join(".local/state"));
+    state.or_else(home).unwrap_or_else(env::temp_dir).join("inforce")
+}

@@ -1,0 +1,58 @@
+//! The commands, one to a file, in the order that `--help` lists them.
+
+mod apply;
+mod cert;
+mod change;
+mod check;
+mod completions;
+mod doctor;
+mod export;
+mod import;
+mod probe;
+mod status;
+mod up;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+use crate::output::Output;
+use crate::runtime::block_on;
+
+/// What to do.
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    Up(up::Args),
+    #[command(flatten)]
+    Change(change::Command),
+    Apply(apply::Args),
+    Import(import::Args),
+    Export(export::Args),
+    Check(check::Args),
+    Status(status::Args),
+    Doctor(doctor::Args),
+    Probe(probe::Args),
+    #[command(subcommand)]
+    Cert(cert::Command),
+    Completions(completions::Args),
+}
+
+impl Command {
+    /// Runs the command. Those with more to say than "done" choose their own exit code.
+    pub(crate) fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Up(args) => block_on(up::run(args, output))?,
+            Self::Change(command) => block_on(change::run(command, output))?,
+            Self::Apply(args) => block_on(apply::run(args, output))?,
+            Self::Import(args) => block_on(import::run(args, output))?,
+            Self::Export(args) => block_on(export::run(args, output))?,
+            Self::Status(args) => block_on(status::run(args, output))?,
+            Self::Check(args) => return check::run(args, output),
+            Self::Doctor(args) => block_on(doctor::run(args, output))?,
+            Self::Probe(args) => block_on(probe::run(args, output))?,
+            Self::Cert(command) => cert::run(command, output)?,
+            Self::Completions(args) => completions::run(&args)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

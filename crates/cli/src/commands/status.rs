@@ -1,0 +1,85 @@
+//! `inforce status`: the nodes, the caches, and who is delaying writes.
+
+use anyhow::Result;
+use inforce_api::{CacheState, CacheStatus, Status};
+
+use crate::connection::Connection;
+use crate::output::{Output, count, table, word};
+
+/// More caches than this are listed only when something is wrong with them.
+const SCREENFUL: usize = 20;
+
+/// Show the nodes, the leader, the caches, and who is delaying writes
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce status --cluster demo
+  inforce status --url https://node-1.example:7401 --token-file ~/.inforce-token --json")]
+pub(crate) struct Args {
+    /// List every cache, even in a large fleet.
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let status = args.connection.client()?.status().await?;
+    let parts = [summary(&status), nodes(&status), caches(&status, args.all), delays(&status)];
+    output.show(&status, parts.join("\n\n"))
+}
+
+fn summary(status: &Status) -> String {
+    let Status { node, term, committed, in_force, .. } = status;
+    let leader = match status.leader {
+        Some(leader) => format!("{leader} leads in term {term}"),
+        None => "There is no leader".to_owned(),
+    };
+    let mut summary =
+        format!("{leader}, says {node}. Committed: {committed}. In force: {in_force}.");
+    if !status.waiting_for.is_empty() {
+        let awaited: Vec<&str> = status.waiting_for.iter().map(|name| name.as_str()).collect();
+        summary +=
+            &format!("\n{node} is repairing its disk, and waits for {}.", awaited.join(", "));
+    }
+    summary
+}
+
+fn nodes(status: &Status) -> String {
+    let rows = status.nodes.iter().map(|node| {
+        let role = match node.voter {
+            _ if status.leader == Some(node.name) => "leader",
+            true => "voter",
+            false => "learner",
+        };
+        let (name, vouched) = (node.name.to_string(), node.vouched.to_string());
+        [name, node.address.clone(), role.to_owned(), word(node.state), vouched]
+    });
+    table(["NODE", "ADDRESS", "ROLE", "STATE", "VOUCHED"], rows)
+}
+
+fn caches(status: &Status, all: bool) -> String {
+    let is_current = |cache: &&CacheStatus| cache.state == CacheState::Current;
+    let all = all || status.caches.len() <= SCREENFUL;
+    let mut listed: Vec<_> = status.caches.iter().filter(|c| all || !is_current(c)).collect();
+    listed.sort_by_key(|cache| (cache.name.as_str().len(), cache.name));
+    let current = status.caches.iter().filter(is_current).count();
+    let tally = format!("{current} of {} current.", count(status.caches.len(), "cache"));
+    if listed.is_empty() {
+        return tally;
+    }
+    let rows = listed.iter().map(|cache| {
+        let (applied, left) = (cache.applied.to_string(), format!("{} ms", cache.lease_left_ms));
+        [cache.name.to_string(), word(cache.state), applied, left]
+    });
+    format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE LEFT"], rows))
+}
+
+fn delays(status: &Status) -> String {
+    if status.delaying.is_empty() {
+        return "Nobody is delaying writes.".to_owned();
+    }
+    let rows = status.delaying.iter().map(|delay| {
+        [delay.name.to_string(), delay.applied.to_string(), format!("{} ms", delay.lease_left_ms)]
+    });
+    table(["DELAYING WRITES", "APPLIED", "FOR AT MOST"], rows)
+}

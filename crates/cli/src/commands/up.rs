@@ -1,0 +1,188 @@
+//! `inforce up`: a whole cluster on this machine, to try things on.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use anyhow::{Context, Result, anyhow};
+use inforce_fleet::{ClusterFile, Config, Fleet, Process, ServerConfig};
+use inforce_protocol::LeaseLength;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::import::{self, Source};
+use crate::failure::BadInput;
+use crate::output::{Output, count, table};
+use crate::runtime::{interrupted, lease_length};
+
+const SHAPE_FILE: &str = "up.json";
+
+/// Start a whole cluster on this machine, or resume one
+///
+/// Each node and each server is a process of its own, on free ports. Once all are ready, `up`
+/// describes them in DIR/cluster.json and stays in the foreground. It restarts nothing that dies,
+/// and stops everything at SIGINT or SIGTERM.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce up
+  inforce up --dir ward --nodes 5 --servers 20 --lease 2s --import grants.csv")]
+pub(crate) struct Args {
+    /// The folder for data, certificates and logs.
+    #[arg(long, default_value = "demo")]
+    dir: PathBuf,
+    /// Log nodes: 3 or 5 [default: 3, or as before]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=9))]
+    nodes: Option<u16>,
+    /// Servers, each with an agent [default: 4, or as before]
+    #[arg(long, value_name = "N")]
+    servers: Option<u16>,
+    /// The longest that a silent server delays a write [default: 500ms, or as before]
+    #[arg(long, value_name = "TIME", value_parser = lease_length)]
+    lease: Option<LeaseLength>,
+    /// A grants file to start with. Resuming does not import the same file again.
+    #[arg(long, value_name = "FILE")]
+    import: Option<PathBuf>,
+}
+
+/// What `up` was last asked for in a folder.
+#[derive(Serialize, Deserialize)]
+struct Shape {
+    nodes: u16,
+    servers: u16,
+    lease: LeaseLength,
+    /// Importing one of these again would grant what has since been revoked.
+    imported: Vec<String>,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let source = args.import.as_deref().map(import::check).transpose()?;
+    let mut interrupted = pin!(interrupted()?);
+    let fleet = tokio::select! {
+        fleet = start(&args, source) => fleet?,
+        () = &mut interrupted => return Err(anyhow!("interrupted before the cluster was ready")),
+    };
+    let cluster = fleet.write_cluster_file()?;
+    let file = fleet.dir().join(ClusterFile::NAME);
+    output.show(&json!({"cluster": file}), welcome(&cluster, &args.dir))?;
+    tokio::select! {
+        result = mourn(&fleet) => result?,
+        () = interrupted => {}
+    }
+    fleet.stop().await;
+    Ok(())
+}
+
+async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
+    let mut shape = Shape::read(args).context(BadInput)?;
+    let fleet = Fleet::start(Config {
+        nodes: shape.nodes.into(),
+        server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
+        ..Config::new(std::env::current_exe()?, &args.dir)
+    })
+    .await?;
+    // Before there are servers, which then load one snapshot and not every batch.
+    if let Some(source) = source {
+        let digest = source.digest().to_string();
+        if !shape.imported.contains(&digest) {
+            import::send(source, &fleet.client(), None, false).await?;
+            shape.imported.push(digest);
+        }
+    }
+    fs::write(args.dir.join(SHAPE_FILE), serde_json::to_vec_pretty(&shape)?)?;
+    fleet.add_servers(shape.servers.into()).await?;
+    Ok(fleet)
+}
+
+impl Shape {
+    fn read(args: &Args) -> Result<Self> {
+        let path = args.dir.join(SHAPE_FILE);
+        let before = match fs::read(&path) {
+            Ok(text) => serde_json::from_slice(&text).context(path.display().to_string())?,
+            Err(_) => Self { nodes: 3, servers: 4, lease: LeaseLength::DEFAULT, imported: vec![] },
+        };
+        Ok(Self {
+            nodes: args.nodes.unwrap_or(before.nodes),
+            servers: args.servers.unwrap_or(before.servers),
+            lease: args.lease.unwrap_or(before.lease),
+            imported: before.imported,
+        })
+    }
+}
+
+/// Says so when a member dies, which also spares it a life as a zombie.
+async fn mourn(fleet: &Fleet) -> Result<()> {
+    let servers = fleet.servers();
+    let nodes = fleet.nodes().iter().map(|node| (&node.name, &***node));
+    let mut living: Vec<(&String, &Process)> =
+        nodes.chain(servers.iter().map(|server| (&server.name, &***server))).collect();
+    let mut deaths = signal(SignalKind::child())?;
+    loop {
+        living.retain(|(name, process)| {
+            let Some(status) = process.exit_status() else { return true };
+            let argv: Vec<String> = process.argv().iter().map(|arg| quote(arg)).collect();
+            eprintln!("\n{name} ended with {status}. To start it again:\n  {}", argv.join(" "));
+            false
+        });
+        deaths.recv().await;
+    }
+}
+
+fn welcome(cluster: &ClusterFile, dir: &Path) -> String {
+    let members = cluster.nodes.iter().chain(&cluster.servers).map(|member| {
+        let pid = member.pid.unwrap_or_default().to_string();
+        let cache = member.cache.as_ref().map(|cache| cache.display().to_string());
+        [
+            member.name.clone(),
+            pid,
+            member.url.clone().unwrap_or_default(),
+            cache.unwrap_or_default(),
+        ]
+    });
+    let (nodes, servers) = (count(cluster.nodes.len(), "node"), cluster.servers.len());
+    let dir = quote(&dir.display().to_string());
+    format!(
+        "{nodes} and {} are up, with their data and logs in {dir}.\n\n{}\n{}\n\
+         Ctrl-C stops them, and `inforce up --dir {dir}` resumes them.",
+        count(servers, "server"),
+        table(["MEMBER", "PID", "URL", "CACHE"], members),
+        tour(cluster, &dir).unwrap_or_default(),
+    )
+}
+
+fn tour(cluster: &ClusterFile, dir: &str) -> Option<String> {
+    let server = cluster.servers.first()?;
+    let (name, pid, cache) = (&server.name, server.pid?, server.cache.as_ref()?.display());
+    let bin = quote(&std::env::current_exe().ok()?.parent()?.display().to_string());
+    let here = quote(&std::env::current_dir().ok()?.display().to_string());
+    Some(format!(
+        "
+Try this in another terminal:
+
+  cd {here}; export PATH={bin}:\"$PATH\" INFORCE_CLUSTER={dir} INFORCE_CACHE={cache}
+
+  inforce grant ana read ward/4     # returns once it is in force on every server
+  inforce check ana read ward/4     # allow, from the shared memory of {name}
+  inforce revoke ana read ward/4
+  inforce check ana read ward/4     # deny: no check after that revoke can allow
+
+Then freeze a server. The write waits out its lease, and it refuses rather than answer from the past:
+
+  inforce grant ana read ward/4
+  kill -STOP {pid}; inforce revoke ana read ward/4
+  inforce check ana read ward/4     # refused
+  inforce status
+  kill -CONT {pid}; inforce check ana read ward/4 --wait 5s     # deny
+"
+    ))
+}
+
+/// Quotes for a POSIX shell, where that is needed.
+fn quote(word: &str) -> String {
+    let plain = |c: char| c.is_ascii_alphanumeric() || "/.-_=:".contains(c);
+    if word.chars().all(plain) {
+        word.to_owned()
+    } else {
+        format!("'{}'", word.replace('\'', r"'\''"))
+    }
+}

@@ -1,0 +1,81 @@
+//! The flags that say which cluster a command talks to, and as whom.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use inforce_api::client::Client;
+use inforce_fleet::ClusterFile;
+
+use crate::failure::BadInput;
+
+/// A token is never a flag, since any user of the machine can read a command line.
+const TOKEN_VARIABLE: &str = "INFORCE_TOKEN";
+
+/// How to reach the HTTP API.
+///
+/// There is no default cluster: a revocation that succeeds on the wrong one looks just like success.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reaching the cluster", about = None, long_about = None)]
+pub(crate) struct Connection {
+    /// A folder made by `inforce up`, which supplies the URLs and the token.
+    #[arg(long, value_name = "DIR")]
+    pub(crate) cluster: Option<PathBuf>,
+    /// A node's HTTP API. Name several, and the command fails over between them.
+    #[arg(long = "url", value_name = "URL", value_delimiter = ',')]
+    urls: Vec<String>,
+    /// A file that holds your bearer token, unless INFORCE_TOKEN does.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Trust only these certificate authorities for https, instead of the system's.
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// Give up on a call after this long, retries included.
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Connection {
+    /// Whether any flag names a cluster.
+    pub(crate) fn is_given(&self) -> bool {
+        self.cluster.is_some() || !self.urls.is_empty()
+    }
+
+    /// The contents of `cluster.json`, if `--cluster` was given.
+    pub(crate) fn cluster_file(&self) -> Result<Option<ClusterFile>> {
+        self.cluster.as_deref().map(ClusterFile::read).transpose()
+    }
+
+    /// A client of the cluster.
+    pub(crate) fn client(&self) -> Result<Client> {
+        self.configure().context(BadInput)
+    }
+
+    fn configure(&self) -> Result<Client> {
+        if !self.is_given() {
+            bail!("say which cluster: --cluster DIR from `inforce up`, or --url and --token-file");
+        }
+        let cluster = self.cluster_file()?;
+        let urls = match &cluster {
+            Some(cluster) if self.urls.is_empty() => {
+                cluster.nodes.iter().filter_map(|node| node.url.clone()).collect()
+            }
+            _ => self.urls.clone(),
+        };
+        let token = match &self.token_file {
+            Some(file) => read(file)?,
+            None => std::env::var(TOKEN_VARIABLE)
+                .ok()
+                .or(cluster.map(|cluster| cluster.token))
+                .context("give a token, with --token-file or INFORCE_TOKEN")?,
+        };
+        let authority = self.ca_file.as_ref().map(read).transpose()?;
+        let client = Client::with_authority(urls, &token, authority.as_deref().map(str::as_bytes))?;
+        Ok(client.with_patience(self.timeout))
+    }
+}
+
+fn read(path: &PathBuf) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}

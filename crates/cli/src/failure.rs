@@ -1,0 +1,57 @@
+//! How a command fails: what it prints, what it advises, and its exit code.
+
+use std::io;
+use std::process::ExitCode;
+
+use inforce_api::{Outcome, ProblemKind, client};
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Bad usage or bad input. Trying again will not help.
+pub(crate) const USAGE: u8 = 2;
+/// `EX_TEMPFAIL`: refused or unavailable. Trying again may help.
+pub(crate) const TRY_AGAIN: u8 = 75;
+
+/// The context of an error that is the fault of what the command was given.
+#[derive(Debug, thiserror::Error)]
+#[error("bad input")]
+pub(crate) struct BadInput;
+
+/// Prints `error` and returns the exit code that goes with it.
+pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
+    if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
+        // Whoever was reading, such as `head`, has seen enough.
+        return ExitCode::FAILURE;
+    }
+    let call = error.downcast_ref::<client::Error>();
+    let advice = call.and_then(advice);
+    match output {
+        Output::Text => {
+            eprintln!("error: {error:#}");
+            advice.inspect(|advice| eprintln!("{advice}"));
+        }
+        Output::Json => {
+            let (kind, outcome) = (call.and_then(|e| e.kind()), call.map(|e| e.outcome()));
+            let error = format!("{error:#}");
+            eprintln!("{}", json!({"error": error, "type": kind, "outcome": outcome}));
+        }
+    }
+    let bad_request = |kind| matches!(kind, ProblemKind::BadRequest | ProblemKind::TooLarge);
+    match call {
+        Some(call) if call.is_retryable() || call.outcome() == Outcome::Unknown => TRY_AGAIN.into(),
+        Some(call) if call.kind().is_some_and(bad_request) => USAGE.into(),
+        _ if error.is::<BadInput>() => USAGE.into(),
+        _ => ExitCode::FAILURE,
+    }
+}
+
+fn advice(error: &client::Error) -> Option<&'static str> {
+    Some(match error.kind() {
+        None => "Is the cluster running, at these addresses? `inforce doctor` looks into it.",
+        Some(ProblemKind::Unavailable) => "`inforce status` shows which nodes are down.",
+        Some(ProblemKind::Unauthenticated) => "Check --token-file, or INFORCE_TOKEN.",
+        Some(ProblemKind::IdReused) => "Leave --id out, unless you are repeating the same change.",
+        Some(_) => return None,
+    })
+}

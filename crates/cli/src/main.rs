@@ -1,0 +1,54 @@
+//! The `inforce` binary: every process of a cluster, and every command that talks to one.
+//!
+//! Thousands of these run on a test machine at once, so nothing here starts a thread or a runtime.
+//! Each command starts what it needs.
+
+mod commands;
+mod connection;
+mod failure;
+mod output;
+mod runtime;
+mod settings;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+use crate::commands::Command;
+use crate::output::Output;
+
+const AFTER_HELP: &str = "\
+Start here:
+  inforce up
+
+Every flag can also be given as a variable (--token-file as INFORCE_TOKEN_FILE) or as a key in the
+file named by --config. A flag beats a variable, and a variable beats the file.
+
+Exit codes: 0 done or allowed, 1 failed or denied, 2 bad usage or input, 75 refused or unavailable
+(try again).";
+
+/// Permissions that are in force on every server before the administrator is told so.
+#[derive(Parser)]
+#[command(name = "inforce", version, after_help = AFTER_HELP, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print JSON, for scripts.
+    #[arg(long, global = true, env = "INFORCE_JSON", help_heading = "Global options")]
+    json: bool,
+    /// A TOML file of flags: `lease = "500ms"`, for every command or under `[agent]` for one.
+    #[arg(long, global = true, value_name = "FILE")]
+    #[arg(env = settings::CONFIG_VARIABLE, help_heading = "Global options")]
+    config: Option<PathBuf>,
+}
+
+fn main() -> ExitCode {
+    let grammar = match settings::apply(Cli::command()) {
+        Ok(grammar) => grammar,
+        Err(error) => return failure::report(&error.context(failure::BadInput), Output::Text),
+    };
+    let cli = Cli::from_arg_matches(&grammar.get_matches()).unwrap_or_else(|error| error.exit());
+    let output = if cli.json { Output::Json } else { Output::Text };
+    cli.command.run(output).unwrap_or_else(|error| failure::report(&error, output))
+}

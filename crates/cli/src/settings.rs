@@ -1,0 +1,84 @@
+//! Gives every flag a variable and a key in the config file, so that no command can forget to.
+//!
+//! The file's values become the flags' defaults, and so are parsed and checked exactly as flags are.
+
+use std::env;
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::{Arg, Command};
+use toml::{Table, Value};
+
+/// Names the config file, as `--config` does.
+pub(crate) const CONFIG_VARIABLE: &str = "INFORCE_CONFIG";
+
+/// Measurements and fault tests are defined by their command line alone.
+const SELF_CONTAINED: [&str; 3] = ["bench", "verify", "sim"];
+
+/// Extends `grammar` with the variables and the config file.
+pub(crate) fn apply(grammar: Command) -> Result<Command> {
+    let Some(path) = config_path() else { return Ok(extend(grammar, &Table::new())) };
+    let read = || {
+        let file: Table = std::fs::read_to_string(&path)?.parse()?;
+        reject_unknown_keys(&grammar, &file)?;
+        anyhow::Ok(file)
+    };
+    let file = read().with_context(|| path.display().to_string())?;
+    Ok(extend(grammar, &file))
+}
+
+/// Found by hand, because the file has to be read before the command line can be parsed.
+fn config_path() -> Option<PathBuf> {
+    let args: Vec<OsString> = env::args_os().take_while(|arg| arg != "--").collect();
+    let apart = args.iter().skip_while(|arg| *arg != "--config").nth(1).cloned();
+    let joined =
+        args.iter().find_map(|arg| arg.to_str()?.strip_prefix("--config=")).map(Into::into);
+    apart.or(joined).or_else(|| env::var_os(CONFIG_VARIABLE)).map(PathBuf::from)
+}
+
+fn extend(command: Command, settings: &Table) -> Command {
+    if SELF_CONTAINED.contains(&command.get_name()) {
+        return command;
+    }
+    command.mut_args(|arg| extend_flag(arg, settings)).mut_subcommands(|subcommand| {
+        let mut inherited = settings.clone();
+        inherited.retain(|_, value| !value.is_table());
+        if let Some(Value::Table(own)) = settings.get(subcommand.get_name()) {
+            inherited.extend(own.clone());
+        }
+        extend(subcommand, &inherited)
+    })
+}
+
+fn extend_flag(mut arg: Arg, settings: &Table) -> Arg {
+    let Some(name) = arg.get_long().map(str::to_owned) else { return arg };
+    if arg.get_env().is_none() {
+        arg = arg.env(format!("INFORCE_{}", name.to_uppercase().replace('-', "_")));
+    }
+    let values = match settings.get(&name) {
+        None | Some(Value::Table(_)) => return arg.hide_env(true),
+        Some(Value::Array(values)) => values.as_slice(),
+        Some(value) => std::slice::from_ref(value),
+    };
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    arg.hide_env(true).required(false).default_values(values.iter().map(text))
+}
+
+/// A misspelt key must not pass for a setting that took effect.
+fn reject_unknown_keys(command: &Command, settings: &Table) -> Result<()> {
+    for (key, value) in settings {
+        match (value, command.find_subcommand(key)) {
+            (Value::Table(own), Some(subcommand)) => reject_unknown_keys(subcommand, own)?,
+            (Value::Table(_), None) => bail!("[{key}] is no command of `{command}`"),
+            _ if has_flag(command, key) => {}
+            _ => bail!("`{key}` is no flag of `{command}`; keys are spelt as in --help"),
+        }
+    }
+    Ok(())
+}
+
+fn has_flag(command: &Command, name: &str) -> bool {
+    command.get_arguments().any(|arg| arg.get_long() == Some(name))
+        || command.get_subcommands().any(|subcommand| has_flag(subcommand, name))
+}
