@@ -1,55 +1,14 @@
 //! The deadline that lets a region answer, and who may move it.
 
-use std::fmt;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use inforce_protocol::Moment;
+use inforce_protocol::{Moment, Reason};
 
 use crate::region::Region;
 use crate::region::header::Header;
 use crate::region::mapping::UnforkedFlag;
 use crate::region::word::before_reporting;
-
-/// Why a cache refuses, should its deadline have passed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reason {
-    /// It has not yet heard from the nodes.
-    Starting,
-    /// It is loading a snapshot.
-    Loading,
-    /// It holds leases, but has not applied their floors.
-    CatchingUp,
-    /// Its leases ran out.
-    NoMajority,
-    /// The nodes have stopped renewing its leases, because it held up writes.
-    Fenced,
-    /// It has left, or another region has taken its place.
-    Closed,
-}
-
-impl Reason {
-    pub(crate) fn from_word(word: u64) -> Self {
-        use Reason::{CatchingUp, Closed, Fenced, Loading, NoMajority, Starting};
-        let all = [Starting, Loading, CatchingUp, NoMajority, Fenced, Closed];
-        all.into_iter().find(|&reason| reason as u64 == word).unwrap_or(NoMajority)
-    }
-}
-
-impl fmt::Display for Reason {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Starting => "the cache is starting",
-            Self::Loading => "the cache is loading a snapshot",
-            Self::CatchingUp => "the cache is catching up with the log",
-            Self::NoMajority => {
-                "the cache's leases ran out: it is stalled, or cut off from a majority of nodes"
-            }
-            Self::Fenced => "the cache fell behind, and is fenced out until it keeps up",
-            Self::Closed => "the cache has stopped",
-        })
-    }
-}
 
 /// Opens and closes a region to checks, from any thread, however busy the writer is.
 ///
@@ -132,4 +91,10 @@ pub(crate) fn shut(header: Header) {
     header.reason().set(Reason::Closed as u64);
     header.deadline().publish(Moment::ZERO.0);
     before_reporting();
+}
+
+/// The reason that [`Gate::explain`] last gave.
+pub(crate) fn reason(header: Header) -> Reason {
+    let word = header.reason().get();
+    Reason::ALL.into_iter().find(|&reason| reason as u64 == word).unwrap_or(Reason::NoMajority)
 }

@@ -35,7 +35,8 @@ pub use decide::{MAX_ANCESTORS, MAX_GROUPS, MAX_ROLES, Question, Verdict, WalkTo
 pub use delta::Delta;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 pub use error::{OpenError, ReadError, WriteError};
-pub use gate::{Gate, Reason};
+pub use gate::Gate;
+pub use inforce_protocol::Reason;
 pub use reader::Reader;
 pub use region::clock::boottime;
 pub use region::place::close_abandoned;

@@ -14,7 +14,7 @@ use crate::region::header::Header;
 use crate::region::mapping::{Access, UnforkedFlag};
 use crate::region::word::after_reading;
 use crate::region::{FileId, Region};
-use crate::{OpenError, Question, ReadError, Reason, boottime, decide};
+use crate::{OpenError, Question, ReadError, boottime, decide, gate};
 
 /// A reader is overtaken only by sleeping through many batches, so twice in a row is already rare.
 const MAX_ATTEMPTS: usize = 8;
@@ -117,7 +117,7 @@ fn current_position(header: Header) -> Result<Position, ReadError> {
     let now = boottime();
     let deadline = Moment(header.deadline().acquire());
     if now >= deadline {
-        return Err(ReadError::Lapsed(Reason::from_word(header.reason().get())));
+        return Err(ReadError::Lapsed(gate::reason(header)));
     }
     Ok(header.position()?)
 }

@@ -13,10 +13,10 @@ pub mod node;
 mod address;
 mod head;
 mod history;
-mod lapse;
 mod message;
 mod name;
 mod position;
+mod reason;
 mod roster;
 mod time;
 mod token;
@@ -24,13 +24,13 @@ mod token;
 pub use address::{BadAddress, NodeAddress};
 pub use head::{Head, Membership, Range};
 pub use history::{Author, History, Mark, Misfit, Span};
-pub use lapse::Lapse;
 pub use message::{
     Census, FromFeeder, Gossip, LeaseReply, LeaseRequest, Report, RequestId, ToFeeder, ToGrantor,
     Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, Incarnation, NodeName};
 pub use position::Position;
+pub use reason::Reason;
 pub use roster::{Roster, Rosters};
 pub use time::{BadLeaseLength, LeaseLength, MAX_LEASE, Moment};
 pub use token::{BadToken, Origin, Token};

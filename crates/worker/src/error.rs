@@ -77,7 +77,6 @@ impl Refusal {
             Self::NoCache => "no_cache",
             Self::Unreadable(_) => "unreadable",
             Self::Lapsed(Reason::Starting) => "starting",
-            Self::Lapsed(Reason::Loading) => "loading",
             Self::Lapsed(Reason::CatchingUp) => "catching_up",
             Self::Lapsed(Reason::NoMajority) => "no_majority",
             Self::Lapsed(Reason::Fenced) => "fenced",

@@ -17,8 +17,12 @@
 
 mod cache;
 mod error;
+#[cfg(feature = "private")]
+mod private;
 
 pub use cache::{Cache, Decision, Demand};
 pub use error::{BadName, CheckError, Refusal};
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason, WalkTooLong};
-pub use inforce_protocol::{Position, Token};
+pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};
+#[cfg(feature = "private")]
+pub use private::{PrivateCache, PrivateConfig, PrivateError};

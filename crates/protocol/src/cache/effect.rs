@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Lapse, Moment, NodeName, Position, ToFeeder, ToGrantor};
+use crate::{Moment, NodeName, Position, Reason, ToFeeder, ToGrantor};
 
 /// One step for the driver. **The order is the protocol:** finish each effect before starting the
 /// next. Only [`Effect::Apply`] may go on in the background, and messages may be lost.
@@ -19,7 +19,7 @@ pub enum Effect {
     /// Publish this deadline, even if it is lower than the last (R2).
     SetDeadline(Moment),
     /// Publish why checks are refused once the deadline has passed.
-    Explain(Lapse),
+    Explain(Reason),
     /// Zero the deadline and pass a full fence (C5). No deadline follows.
     Close,
     /// Send this on the lease link to a node.

@@ -7,8 +7,8 @@ use super::effect::{Effect, Reload};
 use super::feeders::{Feeders, Progress};
 use super::leases::Leases;
 use crate::{
-    Head, Incarnation, Lapse, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment,
-    NodeName, Range, RequestId, ToFeeder, ToGrantor, Withheld,
+    Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment, NodeName,
+    Range, Reason, RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
 /// A lease is usable for three and a half rounds, so two renewals in a row may fail unnoticed.
@@ -37,7 +37,7 @@ pub struct Follower {
     /// The nodes that have said so since the cache last advanced.
     compacted: BTreeSet<NodeName>,
     deadline: Moment,
-    lapse: Option<Lapse>,
+    reason: Option<Reason>,
     left: bool,
     effects: VecDeque<Effect>,
 }
@@ -61,7 +61,7 @@ impl Follower {
             feeders: Feeders::new(incarnation),
             compacted: BTreeSet::new(),
             deadline: Moment::ZERO,
-            lapse: None,
+            reason: None,
             left: false,
             effects: VecDeque::new(),
         }
@@ -231,25 +231,25 @@ impl Follower {
         if std::mem::replace(&mut self.deadline, deadline) != deadline {
             self.effects.push_back(Effect::SetDeadline(deadline));
         }
-        let lapse = self.likeliest_lapse();
-        if self.lapse.replace(lapse) != Some(lapse) {
-            self.effects.push_back(Effect::Explain(lapse));
+        let reason = self.likeliest_reason();
+        if self.reason.replace(reason) != Some(reason) {
+            self.effects.push_back(Effect::Explain(reason));
         }
     }
 
     /// Why the deadline will have passed, if it does before anything else is heard.
-    fn likeliest_lapse(&self) -> Lapse {
+    fn likeliest_reason(&self) -> Reason {
         let answers = || self.nodes.values().filter_map(Leases::last_answer);
         let unusable = |answer| match answer {
             Ok(floor) => !self.head.history.contains(floor),
             Err(withheld) => withheld == Withheld::Behind,
         };
         if answers().any(|answer| answer == Err(Withheld::FencedOut)) {
-            Lapse::FencedOut
+            Reason::Fenced
         } else if answers().any(unusable) {
-            Lapse::CatchingUp
+            Reason::CatchingUp
         } else {
-            Lapse::NoMajority
+            Reason::NoMajority
         }
     }
 

@@ -1,0 +1,34 @@
+//! Dialing a node that may be down, without a fleet of caches doing so in step.
+
+use std::time::Duration;
+
+use inforce_link::{Dialer, Link, LinkError, Purpose};
+use inforce_protocol::NodeAddress;
+use tokio::time::{sleep, timeout};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+/// A handshake begun during a partition may never finish, and a fresh one will once it has healed.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Dials after a pause that grows with the number of `failures` in a row.
+pub(crate) async fn dial(
+    dialer: &Dialer,
+    node: &NodeAddress,
+    purpose: Purpose,
+    failures: u32,
+) -> Result<Link, LinkError> {
+    if let Some(doublings) = failures.checked_sub(2) {
+        sleep(jittered(
+            FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PAUSE),
+        ))
+        .await;
+    }
+    let dialing = timeout(jittered(DIAL_TIMEOUT), dialer.dial(node, purpose));
+    dialing.await.unwrap_or(Err(LinkError::TimedOut))
+}
+
+fn jittered(span: Duration) -> Duration {
+    span.mul_f64(rand::random_range(1.0..1.5))
+}

@@ -1,0 +1,38 @@
+//! What a cache needs to be told.
+
+use std::path::{Path, PathBuf};
+
+use inforce_index::Reader;
+use inforce_link::Dialer;
+use inforce_protocol::{LeaseLength, NodeAddress};
+
+/// What a cache needs to be told.
+pub struct Config {
+    /// Holds the certificate that names the cache's server.
+    pub dialer: Dialer,
+    /// Some of the nodes. The log names the rest.
+    pub nodes: Vec<NodeAddress>,
+    /// The longest that this cache can delay a write by falling silent.
+    pub lease: LeaseLength,
+    /// Who reads the cache.
+    pub layout: Layout,
+    /// A folder for the checkpoint. Without one, every start downloads a snapshot.
+    pub data: Option<PathBuf>,
+}
+
+/// Who reads a cache.
+pub enum Layout {
+    /// Every worker that opens this path, which should be in shared memory.
+    Shared(PathBuf),
+    /// This process alone. Each incarnation's region is handed to the function.
+    Private(Box<dyn Fn(Reader) + Send + Sync>),
+}
+
+impl Layout {
+    pub(crate) fn path(&self) -> Option<&Path> {
+        match self {
+            Self::Shared(path) => Some(path),
+            Self::Private(_) => None,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The link to the feeder: ranges come in, and reports go out.
+
+use std::convert::Infallible;
+
+use bytes::BytesMut;
+use inforce_link::{Dialer, LinkError, Purpose, Receiver, Sender};
+use inforce_protocol::{FromFeeder, NodeAddress, NodeName, Range, ToFeeder};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::backoff;
+
+/// Ranges that may wait for the cache. Beyond these, the feeder waits.
+const QUEUE: usize = 4;
+
+/// Several times what the largest requests merge into.
+const MAX_DELTA_BYTES: usize = 1 << 30;
+
+/// What comes from the feeder.
+pub(crate) enum Event {
+    Range(Range),
+    /// A long range is on its way.
+    Stirred,
+    Compacted(NodeName),
+}
+
+/// One attempt to follow one node. Dropping it closes the link.
+pub(crate) struct FeedLink {
+    events: mpsc::Receiver<Event>,
+    /// Each report outdates the last, so only the latest need be sent.
+    report: watch::Sender<ToFeeder>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl FeedLink {
+    /// Dials `node` and sends it `first`. `failures` counts the feeders that failed just before.
+    pub(crate) fn open(dialer: Dialer, node: NodeAddress, first: ToFeeder, failures: u32) -> Self {
+        let (arrived, events) = mpsc::channel(QUEUE);
+        let (report, reports) = watch::channel(first);
+        let task = tokio::spawn(async move {
+            let Err(error) = async {
+                let mut link = backoff::dial(&dialer, &node, Purpose::Feed, failures).await?;
+                link.send(&first).await?;
+                let (sender, receiver) = link.split();
+                tokio::select! {
+                    ended = send_reports(sender, reports) => ended,
+                    ended = receive_ranges(receiver, node.name, arrived) => ended,
+                }
+            }
+            .await;
+            tracing::debug!(%node, %error, "lost the feeder");
+        });
+        Self { events, report, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// The next event, or `None` once the link is lost.
+    pub(crate) async fn next(&mut self) -> Option<Event> {
+        self.events.recv().await
+    }
+
+    pub(crate) fn report(&self, report: ToFeeder) {
+        self.report.send_replace(report);
+    }
+}
+
+async fn send_reports(
+    mut link: Sender,
+    mut reports: watch::Receiver<ToFeeder>,
+) -> Result<Infallible, LinkError> {
+    while reports.changed().await.is_ok() {
+        let report = *reports.borrow_and_update();
+        link.send(&report).await?;
+    }
+    Err(LinkError::Closed)
+}
+
+async fn receive_ranges(
+    mut link: Receiver,
+    node: NodeName,
+    events: mpsc::Sender<Event>,
+) -> Result<Infallible, LinkError> {
+    let mut parts = BytesMut::new();
+    loop {
+        let event = match link.receive().await? {
+            FromFeeder::Range(range) if parts.is_empty() => Event::Range(range),
+            FromFeeder::Range(range) => {
+                parts.extend_from_slice(&range.delta);
+                Event::Range(Range { delta: std::mem::take(&mut parts).freeze(), ..range })
+            }
+            FromFeeder::Part(part) if parts.len() < MAX_DELTA_BYTES => {
+                parts.extend_from_slice(&part);
+                Event::Stirred
+            }
+            FromFeeder::Compacted => Event::Compacted(node),
+            FromFeeder::Part(_) | FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
+        };
+        events.send(event).await.map_err(|_| LinkError::Closed)?;
+    }
+}

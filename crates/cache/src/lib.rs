@@ -1,0 +1,19 @@
+//! Runs one cache on a thread of its own: in an agent for a whole server, or privately in a worker.
+//!
+//! Every decision is the protocol's [`Follower`](inforce_protocol::cache::Follower)'s. This crate
+//! gives it sockets, a clock, a region and a checkpoint, and starts a new incarnation when the
+//! state has to be loaded again.
+
+mod backoff;
+mod checkpoint;
+mod config;
+mod feed_link;
+mod lease_links;
+mod life;
+mod lives;
+mod load;
+mod running;
+mod state;
+
+pub use config::{Config, Layout};
+pub use running::{CacheError, Progress, RunningCache};

@@ -1,0 +1,203 @@
+//! One incarnation: tells the follower what happens, and carries out its effects in order.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inforce_index::{Gate, Writer, boottime};
+use inforce_protocol::cache::{Effect, Follower, Reload};
+use inforce_protocol::{Membership, NodeAddress, NodeName, Position, ToFeeder};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep};
+
+use crate::CacheError;
+use crate::checkpoint::Checkpoints;
+use crate::feed_link::{self, FeedLink};
+use crate::lease_links::{self, LeaseLinks};
+use crate::lives::Lives;
+use crate::state::State;
+
+/// A delta up to this size takes a millisecond or two, and is applied on the spot. A longer one
+/// goes to another thread, so that renewals do not wait for it.
+const INLINE_DELTA_BYTES: usize = 4 << 10;
+
+type Applying = JoinHandle<Result<Writer, inforce_index::WriteError>>;
+
+/// One incarnation at work.
+pub(crate) struct Life<'a> {
+    lives: &'a Lives,
+    checkpoints: &'a mut Checkpoints,
+    follower: Follower,
+    gate: Gate,
+    /// Away while `applying`.
+    writer: Option<Writer>,
+    applying: Option<Applying>,
+    leases: LeaseLinks,
+    /// The membership that `leases` was last matched to.
+    linked: Option<Arc<Membership>>,
+    feed: Option<FeedLink>,
+    feed_failures: u32,
+    reload: Option<Reload>,
+}
+
+impl<'a> Life<'a> {
+    pub(crate) fn new(lives: &'a Lives, state: State, checkpoints: &'a mut Checkpoints) -> Self {
+        Self {
+            lives,
+            checkpoints,
+            follower: Follower::new(boottime(), state.incarnation, lives.config.lease, state.head),
+            gate: state.writer.gate(),
+            writer: Some(state.writer),
+            applying: None,
+            leases: LeaseLinks::new(lives.config.dialer.clone()),
+            linked: None,
+            feed: None,
+            feed_failures: 0,
+            reload: None,
+        }
+    }
+
+    /// Serves until told to stop or until the state must be loaded again, and leaves in any case.
+    /// `known` is kept up to date with the nodes' addresses.
+    pub(crate) async fn run(
+        mut self,
+        known: &mut Vec<NodeAddress>,
+    ) -> Result<Option<Reload>, CacheError> {
+        let served = self.serve(known).await;
+        self.follower.leave();
+        let left = self.carry_out_effects();
+        self.leases.close().await;
+        served.and(left).map(|()| self.reload)
+    }
+
+    async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
+        let mut stop = std::pin::pin!(self.lives.stop.cancelled());
+        let mut round = std::pin::pin!(sleep(std::time::Duration::ZERO));
+        while self.reload.is_none() {
+            self.link_to_members(known);
+            tokio::select! {
+                biased;
+                () = &mut stop => break,
+                (node, event) = self.leases.next() => self.on_lease_event(node, event),
+                () = &mut round => round.as_mut().reset(self.tick()),
+                writer = applied(&mut self.applying) => self.on_applied(writer?),
+                event = fed(&mut self.feed), if self.writer.is_some() => self.on_feed_event(event),
+            }
+            self.carry_out_effects()?;
+        }
+        Ok(())
+    }
+
+    /// Links to the nodes that the log names, and to those configured that it does not: after a
+    /// long absence, they may be the only ones left.
+    fn link_to_members(&mut self, known: &mut Vec<NodeAddress>) {
+        let membership = &self.follower.head().membership;
+        if self.linked.as_ref().is_some_and(|linked| Arc::ptr_eq(linked, membership)) {
+            return;
+        }
+        let is_member =
+            |node: &&NodeAddress| membership.nodes.iter().any(|it| it.name == node.name);
+        let others = self.lives.config.nodes.iter().filter(|node| !is_member(node));
+        *known = membership.nodes.iter().chain(others).cloned().collect();
+        self.linked = Some(Arc::clone(membership));
+        for dropped in self.leases.keep(known) {
+            self.follower.disconnected(dropped);
+        }
+    }
+
+    fn tick(&mut self) -> Instant {
+        let now = boottime();
+        self.follower.tick(now);
+        if let Some(writer) = &self.writer {
+            self.checkpoints.write_if_due(self.follower.head(), writer);
+        }
+        self.lives.progress.send_modify(|progress| {
+            progress.position = self.follower.head().history.position();
+            progress.feeder = self.follower.feeder();
+            progress.region_bytes =
+                self.writer.as_ref().map_or(progress.region_bytes, Writer::bytes);
+        });
+        Instant::now() + self.follower.next_tick().since(now)
+    }
+
+    fn on_lease_event(&mut self, node: NodeName, event: lease_links::Event) {
+        match event {
+            lease_links::Event::Opened => self.follower.connected(boottime(), node),
+            lease_links::Event::Reply(reply) => self.follower.lease_reply(boottime(), node, reply),
+            lease_links::Event::Closed => self.follower.disconnected(node),
+        }
+    }
+
+    fn on_feed_event(&mut self, event: Option<feed_link::Event>) {
+        match event {
+            Some(feed_link::Event::Range(range)) => {
+                self.feed_failures = 0;
+                self.follower.range(boottime(), range);
+            }
+            Some(feed_link::Event::Stirred) => self.follower.feed_stirred(),
+            Some(feed_link::Event::Compacted(node)) => self.follower.compacted(boottime(), node),
+            None => {
+                self.feed = None;
+                self.feed_failures = self.feed_failures.saturating_add(1);
+                self.follower.feed_lost(boottime());
+            }
+        }
+    }
+
+    fn on_applied(&mut self, writer: Writer) {
+        self.writer = Some(writer);
+        self.follower.published();
+    }
+
+    fn carry_out_effects(&mut self) -> Result<(), CacheError> {
+        while let Some(effect) = self.follower.next_effect() {
+            match effect {
+                Effect::Apply { delta, position } => self.apply(delta, position)?,
+                Effect::SetDeadline(deadline) => self.gate.set_deadline(deadline),
+                Effect::Explain(reason) => self.gate.explain(reason),
+                Effect::Close => self.gate.close(),
+                Effect::Tell(node, message) => self.leases.tell(node, message),
+                Effect::Redial(node) => self.leases.redial(node),
+                Effect::Follow(node, first) => self.follow(node, first),
+                Effect::Report(report) => self.feed.iter().for_each(|feed| feed.report(report)),
+                Effect::Reload(why) => self.reload = Some(why),
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, delta: Bytes, position: Position) -> Result<(), CacheError> {
+        let mut writer = self.writer.take().expect("no range is read while one is being applied");
+        self.checkpoints.note_range(delta.len());
+        self.lives.progress.send_modify(|progress| progress.feed_bytes += delta.len() as u64);
+        if delta.len() <= INLINE_DELTA_BYTES {
+            writer.apply(&delta, position)?;
+            self.on_applied(writer);
+        } else {
+            self.applying =
+                Some(spawn_blocking(move || writer.apply(&delta, position).map(|()| writer)));
+        }
+        Ok(())
+    }
+
+    fn follow(&mut self, node: NodeName, first: ToFeeder) {
+        let dialer = self.lives.config.dialer.clone();
+        let address = self.leases.address_of(node).cloned();
+        self.feed = address.map(|node| FeedLink::open(dialer, node, first, self.feed_failures));
+    }
+}
+
+/// The writer, once the delta that it was sent away with is published.
+async fn applied(applying: &mut Option<Applying>) -> Result<Writer, CacheError> {
+    let Some(task) = applying else { return pending().await };
+    let outcome = task.await;
+    *applying = None;
+    Ok(outcome.map_err(|_| CacheError::Panicked)??)
+}
+
+async fn fed(feed: &mut Option<FeedLink>) -> Option<feed_link::Event> {
+    match feed {
+        Some(feed) => feed.next().await,
+        None => pending().await,
+    }
+}

@@ -1,0 +1,92 @@
+//! One incarnation after another, for as long as the process runs.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_index::WriteError;
+use inforce_protocol::NodeAddress;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::checkpoint::Checkpoints;
+use crate::life::Life;
+use crate::state::State;
+use crate::{CacheError, Config, Layout, Progress, lease_links, load};
+
+/// A killed agent keeps its lock until the kernel has torn it down, which a restart can outrun.
+const LOCK_ATTEMPTS: u32 = 100;
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
+
+/// What all of a process's incarnations share.
+pub(crate) struct Lives {
+    pub(crate) config: Config,
+    pub(crate) stop: Arc<CancellationToken>,
+    pub(crate) progress: watch::Sender<Progress>,
+}
+
+impl Lives {
+    /// Runs until told to stop.
+    pub(crate) async fn run(self) -> Result<(), CacheError> {
+        let _tell_owner = self.stop.drop_guard_ref();
+        if let Some(path) = self.config.layout.path() {
+            self.leave_for_predecessor(path).await?;
+        }
+        let mut known = self.config.nodes.clone();
+        loop {
+            let mut checkpoints = Checkpoints::new(self.config.data.as_deref());
+            let loading = self.stop.run_until_cancelled(self.load(&mut checkpoints, &known));
+            let Some(state) = loading.await.transpose()? else { return Ok(()) };
+            match &self.config.layout {
+                Layout::Shared(_) => state.writer.install()?,
+                Layout::Private(attach) => attach(state.writer.reader()),
+            }
+            let Some(reload) = Life::new(&self, state, &mut checkpoints).run(&mut known).await?
+            else {
+                return Ok(());
+            };
+            tracing::warn!("loading the state again: {reload}");
+            checkpoints.discard().await;
+        }
+    }
+
+    /// A dead agent's workers would go on answering, and writes waiting, until its leases ran out.
+    /// Holding its lock, its successor can zero the deadline and leave in its name (C5, C6).
+    async fn leave_for_predecessor(&self, path: &Path) -> Result<(), CacheError> {
+        let mut closed = inforce_index::close_abandoned(path);
+        for _ in 1..LOCK_ATTEMPTS {
+            if !matches!(closed, Err(WriteError::Busy)) {
+                break;
+            }
+            sleep(LOCK_PAUSE).await;
+            closed = inforce_index::close_abandoned(path);
+        }
+        if let Some(predecessor) = closed? {
+            for node in &self.config.nodes {
+                tokio::spawn(lease_links::tell_left(
+                    self.config.dialer.clone(),
+                    node.clone(),
+                    predecessor,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn load(
+        &self,
+        checkpoints: &mut Checkpoints,
+        nodes: &[NodeAddress],
+    ) -> Result<State, CacheError> {
+        let place = self.config.layout.path();
+        if let Some(state) = checkpoints.load(place).await {
+            tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
+            return Ok(state);
+        }
+        let state = load::download(&self.config.dialer, nodes, place).await?;
+        tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
+        self.progress.send_modify(|progress| progress.snapshots += 1);
+        Ok(state)
+    }
+}

@@ -1,0 +1,110 @@
+//! The handle on a cache's thread.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use inforce_protocol::{NodeName, Position};
+use tokio::runtime::Builder;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::Config;
+use crate::lives::Lives;
+
+/// Threads for bursts, snapshots and checkpoints soon go again: a machine may run many caches.
+const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
+
+/// Why a cache has stopped. Its workers refuse from then on.
+#[derive(Debug, thiserror::Error)]
+pub enum CacheError {
+    /// The region could not be made or written, most often for lack of shared memory.
+    #[error(transparent)]
+    Region(#[from] inforce_index::WriteError),
+    /// The cache's thread or runtime could not be started.
+    #[error("cannot start the cache: {0}")]
+    Start(#[from] io::Error),
+    /// A bug.
+    #[error("the cache panicked")]
+    Panicked,
+}
+
+/// How a cache is getting on, for metrics. Whether it answers is for a check to say.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// The position that workers can see.
+    pub position: Position,
+    /// The node that the log comes from.
+    pub feeder: Option<NodeName>,
+    /// Snapshots downloaded since the start.
+    pub snapshots: u64,
+    /// Bytes of log received since the start.
+    pub feed_bytes: u64,
+    /// The size of the region.
+    pub region_bytes: u64,
+}
+
+/// A cache at work. Dropping this stops it as [`Self::leave`] does.
+#[derive(Debug)]
+pub struct RunningCache {
+    thread: Option<JoinHandle<Result<(), CacheError>>>,
+    stop: Arc<CancellationToken>,
+    progress: watch::Receiver<Progress>,
+    process: u32,
+}
+
+impl RunningCache {
+    /// Starts a cache, which refuses until it has loaded the state and been given leases.
+    pub fn start(config: Config) -> Result<Self, CacheError> {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .thread_keep_alive(SPARE_THREAD_LINGERS)
+            .build()?;
+        let stop = Arc::new(CancellationToken::new());
+        let (publish, progress) = watch::channel(Progress::default());
+        let lives = Lives { config, stop: Arc::clone(&stop), progress: publish };
+        let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
+            let ended = runtime.block_on(lives.run());
+            // A checkpoint or a load that is still under way is of no more use.
+            runtime.shutdown_background();
+            ended
+        })?;
+        Ok(Self { thread: Some(thread), stop, progress, process: std::process::id() })
+    }
+
+    /// Follows how the cache is getting on. The channel closes when the cache has stopped.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.clone()
+    }
+
+    /// Returns once the cache has stopped by itself. [`Self::leave`] then says why.
+    pub async fn stopped(&self) {
+        self.stop.cancelled().await;
+    }
+
+    /// Gives up the leases, so that no write waits for this cache (C5), and ends the thread.
+    pub fn leave(mut self) -> Result<(), CacheError> {
+        self.stop_thread()
+    }
+
+    fn stop_thread(&mut self) -> Result<(), CacheError> {
+        let Some(thread) = self.thread.take() else { return Ok(()) };
+        if std::process::id() != self.process {
+            // C7: a forked child has no such thread, and never leaves for its parent. Any lock
+            // that the thread held at the fork is held for ever, so nothing shared is touched.
+            std::mem::forget((thread, self.stop.clone(), self.progress.clone()));
+            return Ok(());
+        }
+        self.stop.cancel();
+        thread.join().unwrap_or(Err(CacheError::Panicked))
+    }
+}
+
+impl Drop for RunningCache {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop_thread() {
+            tracing::error!(%error, "the cache had stopped");
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Why a cache's deadline may have passed.
+
+/// Why a cache cannot prove that it is current. Only an explanation: the deadline alone decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Reason {
+    /// It has not yet heard from the nodes.
+    #[error("the cache is starting")]
+    Starting,
+    /// It has not yet applied changes that its leases demand.
+    #[error("the cache is catching up with the log")]
+    CatchingUp,
+    /// A majority of the nodes has not renewed its leases.
+    #[error("the cache's leases ran out: it is stalled, or cut off from a majority of nodes")]
+    NoMajority,
+    /// The nodes withhold leases because it has been delaying writes.
+    #[error("the cache fell behind, and is fenced out until it keeps up")]
+    Fenced,
+    /// It has left, or another region has taken its place.
+    #[error("the cache has stopped")]
+    Closed,
+}
+
+impl Reason {
+    /// Every reason.
+    pub const ALL: [Self; 5] =
+        [Self::Starting, Self::CatchingUp, Self::NoMajority, Self::Fenced, Self::Closed];
+}

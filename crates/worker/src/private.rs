@@ -1,0 +1,74 @@
+//! A cache inside the worker itself, for places that have no agent.
+
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use inforce_cache::{CacheError, Config, Layout, RunningCache};
+use inforce_link::{Credentials, CredentialsError, Dialer};
+use inforce_protocol::{LeaseLength, NodeAddress};
+
+use crate::Cache;
+
+/// How a private cache reaches the nodes.
+#[derive(Clone, Debug)]
+pub struct PrivateConfig {
+    /// The folder with a cache's certificate, its key and the authority's certificate.
+    pub tls: PathBuf,
+    /// Some of the nodes. The log names the rest.
+    pub nodes: Vec<NodeAddress>,
+    /// Addresses to use instead of those that the log gives.
+    pub routes: Vec<NodeAddress>,
+    /// The longest that this worker can delay a write by being paused or cut off.
+    pub lease: LeaseLength,
+}
+
+/// Why a private cache could not start, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum PrivateError {
+    /// The certificates cannot be read.
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    /// The cache failed.
+    #[error(transparent)]
+    Cache(#[from] CacheError),
+}
+
+/// A [`Cache`] that a thread of this process keeps current, under leases of its own.
+///
+/// It costs a copy of the state for each worker, and a paused worker delays writes, so prefer an
+/// agent. A forked child reads its parent's cache for as long as the parent keeps it current (C7).
+/// Dropping it gives up the leases.
+pub struct PrivateCache {
+    cache: Arc<Cache>,
+    running: RunningCache,
+}
+
+impl PrivateCache {
+    /// Starts the cache's thread. Checks are refused until it has loaded the state.
+    pub fn start(config: PrivateConfig) -> Result<Self, PrivateError> {
+        let cache = Arc::new(Cache::detached());
+        let served = Arc::clone(&cache);
+        let running = RunningCache::start(Config {
+            dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),
+            nodes: config.nodes,
+            lease: config.lease,
+            layout: Layout::Private(Box::new(move |region| served.attach(region))),
+            data: None,
+        })?;
+        Ok(Self { cache, running })
+    }
+
+    /// Gives up the leases, so that no write waits for this worker.
+    pub fn leave(self) -> Result<(), PrivateError> {
+        Ok(self.running.leave()?)
+    }
+}
+
+impl Deref for PrivateCache {
+    type Target = Cache;
+
+    fn deref(&self) -> &Cache {
+        &self.cache
+    }
+}
