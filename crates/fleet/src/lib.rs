@@ -24,4 +24,4 @@ pub use network::Network;
 pub use port::Port;
 pub use process::{Process, raise_open_file_limit};
 pub use proxy::{Flow, Proxy};
-pub use sentry::tether;
+pub use sentry::{Scratch, tether};

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{self, Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use parking_lot::Mutex;
@@ -23,6 +23,29 @@ pub fn tether(command: &mut Command) -> io::Result<&mut Command> {
         none => none.insert(Sentry(shell("kill -KILL 0").stdout(Stdio::null()).spawn()?)),
     };
     Ok(command.process_group(leader.0.id().cast_signed()))
+}
+
+/// A new folder that is removed when this is dropped, or when this process ends in any way.
+#[derive(Debug)]
+pub struct Scratch {
+    path: PathBuf,
+    _sentry: Sentry,
+}
+
+impl Scratch {
+    /// Makes the folder in `parent`.
+    pub fn new(parent: &Path) -> io::Result<Self> {
+        let path = path::absolute(tempfile::TempDir::with_prefix_in("inforce-", parent)?.keep())?;
+        // Tethered children that are being killed may write there for a moment yet.
+        let mut remove = shell(r#"rm -rf -- "$0" || { sleep 2; rm -rf -- "$0"; }"#);
+        let _sentry = Sentry(remove.arg(&path).stdout(Stdio::null()).spawn()?);
+        Ok(Self { path, _sentry })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
 }
 
 /// Does its deed when it is dropped, or when this process ends.

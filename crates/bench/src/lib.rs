@@ -1,0 +1,107 @@
+//! `inforce bench`: how long an administrator waits, on a fleet of real processes under load.
+//!
+//! The load sends changes and announces each acknowledgement. The servers' side starts agents and
+//! workers, injects faults and writes the news on a board in shared memory, against which the
+//! workers hold every answer. Both sides run in one process, or on machines of their own.
+//!
+//! The fleet is known only by its command lines and its HTTP API, so any build can be measured.
+
+mod board;
+mod clock;
+mod data;
+mod floor;
+mod histogram;
+mod load;
+mod local;
+mod news;
+mod probe;
+mod remote;
+mod report;
+mod scenario;
+mod servers;
+mod size;
+mod traffic;
+mod usage;
+mod worker;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::scenario::Scenario;
+use crate::size::Wishes;
+
+/// Enough to send a burst of single requests without being what is measured.
+const LOAD_THREADS: usize = 4;
+
+/// The arguments of `inforce bench`.
+#[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Option<Part>,
+    #[command(flatten)]
+    local: local::Args,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Part {
+    /// Run one machine's share of the servers, in a benchmark that spans machines
+    Servers(remote::servers::Args),
+    /// Send the changes, in a benchmark that spans machines
+    Load(remote::load::Args),
+    /// Make one report from the results of a benchmark that spanned machines
+    Merge(remote::merge::Args),
+    #[command(hide = true)]
+    Worker(worker::Args),
+    #[command(hide = true)]
+    Echo { sender: SocketAddr },
+}
+
+/// What is to be measured.
+#[derive(Debug, clap::Args)]
+struct Programme {
+    /// Played one after another, on the same fleet
+    #[arg(value_enum, default_values = ["floor", "steady", "storm", "burst"])]
+    scenarios: Vec<Scenario>,
+    #[command(flatten)]
+    wishes: Wishes,
+}
+
+/// What the fleet's processes run, and where they write.
+#[derive(Debug, clap::Args)]
+struct Machine {
+    /// The build of inforce to measure [default: this one]
+    #[arg(long, value_name = "PATH")]
+    binary: Option<PathBuf>,
+    /// A folder on a real disk, for the fleet's data while it runs
+    #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
+    scratch: PathBuf,
+}
+
+impl Machine {
+    fn binary(&self) -> std::io::Result<PathBuf> {
+        self.binary.as_ref().map_or_else(std::env::current_exe, std::path::absolute)
+    }
+}
+
+/// Runs the benchmark. Call it before any thread is started: thousands of workers come through
+/// here too, and each must stay a single thread.
+pub fn run(args: Args) -> Result<ExitCode> {
+    match &args.part {
+        None => return local::run(&args.local),
+        Some(Part::Merge(args)) => return remote::merge::run(args),
+        Some(Part::Servers(args)) => remote::servers::run(args)?,
+        Some(Part::Load(args)) => remote::load::run(args)?,
+        Some(Part::Worker(args)) => worker::run(args)?,
+        Some(Part::Echo { sender }) => floor::echo(*sender)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(LOAD_THREADS).enable_all().build()
+}

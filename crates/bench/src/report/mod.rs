@@ -1,0 +1,83 @@
+//! Turns what was measured into tables, JSON and plots.
+
+mod figures;
+mod plot;
+mod text;
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use self::figures::Figures;
+use self::text::{Line, Table};
+use crate::load::Writes;
+use crate::scenario::Scenario;
+use crate::servers::Checks;
+use crate::size::Size;
+
+/// The flags that say where a report goes.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Output {
+    /// Print JSON instead of tables
+    #[arg(long)]
+    json: bool,
+    /// Also keep report.json, a plot of each scenario and any logs in this folder
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+}
+
+pub(crate) struct Report {
+    output: Output,
+    size: Size,
+    scenarios: Vec<Figures>,
+}
+
+impl Report {
+    pub(crate) fn new(output: Output, size: Size) -> Result<Self> {
+        if let Some(out) = &output.out {
+            fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+        }
+        Ok(Self { output, size, scenarios: Vec::new() })
+    }
+
+    /// Shows a scenario as soon as it has ended.
+    pub(crate) fn add(
+        &mut self,
+        scenario: Scenario,
+        writes: &Writes,
+        checks: &Checks,
+    ) -> Result<()> {
+        let figures = Figures::new(&self.size, scenario, writes, checks);
+        if !self.output.json {
+            println!("{}", Table(&figures));
+        }
+        self.scenarios.push(figures);
+        let Some(out) = &self.output.out else { return Ok(()) };
+        fs::write(out.join("report.json"), self.json()?)?;
+        let (caches, lease) = (self.size.caches(), self.size.lease);
+        let title = format!("{scenario}: {caches} caches, leases of {lease:?}");
+        let path = out.join(format!("{}-{scenario}.svg", self.scenarios.len()));
+        plot::draw(&path, &title, &scenario.faults(&self.size), writes, checks)
+    }
+
+    /// Prints the summary. A stale or wrong answer fails the run; a slow one does not.
+    pub(crate) fn finish(self) -> Result<ExitCode> {
+        if self.output.json {
+            println!("{}", self.json()?);
+        } else {
+            println!("{}\n{}", self.size, Line::LEGEND);
+            self.scenarios.iter().for_each(|figures| println!("{}", Line(figures)));
+        }
+        let clean = self.scenarios.iter().all(|figures| figures.bad_answers() == 0);
+        Ok(if clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    fn json(&self) -> Result<String> {
+        let axes = self.size.to_string();
+        let report = json!({ "size": self.size, "axes": axes, "scenarios": self.scenarios });
+        Ok(serde_json::to_string_pretty(&report)?)
+    }
+}

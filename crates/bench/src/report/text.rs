@@ -1,0 +1,123 @@
+//! Figures for the terminal: a table for each scenario, and a line for each at the end.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::figures::{Figures, Spread};
+use crate::worker::TICK;
+
+pub(super) struct Table<'a>(pub &'a Figures);
+
+pub(super) struct Line<'a>(pub &'a Figures);
+
+impl Display for Table<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.spreads(f)?;
+        self.writes(f)?;
+        self.checks(f)?;
+        for (role, usage) in &self.0.usage {
+            let (role, megabytes) = (format!("{role:?}").to_lowercase(), usage.memory_bytes >> 20);
+            writeln!(f, "  {role:<9}{:.2} cores, {megabytes} MiB", usage.cores)?;
+        }
+        if let Some(bytes) = self.0.bytes_sent_per_second {
+            writeln!(f, "  sent     {} MB/s from nodes to caches", Short(bytes / 1e6))?;
+        }
+        Ok(())
+    }
+}
+
+impl Table<'_> {
+    fn spreads(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let figures = self.0;
+        let title = format!("{} (ms)", figures.scenario);
+        writeln!(f, "{title:<30}{:>10}{:>10}{:>10}{:>10}", "p50", "p99", "p99.9", "max")?;
+        let rows = [
+            ("wait", figures.wait_ms),
+            ("check, the call", figures.check_call_ms),
+            ("check, from due", figures.check_from_due_ms),
+            ("check in bursts, the call", figures.check_call_in_bursts_ms),
+            ("check in bursts, from due", figures.check_from_due_in_bursts_ms),
+        ];
+        for (name, Spread { p50, p99, p99_9, max }) in rows {
+            if max > 0.0 {
+                let [p50, p99, p99_9, max] = [p50, p99, p99_9, max].map(Short);
+                writeln!(f, "  {name:<28}{p50:>10}{p99:>10}{p99_9:>10}{max:>10}")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn writes(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Figures { writes, percent_over_100_ms, bursts, .. } = self.0;
+        writeln!(f, "  waits    {writes}, {percent_over_100_ms:.2}% of them over 100 ms")?;
+        for burst in bursts {
+            let (revocations, took) = (burst.revocations, Short(burst.in_force_ms));
+            write!(f, "  burst    {revocations} revocations in force in {took} ms")?;
+            if let Some(bytes) = burst.bytes_per_revocation_per_cache {
+                write!(f, ", {} bytes each to each cache", Short(bytes))?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
+    fn checks(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Figures { checks, violations, checks_per_second: rate, recovery_ms, .. } = self.0;
+        writeln!(
+            f,
+            "  checks   {rate:.0} a second, due in a batch for each worker every {TICK:?}"
+        )?;
+        writeln!(
+            f,
+            "  answers  {}: {} stale, {} wrong, {} unverified",
+            checks.answered, violations.stale, violations.wrong, violations.unverified
+        )?;
+        writeln!(
+            f,
+            "  refused  {} of {} on healthy servers; {} on faulty ones, up to {recovery_ms:.0} ms \
+             after the fault",
+            checks.refused, checks.healthy, checks.excused
+        )
+    }
+}
+
+impl Display for Line<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let figures = self.0;
+        let Spread { p50, p99, max, .. } = figures.wait_ms;
+        write!(f, "{}: wait {}/{}/{}", figures.scenario, Short(p50), Short(p99), Short(max))?;
+        let (mut call, mut from_due) = (figures.check_call_ms, figures.check_from_due_ms);
+        if let Some(burst) = figures.slowest_burst() {
+            write!(f, " burst {}", Short(burst.in_force_ms))?;
+            if let Some(bytes) = burst.bytes_per_revocation_per_cache {
+                write!(f, " ({bytes:.1} B)")?;
+            }
+            call = figures.check_call_in_bursts_ms;
+            from_due = figures.check_from_due_in_bursts_ms;
+        }
+        write!(f, " check {}/{}", Short(call.p99), Short(from_due.p99))?;
+        write!(f, " refused {}", Short(figures.refused_per_100_000_healthy))?;
+        if figures.recovery_ms > 0.0 {
+            write!(f, " back {:.0}", figures.recovery_ms)?;
+        }
+        let cores = figures.usage.values().map(|usage| format!("{:.1}", usage.cores));
+        write!(f, " cores {}", cores.collect::<Vec<_>>().join("+"))?;
+        write!(f, " bad {}", figures.bad_answers())
+    }
+}
+
+impl Line<'_> {
+    pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, slowest burst, check p99 \
+        call/from due (within bursts, if any); refused per 100,000 healthy; cores by role; bad = \
+        stale + wrong";
+}
+
+/// A figure with about three digits.
+#[derive(Clone, Copy)]
+struct Short(f64);
+
+impl Display for Short {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let decimals = if self.0 > 0.0 { (2.0 - self.0.log10().floor()).min(4.0) } else { 0.0 };
+        f.pad(&format!("{:.*}", decimals as usize, self.0))
+    }
+}

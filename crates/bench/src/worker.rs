@@ -1,0 +1,96 @@
+//! A worker process, which stands for an application that checks permissions.
+//!
+//! Its flags and the board are all that a driver knows of it. Keep both as they are, so that a
+//! newer driver can measure an older build.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use inforce_link::NodeAddress;
+use inforce_protocol::Moment;
+use inforce_worker::{Cache, CheckError};
+use signal_hook::consts::SIGTERM;
+
+use crate::board::Board;
+use crate::clock;
+use crate::data::{Data, Names};
+use crate::probe::{Probe, Reply};
+
+/// Checks fall due in batches. Waking for each one would cost several times what it does.
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+
+/// Steps of the golden ratio spread the ticks of any run of workers evenly.
+const SPREAD: f64 = 0.618_033_988_749_895;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// The folder of the board
+    #[arg(long)]
+    board: PathBuf,
+    /// This worker's place on the board
+    #[arg(long)]
+    tally: usize,
+    /// With --grants, decides the data
+    #[arg(long)]
+    seed: u64,
+    #[arg(long)]
+    grants: u64,
+    /// Checks a second
+    #[arg(long)]
+    rate: f64,
+    /// The agent's region. Without it the worker runs a cache of its own, by the flags below
+    #[arg(long, required_unless_present = "tls")]
+    cache: Option<PathBuf>,
+    #[arg(long, requires = "node", requires = "lease")]
+    tls: Option<PathBuf>,
+    #[arg(long)]
+    node: Vec<NodeAddress>,
+    #[arg(long)]
+    route: Vec<NodeAddress>,
+    #[arg(long, value_parser = humantime::parse_duration)]
+    lease: Option<Duration>,
+}
+
+/// Checks until it is told to stop.
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let stop = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(SIGTERM, stop.clone())?;
+    let board = Board::open(&args.board)?;
+    let mut probe = Probe::new(Data::new(args.seed, args.grants), &board, args.tally);
+    let cache = open(args)?;
+
+    let phase = TICK.mul_f64((args.tally as f64 * SPREAD).fract());
+    let now = clock::now();
+    let mut due = Moment(now.0 - now.0 % TICK.as_nanos() as u64) + TICK + phase;
+    let mut owed = 0.0;
+    while !stop.load(Ordering::Relaxed) {
+        thread::sleep(due.since(clock::now()));
+        owed += args.rate * TICK.as_secs_f64();
+        while owed >= 1.0 {
+            probe.check(due, |names| ask(&cache, names));
+            owed -= 1.0;
+        }
+        probe.judge();
+        due = due + TICK;
+    }
+    Ok(())
+}
+
+fn open(args: &Args) -> Result<Cache> {
+    match &args.cache {
+        Some(path) => Ok(Cache::open(path)),
+        None => anyhow::bail!("this build has no private cache"),
+    }
+}
+
+fn ask(cache: &Cache, names: &Names) -> Reply {
+    match cache.check(&names.subject, names.action, &names.resource) {
+        Ok(decision) => Reply::Answered { allowed: decision.allowed, position: decision.position },
+        Err(refusal @ CheckError::NotCurrent(_)) => Reply::Refused(refusal.to_string()),
+        Err(error) => Reply::Failed(error.to_string()),
+    }
+}
