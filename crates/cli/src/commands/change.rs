@@ -17,7 +17,7 @@ pub(crate) enum Command {
   inforce grant locum-7 read ward/4 --expires 12h --reason 'night shift' --cluster demo")]
     Grant {
         #[command(flatten)]
-        grant: Grant,
+        grant: Names,
         /// When the grant ends by itself: after a time such as 12h, or at one in RFC 3339.
         #[arg(long, value_name = "WHEN", value_parser = expiry)]
         expires: Option<Timestamp>,
@@ -29,7 +29,7 @@ pub(crate) enum Command {
   inforce revoke ana read ward/4 --reason 'moved to ward 5' --cluster demo")]
     Revoke {
         #[command(flatten)]
-        grant: Grant,
+        grant: Names,
         #[command(flatten)]
         write: Write,
     },
@@ -67,7 +67,7 @@ pub(crate) enum Command {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct Grant {
+pub(crate) struct Names {
     /// A person, a service or a group.
     subject: Name,
     /// An action or a role.
@@ -119,10 +119,10 @@ pub(crate) struct Write {
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     let (change, write) = match command {
-        Command::Grant { grant: Grant { subject, action, resource }, expires, write } => {
+        Command::Grant { grant: Names { subject, action, resource }, expires, write } => {
             (Change::Grant { subject, action, resource, expires_at: expires }, write)
         }
-        Command::Revoke { grant: Grant { subject, action, resource }, write } => {
+        Command::Revoke { grant: Names { subject, action, resource }, write } => {
             (Change::Revoke { subject, action, resource }, write)
         }
         Command::RevokeAll(Subject { subject, write }) => (Change::RevokeAll { subject }, write),

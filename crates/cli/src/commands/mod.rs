@@ -8,6 +8,7 @@ mod completions;
 mod doctor;
 mod export;
 mod import;
+mod init;
 mod probe;
 mod status;
 mod up;
@@ -32,8 +33,10 @@ pub(crate) enum Command {
     Status(status::Args),
     Doctor(doctor::Args),
     Probe(probe::Args),
+    Init(init::Args),
     #[command(subcommand)]
     Cert(cert::Command),
+    Verify(inforce_verify::Args),
     Completions(completions::Args),
 }
 
@@ -50,6 +53,8 @@ impl Command {
             Self::Check(args) => return check::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
+            Self::Init(args) => block_on(init::run(args, output))?,
+            Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
             Self::Completions(args) => completions::run(&args)?,
         }
