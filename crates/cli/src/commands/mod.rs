@@ -36,6 +36,7 @@ pub(crate) enum Command {
     Init(init::Args),
     #[command(subcommand)]
     Cert(cert::Command),
+    Bench(inforce_bench::Args),
     Verify(inforce_verify::Args),
     Completions(completions::Args),
 }
@@ -54,6 +55,7 @@ impl Command {
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
             Self::Init(args) => block_on(init::run(args, output))?,
+            Self::Bench(args) => return inforce_bench::run(args),
             Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
             Self::Completions(args) => completions::run(&args)?,
