@@ -13,8 +13,9 @@ pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send
 
 /// A deterministic state, which starts empty. It runs on a thread of its own and may block.
 pub trait Machine: Send + 'static {
-    /// Applies entries at consecutive positions, and returns one reply for each.
-    fn apply(&mut self, entries: &[Committed]) -> Vec<Bytes>;
+    /// Applies entries at consecutive positions, and returns one reply for each. An error stops the
+    /// log.
+    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>>;
 
     /// Pins the current state, cheaply. Another thread writes it out while applying goes on.
     fn snapshot(&mut self) -> WriteSnapshot;

@@ -60,15 +60,16 @@ impl RaftStateMachine<Types> for Applier {
         self.run(move |machine| {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 batch.into_iter().map(|(entry, responder)| (committed(entry), responder)).unzip();
-            let replies = machine.apply(&entries);
+            let replies = machine.apply(&entries)?;
             assert_eq!(replies.len(), entries.len(), "a machine replies once to each entry");
             for (responder, reply) in responders.into_iter().zip(replies) {
                 if let Some(responder) = responder {
                     responder.send(reply);
                 }
             }
+            Ok(())
         })
-        .await
+        .await?
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {

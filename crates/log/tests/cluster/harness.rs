@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>);
 
 impl Machine for List {
-    fn apply(&mut self, entries: &[Committed]) -> Vec<Bytes> {
+    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
         let apply = |entry: &Committed| match &entry.body {
             Body::Proposed { command: Some(command), .. } => {
                 self.0.lock().push((entry.position, command.clone()));
@@ -31,7 +31,7 @@ impl Machine for List {
             }
             _ => Bytes::new(),
         };
-        entries.iter().map(apply).collect()
+        Ok(entries.iter().map(apply).collect())
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {
