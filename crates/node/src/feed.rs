@@ -1,0 +1,45 @@
+//! Feeding caches: each range is encoded once, and the same bytes go to all of them.
+
+mod cutter;
+mod followers;
+mod snapshots;
+
+use std::io;
+use std::sync::Arc;
+
+use inforce_link::Frame;
+use inforce_protocol::Position;
+use inforce_protocol::node::Window;
+use tokio::sync::watch;
+
+pub(crate) use self::cutter::Cutter;
+pub(crate) use self::followers::serve_follower;
+pub(crate) use self::snapshots::Snapshots;
+
+/// How much of the log a cache can miss and still need no snapshot: hours, at 500 changes a second.
+const WINDOW_BYTES: usize = 256 << 20;
+
+/// Long deltas and snapshots go in parts of this size.
+const PART_BYTES: usize = 64 << 10;
+
+/// The frames of one range: its parts, if it is long, and then the range itself.
+type Frames = Box<[Frame]>;
+
+/// The recent ranges. Every follower watches them.
+pub(crate) struct Feed {
+    window: watch::Sender<Window<Frames>>,
+}
+
+impl Feed {
+    /// An empty feed, and the cutter that fills it.
+    pub(crate) fn start() -> io::Result<(Arc<Self>, Cutter)> {
+        let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
+        let feed = Arc::new(Self { window });
+        Ok((Arc::clone(&feed), Cutter::start(feed)?))
+    }
+
+    /// How many caches this node feeds.
+    pub(crate) fn followers(&self) -> usize {
+        self.window.receiver_count()
+    }
+}

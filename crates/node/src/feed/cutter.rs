@@ -1,0 +1,112 @@
+//! Cutting the applied log into ranges, at a pace that the fleet can take.
+//!
+//! A range costs every follower a wake-up, whatever it holds. So after one range the next waits a
+//! while, in proportion to the followers: batches grow under load, and a lone write goes at once.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use inforce_index::Delta;
+use inforce_link::Frame;
+use inforce_protocol::node::Window;
+use inforce_protocol::{FromFeeder, Head, Range};
+
+use super::{Feed, Frames, PART_BYTES, WINDOW_BYTES};
+
+/// The least time between two ranges, for each follower.
+const PAUSE_PER_FOLLOWER: Duration = Duration::from_micros(25);
+
+/// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
+const QUEUE: usize = 1024;
+
+/// What keeping a range costs besides its frames.
+const RANGE_OVERHEAD: usize = 192;
+
+enum Step {
+    /// The state has advanced to this head, by this delta.
+    Applied(Head, Delta),
+    /// The state has jumped to this head, by a snapshot.
+    Restored(Head),
+}
+
+/// The way into the feed, whose ranges are cut and encoded on a thread of its own.
+pub(crate) struct Cutter(SyncSender<Step>);
+
+impl Cutter {
+    pub(super) fn start(feed: Arc<Feed>) -> io::Result<Self> {
+        let (steps, queue) = sync_channel(QUEUE);
+        let uncut =
+            Uncut { feed, from: Head::default(), upto: Head::default(), delta: Delta::default() };
+        thread::Builder::new().name("cutter".into()).spawn(move || uncut.run(&queue))?;
+        Ok(Self(steps))
+    }
+
+    pub(crate) fn add(&self, head: Head, delta: Delta) {
+        self.0.send(Step::Applied(head, delta)).expect("the cutter outlives its queue");
+    }
+
+    pub(crate) fn restart(&self, head: Head) {
+        self.0.send(Step::Restored(head)).expect("the cutter outlives its queue");
+    }
+}
+
+/// What has been applied since the last range.
+struct Uncut {
+    feed: Arc<Feed>,
+    from: Head,
+    upto: Head,
+    delta: Delta,
+}
+
+impl Uncut {
+    fn run(mut self, steps: &Receiver<Step>) {
+        let mut due = Instant::now();
+        while let Ok(first) = steps.recv() {
+            self.take(first);
+            while let Some(wait) = due.checked_duration_since(Instant::now())
+                && let Ok(step) = steps.recv_timeout(wait)
+            {
+                self.take(step);
+            }
+            self.cut();
+            due = Instant::now() + PAUSE_PER_FOLLOWER.saturating_mul(self.feed.followers() as u32);
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Applied(head, delta) => {
+                self.upto = head;
+                self.delta.merge(delta);
+            }
+            Step::Restored(head) => {
+                self.feed.window.send_replace(Window::new(head.history.position(), WINDOW_BYTES));
+                (self.from, self.upto, self.delta) = (head.clone(), head, Delta::default());
+            }
+        }
+    }
+
+    fn cut(&mut self) {
+        let upto = self.upto.history.position();
+        if upto > self.from.history.position() {
+            let delta = Bytes::from(std::mem::take(&mut self.delta).encode());
+            let frames = frames(self.upto.range_since(&self.from, delta));
+            let bytes = RANGE_OVERHEAD + frames.iter().map(Frame::size).sum::<usize>();
+            self.feed.window.send_modify(|window| window.push(upto, frames, bytes));
+            self.from = self.upto.clone();
+        }
+    }
+}
+
+fn frames(mut range: Range) -> Frames {
+    let mut frames = Vec::new();
+    while range.delta.len() > PART_BYTES {
+        frames.push(Frame::encode(&FromFeeder::Part(range.delta.split_to(PART_BYTES))));
+    }
+    frames.push(Frame::encode(&FromFeeder::Range(range)));
+    frames.into()
+}

@@ -1,0 +1,38 @@
+//! Separate threads for each kind of traffic, so that leases never queue behind data.
+
+use std::io;
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use tokio::runtime::{Builder, Handle};
+
+/// A node's runtimes, besides the log's and the HTTP API's. They last as long as the process.
+#[derive(Clone, Debug)]
+pub(crate) struct Lanes {
+    /// Lease requests and vouches.
+    pub(crate) leases: Handle,
+    /// Ranges to caches, and their reports.
+    pub(crate) feeds: Handle,
+    /// What a wave of restarts brings: handshakes and snapshots.
+    pub(crate) arrivals: Handle,
+}
+
+impl Lanes {
+    pub(crate) fn start() -> io::Result<Self> {
+        let cores = available_parallelism().map_or(1, NonZero::get);
+        Ok(Self {
+            leases: lane("leases", (cores / 8).clamp(1, 4))?,
+            feeds: lane("feeds", (cores / 4).clamp(2, 8))?,
+            arrivals: lane("arrivals", (cores / 4).clamp(1, 8))?,
+        })
+    }
+}
+
+fn lane(name: &str, threads: usize) -> io::Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}

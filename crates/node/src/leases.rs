@@ -1,0 +1,141 @@
+//! Drives the protocol's grantor and collector: with the clock, with caches and with other nodes.
+
+mod caches;
+mod gossip;
+mod tally;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_link::Dialer;
+use inforce_protocol::node::{CacheView, Grantor, InForce};
+use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Report, Rosters};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
+
+pub(crate) use self::caches::{qualify, serve_cache};
+use self::gossip::Newsroom;
+pub(crate) use self::gossip::{Service, tell_peer};
+use self::tally::Tally;
+use crate::clock;
+
+/// How often the fleet's pace is measured. A survey reads every record.
+const SURVEY_EVERY: Duration = Duration::from_millis(10);
+
+/// A node's leases, its vouches, and those that it has heard from others.
+pub(crate) struct Leases {
+    name: NodeName,
+    grantor: Mutex<Grantor>,
+    /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
+    tally: Mutex<Tally>,
+    newsroom: Newsroom,
+    membership: watch::Sender<Arc<Membership>>,
+}
+
+/// Starts a life of the node `name`, which vouches for nothing at first (N4).
+pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases> {
+    let leases = Arc::new(Leases {
+        name,
+        grantor: Mutex::new(Grantor::new(clock::now())),
+        tally: Mutex::default(),
+        newsroom: Newsroom::default(),
+        membership: watch::Sender::default(),
+    });
+    lane.spawn(Arc::clone(&leases).keep_time());
+    lane.spawn(gossip::publish(Arc::clone(&leases)));
+    lane.spawn(gossip::hear_peers(Arc::clone(&leases), dialer));
+    leases
+}
+
+impl Leases {
+    /// The node has applied the log up to `head`.
+    pub(crate) fn advance(&self, head: &Head, rosters: &Rosters) {
+        self.tally.lock().advance(head.history.clone(), rosters);
+        self.update(|grantor, now| grantor.advance(now, head.history.clone()));
+        self.membership.send_if_modified(|known| {
+            !Arc::ptr_eq(&std::mem::replace(known, Arc::clone(&head.membership)), known)
+        });
+    }
+
+    pub(crate) fn confirm_read_index(&self, position: Position) {
+        self.update(|grantor, _| grantor.confirm_read_index(position));
+    }
+
+    /// Takes note of what a cache has told this node alone, and passes it on to the others.
+    pub(crate) fn report(&self, report: Report) {
+        self.newsroom.pass_on(report);
+        self.update(|grantor, now| grantor.report(now, report));
+    }
+
+    /// Resolves once `position` is in force.
+    pub(crate) fn once_in_force(&self, position: Position) -> oneshot::Receiver<InForce> {
+        self.tally.lock().wait_for(position)
+    }
+
+    pub(crate) fn watch_in_force(&self) -> watch::Receiver<Position> {
+        self.tally.lock().watch()
+    }
+
+    /// A roster change that is in force, although the log does not say so yet.
+    pub(crate) fn change_to_settle(&self) -> Option<Position> {
+        self.tally.lock().change_to_settle()
+    }
+
+    pub(crate) fn origin(&self) -> Origin {
+        self.tally.lock().origin()
+    }
+
+    pub(crate) fn vouched_by(&self, node: &NodeName) -> Position {
+        self.tally.lock().vouched_by(node)
+    }
+
+    pub(crate) fn membership(&self) -> Arc<Membership> {
+        Arc::clone(&self.membership.borrow())
+    }
+
+    pub(crate) fn is_granting(&self) -> bool {
+        self.grantor.lock().is_granting()
+    }
+
+    pub(crate) fn caches(&self) -> Vec<CacheView> {
+        self.grantor.lock().caches(clock::now()).collect()
+    }
+
+    /// What `node` is doing, if it has been heard from lately.
+    pub(crate) fn service_of(&self, node: &NodeName) -> Option<Service> {
+        if *node == self.name { Some(self.service()) } else { self.newsroom.service_of(node) }
+    }
+
+    fn service(&self) -> Service {
+        let grantor = self.grantor.lock();
+        let (granting, vouching) = (grantor.is_granting(), grantor.is_vouching(clock::now()));
+        Service { granting, vouching, leaseholders: grantor.leaseholders() }
+    }
+
+    /// Changes the grantor and vouches for what then can be, in one step (N1). The clock is read
+    /// under the lock: a lease must not be timed from before a pause that preceded its grant.
+    fn update<T>(&self, change: impl FnOnce(&mut Grantor, Moment) -> T) -> T {
+        let mut grantor = self.grantor.lock();
+        let now = clock::now();
+        let result = change(&mut grantor, now);
+        let vouch = grantor.vouch(now);
+        drop(grantor);
+        if let Some(vouch) = vouch {
+            self.newsroom.announce(vouch);
+            self.tally.lock().hear(self.name, vouch);
+        }
+        result
+    }
+
+    /// Vouches as leases run out, which no message announces.
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            self.update(Grantor::survey);
+            let now = clock::now();
+            let expiry = self.grantor.lock().next_vouch_by_time(now);
+            sleep(expiry.map_or(SURVEY_EVERY, |expiry| expiry.since(now).min(SURVEY_EVERY))).await;
+        }
+    }
+}

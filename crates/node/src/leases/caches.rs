@@ -1,0 +1,46 @@
+//! One cache's lease link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_link::{Link, LinkError};
+use inforce_protocol::{CacheName, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor};
+use tokio::time::timeout;
+
+use super::Leases;
+
+/// A cache that has said nothing for this long dials again if it ever wakes.
+const IDLE: Duration = Duration::from_secs(30);
+
+/// The name by which nodes know an incarnation: the one that it chose, bound to its certificate's.
+/// No cache can therefore report or leave for one on another server.
+pub(crate) fn qualify(server: CacheName, chosen: Incarnation) -> Incarnation {
+    let mut qualified = [0; 16];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&chosen.0).update(server.as_str().as_bytes()).finalize_xof().fill(&mut qualified);
+    Incarnation(qualified)
+}
+
+/// Answers a cache's requests until it leaves. If the link ends first, its leases stand: its
+/// workers may still be reading (C5).
+pub(crate) async fn serve_cache(
+    leases: Arc<Leases>,
+    server: CacheName,
+    mut link: Link,
+) -> Result<(), LinkError> {
+    loop {
+        match timeout(IDLE, link.receive()).await.map_err(|_| LinkError::TimedOut)?? {
+            ToGrantor::Request(asked) => {
+                let request =
+                    LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };
+                let reply = leases.update(|grantor, now| grantor.request(now, server, request));
+                let reply = LeaseReply { incarnation: asked.incarnation, ..reply };
+                timeout(IDLE, link.send(&reply)).await.map_err(|_| LinkError::TimedOut)??;
+            }
+            ToGrantor::Left(incarnation) => {
+                leases.report(Report::Left(qualify(server, incarnation)));
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Nodes tell each other their vouches, and pass on in bulk what caches have reported.
+//!
+//! The listener dials, so that it is the one to notice a dead link and replace it.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use inforce_link::{Dialer, Frame, Link, LinkError, Purpose};
+use inforce_protocol::{Gossip, NodeAddress, NodeName, Report, Vouch};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, broadcast};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Leases;
+
+/// After a bulletin, reports gather for this long before the next. A vouch never waits.
+const GATHER: Duration = Duration::from_millis(1);
+
+/// A node with no news says so this often.
+const HEARTBEAT: Duration = Duration::from_millis(100);
+
+/// A peer that is silent for this long is dialed again, and shown as unreachable.
+const SILENCE: Duration = Duration::from_secs(1);
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+
+/// What may wait for a slow peer. Dropping the rest costs only time: each bulletin repeats the
+/// vouch, and each lease request repeats the cache's report.
+const MAX_BULLETINS: usize = 256;
+const MAX_REPORTS: usize = 100_000;
+
+/// What a node is doing for the caches.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Service {
+    pub(crate) granting: bool,
+    pub(crate) vouching: bool,
+    /// The caches that hold a lease from it.
+    pub(crate) leaseholders: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bulletin {
+    gossip: Gossip,
+    service: Service,
+}
+
+/// What this node has yet to tell the others, and what they last said of themselves.
+pub(super) struct Newsroom {
+    unsent: Mutex<Gossip>,
+    reported: Notify,
+    vouched: Notify,
+    bulletins: broadcast::Sender<Frame>,
+    peers: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
+}
+
+impl Default for Newsroom {
+    fn default() -> Self {
+        Self {
+            unsent: Mutex::default(),
+            reported: Notify::new(),
+            vouched: Notify::new(),
+            bulletins: broadcast::Sender::new(MAX_BULLETINS),
+            peers: Mutex::default(),
+        }
+    }
+}
+
+impl Newsroom {
+    pub(super) fn pass_on(&self, report: Report) {
+        let mut unsent = self.unsent.lock();
+        if unsent.reports.is_empty() {
+            self.reported.notify_one();
+        }
+        if unsent.reports.len() < MAX_REPORTS {
+            unsent.reports.push(report);
+        }
+    }
+
+    pub(super) fn announce(&self, vouch: Vouch) {
+        let mut unsent = self.unsent.lock();
+        // Two threads may get here in the opposite order to their vouches.
+        if vouch.position() > unsent.vouch.position() {
+            unsent.vouch = vouch;
+            self.vouched.notify_one();
+        }
+    }
+
+    pub(super) fn service_of(&self, node: &NodeName) -> Option<Service> {
+        self.peers
+            .lock()
+            .get(node)
+            .filter(|(heard, _)| heard.elapsed() < SILENCE)
+            .map(|&(_, it)| it)
+    }
+
+    async fn await_news(&self) {
+        let reports = async {
+            sleep(GATHER).await;
+            timeout(HEARTBEAT, self.reported.notified()).await.ok();
+        };
+        tokio::select! {
+            () = self.vouched.notified() => {}
+            () = reports => {}
+        }
+    }
+
+    fn take(&self) -> Gossip {
+        let mut unsent = self.unsent.lock();
+        Gossip { reports: std::mem::take(&mut unsent.reports), vouch: unsent.vouch }
+    }
+}
+
+/// Encodes each bulletin once, for all the peers that are listening.
+pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
+    loop {
+        leases.newsroom.await_news().await;
+        let bulletin = Bulletin { gossip: leases.newsroom.take(), service: leases.service() };
+        leases.newsroom.bulletins.send(Frame::encode(&bulletin)).ok();
+    }
+}
+
+/// Sends bulletins to a peer that has dialed, until it is gone or too far behind.
+pub(crate) async fn tell_peer(leases: Arc<Leases>, mut link: Link) -> Result<(), LinkError> {
+    let mut bulletins = leases.newsroom.bulletins.subscribe();
+    while let Ok(bulletin) = bulletins.recv().await {
+        timeout(SILENCE, link.send_frame(&bulletin)).await.map_err(|_| LinkError::TimedOut)??;
+    }
+    Ok(())
+}
+
+/// Listens to every other node that the log names, as that changes.
+pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
+    let mut membership = leases.membership.subscribe();
+    let mut listeners = BTreeMap::new();
+    membership.mark_changed();
+    while membership.changed().await.is_ok() {
+        let nodes = membership.borrow_and_update().nodes.clone();
+        listeners.retain(|peer, _| nodes.contains(peer));
+        for peer in nodes.into_iter().filter(|peer| peer.name != leases.name) {
+            listeners.entry(peer.clone()).or_insert_with(|| {
+                AbortOnDropHandle::new(tokio::spawn(keep_hearing(
+                    Arc::clone(&leases),
+                    dialer.clone(),
+                    peer,
+                )))
+            });
+        }
+    }
+}
+
+async fn keep_hearing(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) -> Infallible {
+    loop {
+        let Err(error) = hear(&leases, &dialer, &peer).await;
+        tracing::debug!(%peer, %error, "no vouches from this node for now");
+        sleep(REDIAL_PAUSE).await;
+    }
+}
+
+async fn hear(
+    leases: &Leases,
+    dialer: &Dialer,
+    peer: &NodeAddress,
+) -> Result<Infallible, LinkError> {
+    let dialing = timeout(2 * SILENCE, dialer.dial(peer, Purpose::Vouch));
+    let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
+    loop {
+        let Bulletin { gossip, service } =
+            timeout(SILENCE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+        if !gossip.reports.is_empty() {
+            leases.update(|grantor, now| {
+                gossip.reports.iter().for_each(|&report| grantor.report(now, report))
+            });
+        }
+        leases.tally.lock().hear(peer.name, gossip.vouch);
+        leases.newsroom.peers.lock().insert(peer.name, (Instant::now(), service));
+    }
+}

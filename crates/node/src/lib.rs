@@ -1,0 +1,19 @@
+//! A log node: it orders changes, grants leases, vouches, and feeds caches.
+//!
+//! A write goes into the log; every node's [`machine`] applies it to the ledger; the resulting
+//! delta goes out through the [`feed`]; caches report back to the [`leases`], which vouch; and the
+//! write returns once a majority of the nodes has.
+
+mod clock;
+mod command;
+mod feed;
+mod lanes;
+mod leases;
+mod listen;
+mod machine;
+mod node;
+mod status;
+mod write;
+
+pub use node::{Config, Node, StartError};
+pub use write::{Proposal, WriteError, Written};

@@ -1,0 +1,184 @@
+//! Starting a node, and the handle that the HTTP API works through.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_ledger::Pin;
+use inforce_link::{Acceptor, Credentials, Dialer, Identity};
+use inforce_log::Log;
+use inforce_protocol::{NodeAddress, NodeName, Position};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::WriteError;
+use crate::command::Command;
+use crate::feed::{Feed, Snapshots};
+use crate::lanes::Lanes;
+use crate::leases::{self, Leases};
+use crate::listen::listen;
+use crate::machine::{Machine, SharedState, State};
+use crate::write::Admission;
+
+/// A whole fleet dials at once when a node comes back.
+const BACKLOG: u32 = 4096;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// What a node needs to be told.
+#[derive(Debug)]
+pub struct Config {
+    /// Its certificate names the node.
+    pub credentials: Credentials,
+    /// The folder for its log and snapshots.
+    pub data: PathBuf,
+    /// Where other nodes, caches and operators reach it.
+    pub listen: SocketAddr,
+    /// Other nodes, to be asked when the disk knows of none.
+    pub peers: Vec<NodeAddress>,
+    /// Addresses to use instead of those that the log gives.
+    pub routes: Vec<NodeAddress>,
+    /// Entries between two snapshots, if not the usual number.
+    pub snapshot_every: Option<NonZeroU64>,
+}
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The certificate is for another role.
+    #[error("the certificate is {0}'s, and a node needs one for NAME.node.inforce")]
+    NotANode(Identity),
+    /// The port is taken, or the address is not this machine's.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// No memory for the state.
+    #[error(transparent)]
+    Ledger(#[from] inforce_ledger::Error),
+    /// No threads.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A running node. Clones are cheap.
+#[derive(Clone)]
+pub struct Node(Arc<Parts>);
+
+/// What a node is made of.
+pub struct Parts {
+    pub(crate) name: NodeName,
+    pub(crate) lanes: Lanes,
+    pub(crate) log: Log,
+    pub(crate) state: SharedState,
+    pub(crate) leases: Arc<Leases>,
+    pub(crate) feed: Arc<Feed>,
+    pub(crate) snapshots: Snapshots,
+    pub(crate) admission: Admission,
+}
+
+impl Deref for Node {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.0
+    }
+}
+
+impl Node {
+    /// Starts a node on the current runtime. It repairs its disk and catches up in the background.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        let Config { credentials, data, listen: address, peers, routes, snapshot_every } = config;
+        let &Identity::Node(name) = credentials.identity() else {
+            return Err(StartError::NotANode(credentials.identity().clone()));
+        };
+        let lanes = Lanes::start()?;
+        let listener = bind(&lanes, address).map_err(|error| StartError::Listen(address, error))?;
+        let dialer = Dialer::new(credentials.clone(), routes);
+
+        let state = Arc::new(Mutex::new(State::empty()?));
+        let leases = leases::start(name, dialer.clone(), &lanes.leases);
+        let (feed, cutter) = Feed::start()?;
+        let machine = Machine { state: state.clone(), leases: leases.clone(), cutter };
+        let log = Log::start(
+            inforce_log::Config { data, dialer, seeds: peers, snapshot_every },
+            machine,
+        )?;
+
+        let (snapshots, admission) = (Snapshots::new(state.clone()), Admission::default());
+        let node =
+            Self(Arc::new(Parts { name, lanes, log, state, leases, feed, snapshots, admission }));
+        node.lanes.arrivals.spawn(listen(node.clone(), listener, Acceptor::new(credentials)));
+        tokio::spawn(node.clone().confirm_read_index());
+        tokio::spawn(node.clone().settle_roster_changes());
+        Ok(node)
+    }
+
+    /// The name in its certificate.
+    pub fn name(&self) -> NodeName {
+        self.name
+    }
+
+    /// The consensus log, for changes of membership and to learn of a fatal error.
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Follows the highest position that is in force.
+    pub fn in_force(&self) -> watch::Receiver<Position> {
+        self.leases.watch_in_force()
+    }
+
+    /// The grants at one position, which is in force and includes every write acknowledged before
+    /// the call. Writes go on while it is read.
+    pub async fn pin(&self) -> Result<Pin, WriteError> {
+        let barrier = self.log.barrier().await?;
+        self.wait_until_in_force(barrier).await?;
+        let pin = self.with_state(|state| state.ledger.pin()).await;
+        self.wait_until_in_force(pin.position()).await?;
+        Ok(pin)
+    }
+
+    /// Looks at the state as this node has applied it so far. The log waits meanwhile.
+    pub(crate) async fn with_state<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> T {
+        let state = self.state.clone();
+        spawn_blocking(move || look(&state.lock())).await.expect("a panic stops the node")
+    }
+
+    /// N4: an entry committed after this start is at least as high as any earlier life's vouch.
+    async fn confirm_read_index(self) {
+        loop {
+            match self.log.barrier().await {
+                Ok(position) => return self.leases.confirm_read_index(position),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// R1: records in the log that a roster change is in force. Every node that sees it so may say
+    /// it; saying it twice does no harm.
+    async fn settle_roster_changes(self) {
+        loop {
+            if let Some(change) = self.leases.change_to_settle() {
+                self.log.propose(Command::Settle(change).encode()).await.ok();
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+fn bind(lanes: &Lanes, address: SocketAddr) -> io::Result<TcpListener> {
+    let _lane = lanes.arrivals.enter();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}

@@ -1,0 +1,82 @@
+//! The cluster and its caches, as this node sees them.
+
+use inforce_api::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
+use inforce_log::Phase;
+use inforce_protocol::node::{CacheView, Standing};
+use inforce_protocol::{NodeAddress, NodeName, Roster};
+
+use crate::Node;
+
+impl Node {
+    /// The cluster and its caches, as this node sees them. It asks no other node.
+    pub fn status(&self) -> Status {
+        let in_force = *self.in_force().borrow();
+        let log = self.log.status();
+        let membership = self.leases.membership();
+        let mut caches = self.leases.caches();
+        caches.sort_unstable_by_key(|cache| cache.name);
+        let (state, waiting_for) = match log.phase {
+            Phase::Running => (self.state_of(&self.name), Vec::new()),
+            Phase::WaitingFor(nodes) => (NodeState::Repairing, nodes.into_iter().collect()),
+            _ => (NodeState::Repairing, Vec::new()),
+        };
+        Status {
+            node: self.name,
+            state,
+            waiting_for,
+            leader: log.leader,
+            term: log.term,
+            committed: log.committed.max(in_force),
+            in_force,
+            nodes: membership
+                .nodes
+                .iter()
+                .map(|node| self.status_of(node, &membership.roster))
+                .collect(),
+            caches: caches.iter().map(cache_status).collect(),
+            delaying: caches.iter().filter_map(delay).collect(),
+        }
+    }
+
+    fn status_of(&self, node: &NodeAddress, roster: &Roster) -> NodeStatus {
+        NodeStatus {
+            name: node.name,
+            address: node.address.clone(),
+            voter: roster.0.contains(&node.name),
+            state: self.state_of(&node.name),
+            vouched: self.leases.vouched_by(&node.name),
+        }
+    }
+
+    fn state_of(&self, node: &NodeName) -> NodeState {
+        match self.leases.service_of(node) {
+            Some(service) if service.granting && service.vouching => NodeState::Serving,
+            Some(_) => NodeState::Starting,
+            None => NodeState::Unreachable,
+        }
+    }
+}
+
+fn cache_status(cache: &CacheView) -> CacheStatus {
+    let state = match cache.standing {
+        Standing::Current => CacheState::Current,
+        Standing::Delaying => CacheState::Lagging,
+        Standing::FencedOut | Standing::Lapsed => CacheState::Refusing,
+    };
+    CacheStatus {
+        name: cache.name,
+        state,
+        applied: cache.applied,
+        lease_left_ms: lease_left_ms(cache),
+    }
+}
+
+fn delay(cache: &CacheView) -> Option<Delay> {
+    let delay =
+        Delay { name: cache.name, applied: cache.applied, lease_left_ms: lease_left_ms(cache) };
+    (cache.standing == Standing::Delaying).then_some(delay)
+}
+
+fn lease_left_ms(cache: &CacheView) -> u64 {
+    cache.lease_left.as_millis() as u64
+}

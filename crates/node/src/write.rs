@@ -1,0 +1,100 @@
+//! W1: a write returns once its position is in force, and only then.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_api::MAX_CHANGES;
+use inforce_ledger::{Outcome, Request};
+use inforce_log::ProposeError;
+use inforce_protocol::node::InForce;
+use inforce_protocol::{Census, MAX_LEASE, Position, Token};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::Node;
+use crate::command::Command;
+
+/// The changes that one node has on their way at once. They count until they are in force, so when
+/// the fleet lags it is the writers that slow down. Two of the largest requests leave room for more.
+const CHANGES_IN_FLIGHT: usize = MAX_CHANGES * 5 / 2;
+
+/// A request costs about as much as this many changes, however few it holds.
+const REQUEST_WEIGHT: usize = 16;
+
+/// How long a request may wait for room before it is turned away.
+const ADMISSION_WAIT: Duration = Duration::from_secs(5);
+
+/// A majority that is up needs one lease. Beyond this, it is not up.
+const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
+
+/// A request, encoded for the log.
+#[derive(Clone, Debug)]
+pub struct Proposal {
+    command: Bytes,
+    weight: u32,
+}
+
+impl Proposal {
+    /// Encodes `request`. For a large one that takes too long for an async thread.
+    pub fn new(request: Request<'_>) -> Self {
+        let weight = (REQUEST_WEIGHT + request.changes.len()).min(CHANGES_IN_FLIGHT) as u32;
+        Self { command: Command::Write(request).encode(), weight }
+    }
+}
+
+/// What became of a request, once that was in force.
+#[derive(Clone, Copy, Debug)]
+pub struct Written {
+    /// Whether it applied.
+    pub outcome: Outcome,
+    /// Its position; for a retry, that of the first attempt.
+    pub token: Token,
+    /// The caches that have applied it, and those that were fenced out instead.
+    pub census: Census,
+}
+
+/// Why a request has no outcome. All of these may be retried under the same id.
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    /// Nothing was applied.
+    #[error("more changes are on their way than the servers can take")]
+    Overloaded,
+    /// The error says whether anything may have been applied.
+    #[error(transparent)]
+    Log(#[from] ProposeError),
+    /// It is applied, but some servers may still answer from before it.
+    #[error("position {0} is committed, but a majority of the nodes has not vouched for it")]
+    NotInForce(Position),
+}
+
+/// Bounds the changes that are on their way.
+pub(crate) struct Admission(Semaphore);
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self(Semaphore::new(CHANGES_IN_FLIGHT))
+    }
+}
+
+impl Node {
+    /// Commits a request and waits until it is in force. A retry, and a request that changes
+    /// nothing, are decided at a position of their own and wait in the same way.
+    pub async fn write(&self, proposal: Proposal) -> Result<Written, WriteError> {
+        let room = timeout(ADMISSION_WAIT, self.admission.0.acquire_many(proposal.weight)).await;
+        let _room = room.map_err(|_| WriteError::Overloaded)?;
+        let (position, reply) = self.log.propose(proposal.command).await?;
+        let outcome = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
+        let InForce { census, .. } = self.wait_until_in_force(position).await?;
+        let position = if let Outcome::Repeated { first } = outcome { first } else { position };
+        Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })
+    }
+
+    /// Waits until no check can be answered from before `position`.
+    pub(crate) async fn wait_until_in_force(
+        &self,
+        position: Position,
+    ) -> Result<InForce, WriteError> {
+        let waited = timeout(IN_FORCE_WAIT, self.leases.once_in_force(position)).await;
+        waited.ok().and_then(Result::ok).ok_or(WriteError::NotInForce(position))
+    }
+}
