@@ -32,16 +32,16 @@ pub(crate) struct Machine {
 }
 
 impl inforce_log::Machine for Machine {
-    fn apply(&mut self, entries: &[Committed]) -> Vec<Bytes> {
+    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
         let mut state = self.state.lock();
         let mut delta = Delta::default();
-        let replies: io::Result<_> =
-            entries.iter().map(|entry| state.apply(entry, &mut delta)).collect();
-        // Going on without an entry would leave this node with a state of its own.
-        let replies = replies.unwrap_or_else(|error| panic!("cannot apply the log: {error}"));
+        let replies = entries
+            .iter()
+            .map(|entry| state.apply(entry, &mut delta))
+            .collect::<io::Result<_>>()?;
         self.leases.advance(&state.head, &state.rosters);
         self.cutter.add(state.head.clone(), delta);
-        replies
+        Ok(replies)
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {
