@@ -31,13 +31,17 @@ use std::process::ExitCode;
 use anyhow::Result;
 use tokio::runtime::{Builder, Runtime};
 
+pub use crate::report::Format;
 use crate::scenario::Scenario;
 use crate::size::Wishes;
 
 /// Enough to send a burst of single requests without being what is measured.
 const LOAD_THREADS: usize = 4;
 
-/// The arguments of `inforce bench`.
+/// Measure how long changes take to be in force, on a fleet under load and faults.
+///
+/// Starts nodes, agents and workers as real processes, and verifies every answer. Exits with 1 if
+/// one was stale or wrong.
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -90,10 +94,10 @@ impl Machine {
 
 /// Runs the benchmark. Call it before any thread is started: thousands of workers come through
 /// here too, and each must stay a single thread.
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: &Args, format: Format) -> Result<ExitCode> {
     match &args.part {
-        None => return local::run(&args.local),
-        Some(Part::Merge(args)) => return remote::merge::run(args),
+        None => return local::run(&args.local, format),
+        Some(Part::Merge(args)) => return remote::merge::run(args, format),
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,

@@ -12,7 +12,7 @@ use inforce_fleet::{Config, Fleet, Node, Process, Scratch};
 use tokio::runtime::Runtime;
 
 use crate::load::Load;
-use crate::report::{Output, Report};
+use crate::report::{Format, Output, Report};
 use crate::servers::{Servers, Site};
 use crate::size::Size;
 use crate::traffic::Traffic;
@@ -31,9 +31,9 @@ pub(crate) struct Args {
     output: Output,
 }
 
-pub(crate) fn run(args: &Args) -> Result<ExitCode> {
+pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let (size, started) = (args.programme.wishes.size()?, Instant::now());
-    let mut report = Report::new(args.output.clone(), size.clone())?;
+    let mut report = Report::new(args.output.clone(), format, size.clone())?;
     eprintln!("starting {size}");
     let disk = Scratch::new(&args.machine.scratch)?;
     if let Some(out) = &args.output.out {

@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
 use inforce_protocol::Moment;
-use inforce_worker::{Cache, CheckError};
+use inforce_worker::{Cache, CheckError, PrivateCache, PrivateConfig};
 use signal_hook::consts::SIGTERM;
 
 use crate::board::Board;
@@ -45,7 +45,7 @@ pub(crate) struct Args {
     /// The agent's region. Without it the worker runs a cache of its own, by the flags below
     #[arg(long, required_unless_present = "tls")]
     cache: Option<PathBuf>,
-    #[arg(long, requires = "node", requires = "lease")]
+    #[arg(long)]
     tls: Option<PathBuf>,
     #[arg(long)]
     node: Vec<NodeAddress>,
@@ -55,13 +55,22 @@ pub(crate) struct Args {
     lease: Option<Duration>,
 }
 
-/// Checks until it is told to stop.
 pub(crate) fn run(args: &Args) -> Result<()> {
     let stop = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(SIGTERM, stop.clone())?;
+    match &args.cache {
+        Some(path) => check_until(&stop, args, &Cache::open(path)),
+        None => {
+            let cache = PrivateCache::start(private_config(args)?)?;
+            check_until(&stop, args, &cache)?;
+            Ok(cache.leave()?)
+        }
+    }
+}
+
+fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
     let board = Board::open(&args.board)?;
     let mut probe = Probe::new(Data::new(args.seed, args.grants), &board, args.tally);
-    let cache = open(args)?;
 
     let phase = TICK.mul_f64((args.tally as f64 * SPREAD).fract());
     let now = clock::now();
@@ -71,7 +80,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         thread::sleep(due.since(clock::now()));
         owed += args.rate * TICK.as_secs_f64();
         while owed >= 1.0 {
-            probe.check(due, |names| ask(&cache, names));
+            probe.check(due, |names| ask(cache, names));
             owed -= 1.0;
         }
         probe.judge();
@@ -80,11 +89,10 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn open(args: &Args) -> Result<Cache> {
-    match &args.cache {
-        Some(path) => Ok(Cache::open(path)),
-        None => anyhow::bail!("this build has no private cache"),
-    }
+fn private_config(args: &Args) -> Result<PrivateConfig> {
+    let (tls, lease) = args.tls.clone().zip(args.lease).context("--tls and --lease are missing")?;
+    let (nodes, routes) = (args.node.clone(), args.route.clone());
+    Ok(PrivateConfig { tls, nodes, routes, lease: lease.try_into()? })
 }
 
 fn ask(cache: &Cache, names: &Names) -> Reply {

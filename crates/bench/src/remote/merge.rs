@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 
 use super::{Part, Results};
-use crate::report::{Output, Report};
+use crate::report::{Format, Output, Report};
 use crate::servers::Checks;
 
 #[derive(Debug, clap::Args)]
@@ -18,7 +18,7 @@ pub(crate) struct Args {
     output: Output,
 }
 
-pub(crate) fn run(args: &Args) -> Result<ExitCode> {
+pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let files = args.results.iter().map(|path| Results::read(path)).collect::<Result<Vec<_>>>()?;
     let run = files[0].run.clone();
     let mut checks: Vec<_> = run.scenarios.iter().map(|_| Checks::default()).collect();
@@ -36,7 +36,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     run.ensure_whole(shares.into_iter())?;
     let writes = writes.context("the results of the load are missing")?;
 
-    let mut report = Report::new(args.output.clone(), run.size)?;
+    let mut report = Report::new(args.output.clone(), format, run.size)?;
     for ((&scenario, writes), checks) in run.scenarios.iter().zip(&writes).zip(&checks) {
         report.add(scenario, writes, checks)?;
     }

@@ -18,12 +18,18 @@ use crate::scenario::Scenario;
 use crate::servers::Checks;
 use crate::size::Size;
 
-/// The flags that say where a report goes.
+/// How the report is printed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// A table after each scenario, and a line for each at the end.
+    Text,
+    /// One document, at the end.
+    Json,
+}
+
+/// Where the report is kept.
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Output {
-    /// Print JSON instead of tables
-    #[arg(long)]
-    json: bool,
     /// Also keep report.json, a plot of each scenario and any logs in this folder
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
@@ -31,16 +37,17 @@ pub(crate) struct Output {
 
 pub(crate) struct Report {
     output: Output,
+    format: Format,
     size: Size,
     scenarios: Vec<Figures>,
 }
 
 impl Report {
-    pub(crate) fn new(output: Output, size: Size) -> Result<Self> {
+    pub(crate) fn new(output: Output, format: Format, size: Size) -> Result<Self> {
         if let Some(out) = &output.out {
             fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
-        Ok(Self { output, size, scenarios: Vec::new() })
+        Ok(Self { output, format, size, scenarios: Vec::new() })
     }
 
     /// Shows a scenario as soon as it has ended.
@@ -51,7 +58,7 @@ impl Report {
         checks: &Checks,
     ) -> Result<()> {
         let figures = Figures::new(&self.size, scenario, writes, checks);
-        if !self.output.json {
+        if self.format == Format::Text {
             println!("{}", Table(&figures));
         }
         self.scenarios.push(figures);
@@ -65,7 +72,7 @@ impl Report {
 
     /// Prints the summary. A stale or wrong answer fails the run; a slow one does not.
     pub(crate) fn finish(self) -> Result<ExitCode> {
-        if self.output.json {
+        if self.format == Format::Json {
             println!("{}", self.json()?);
         } else {
             println!("{}\n{}", self.size, Line::LEGEND);

@@ -1,6 +1,7 @@
 //! The commands, one to a file, in the order that `--help` lists them.
 
 mod apply;
+mod bench;
 mod cert;
 mod change;
 mod check;
@@ -55,9 +56,9 @@ impl Command {
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
             Self::Init(args) => block_on(init::run(args, output))?,
-            Self::Bench(args) => return inforce_bench::run(args),
             Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
+            Self::Bench(args) => return bench::run(&args, output),
             Self::Completions(args) => completions::run(&args)?,
         }
         Ok(ExitCode::SUCCESS)
