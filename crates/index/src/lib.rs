@@ -23,6 +23,8 @@ mod delta;
 mod edge;
 mod error;
 mod gate;
+#[cfg(test)]
+mod interleavings;
 mod layout;
 mod reader;
 mod region;

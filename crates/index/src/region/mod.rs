@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod header;
+#[cfg_attr(test, path = "../interleavings/mapping.rs")]
 pub(crate) mod mapping;
 pub(crate) mod place;
 pub(crate) mod word;
@@ -37,7 +38,10 @@ impl Region {
         incarnation: Incarnation,
     ) -> Result<Self, WriteError> {
         let mut hash_key = [0; 16];
-        getrandom(&mut hash_key, GetRandomFlags::empty()).map_err(io::Error::from)?;
+        // Loom replays executions, and needs each to probe the same buckets.
+        if !cfg!(test) {
+            getrandom(&mut hash_key, GetRandomFlags::empty()).map_err(io::Error::from)?;
+        }
         let clock = Clock::of_this_process()?;
         let label = Label { clock, file: FileId::of(&file)?, origin, incarnation, hash_key };
         let region = Self { label, mapping: Mapping::new(file, Access::Write)? };

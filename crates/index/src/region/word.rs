@@ -15,12 +15,19 @@
 //!    zeroed deadline is visible to every core before a node can hear of it (C4, C5).
 //! 4. **Nothing is read non-atomically.** A reader that races with reuse gets meaningless numbers,
 //!    never undefined behaviour, and uses them only through bounds checks and bounded loops.
+//!
+//! The crate's unit tests replace these atomics with loom's, and keep the orderings as they are.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+#[cfg(not(test))]
 use std::sync::atomic::{AtomicU64, fence};
+
+#[cfg(test)]
+use loom::sync::atomic::{AtomicU64, fence};
 
 /// Eight bytes that another process may be reading or writing.
 #[repr(transparent)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Word(AtomicU64);
 
 impl Word {

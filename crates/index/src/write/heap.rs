@@ -18,8 +18,8 @@ const RESWEEP_DIVISOR: usize = 16;
 
 /// A region grows by this fraction of itself, within the two limits below.
 const GROWTH_DIVISOR: usize = 32;
-/// 32 KiB, because thousands of small regions may share a machine.
-const MIN_GROWTH_WORDS: usize = 1 << 12;
+/// 32 KiB, because thousands of small regions may share a machine. Loom affords less.
+const MIN_GROWTH_WORDS: usize = if cfg!(test) { 64 } else { 1 << 12 };
 /// 1 MiB, which the kernel provides in well under a millisecond.
 const MAX_GROWTH_WORDS: usize = 1 << 17;
 

@@ -22,8 +22,8 @@ use crate::view::IdLimits;
 use crate::{Space, WriteError};
 
 /// What a batch replaced is left alone for this many batches, so that only a reader that was
-/// stopped ever has to read again.
-const GRACE_BATCHES: usize = 64;
+/// stopped ever has to read again. Under loom there is no grace, so that readers are overtaken.
+const GRACE_BATCHES: usize = if cfg!(test) { 0 } else { 64 };
 /// Unless that would keep more than this: large batches are slow, and so are grace enough.
 const GRACE_WORDS: usize = 1 << 16;
 

@@ -1,0 +1,184 @@
+//! The index against its twin, on random histories.
+
+use std::collections::BTreeSet;
+
+use inforce_index::{Delta, Edge, Id, Relation, Space, Verdict, View, Writer};
+use inforce_protocol::Position;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::history::History;
+use crate::twin::Twin;
+use crate::{apply, check, open_writer, snapshot};
+
+const SEEDS: u64 = 40;
+
+#[test]
+fn checks_agree_with_the_twin() {
+    let mut answers = [0; 2];
+    for seed in 0..SEEDS {
+        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        for _ in 0..300 {
+            apply(&mut writer, &history.step());
+            for _ in 0..5 {
+                let question = history.question();
+                let question = question.each_ref().map(String::as_str);
+                let allowed = history.twin.allows(question);
+                assert_eq!(check(&writer.reader(), question), Ok(allowed), "{question:?}");
+                answers[usize::from(allowed)] += 1;
+            }
+        }
+        assert_eq!(Twin::of(writer.view()), history.twin);
+    }
+    assert!(answers.iter().all(|&count| count > 5_000), "too one-sided: {answers:?}");
+}
+
+#[test]
+fn a_nodes_view_holds_both_directions_and_explains_its_verdicts() {
+    for seed in 0..SEEDS {
+        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        for position in 1..200 {
+            writer.apply_with_reverse(&history.step(), Position(position)).unwrap();
+            let question = history.question();
+            assert_explained(writer.view(), &history.twin, question.each_ref().map(String::as_str));
+        }
+        assert_eq!(Twin::of(writer.view()), history.twin.with_reverse());
+    }
+}
+
+fn assert_explained(view: View, twin: &Twin, question: [&str; 3]) {
+    let ids = Space::ALL.map(|space| view.id(space, question[space as usize]));
+    assert_eq!(ids, Space::ALL.map(|space| twin.id(space, question[space as usize])));
+    let [Some(subject), Some(action), Some(resource)] = ids else { return };
+    let assert_leads = |relation, from, to| {
+        let path = view.path(relation, from, to).unwrap().unwrap();
+        assert_eq!((path[0], path[path.len() - 1]), (from, to));
+        assert!(path.windows(2).all(|hop| view.contains(Edge::link(relation, hop[0], hop[1]))));
+        let reached = view.reach(relation, from).unwrap();
+        assert_eq!(BTreeSet::from_iter(reached), twin.closure(relation, from));
+    };
+    let verdict = view.decide(subject, action, resource).unwrap();
+    assert_eq!(matches!(verdict, Verdict::Granted(_)), twin.allows(question));
+    match verdict {
+        Verdict::Granted(grant) => {
+            assert!(twin.edges.contains(&grant));
+            assert_leads(Relation::Groups, subject, grant.from);
+            assert_leads(Relation::Roles, action, grant.action);
+            assert_leads(Relation::Parents, resource, grant.to);
+        }
+        Verdict::Suspended(group) => {
+            assert!(twin.edges.contains(&Edge::suspension(group)));
+            assert_leads(Relation::Groups, subject, group);
+        }
+        Verdict::NotGranted => {}
+    }
+}
+
+#[test]
+fn a_merged_delta_leads_to_its_end_from_anywhere_in_its_range() {
+    for seed in 0..SEEDS {
+        let mut history = History::new(seed);
+        let deltas: Vec<Delta> = (0..80).map(|_| history.step()).collect();
+        let start = history.random.random_range(0..deltas.len());
+        let mut merged = Delta::default();
+        deltas[start..].iter().for_each(|delta| merged.merge(delta.clone()));
+        for standing in start..=deltas.len() {
+            let mut writer = open_writer(None);
+            deltas[..standing].iter().for_each(|delta| apply(&mut writer, delta));
+            apply(&mut writer, &merged);
+            assert_holds(&writer, &history.twin);
+        }
+    }
+}
+
+fn assert_holds(writer: &Writer, twin: &Twin) {
+    assert_eq!(&Twin::of(writer.view()), twin);
+    for (&(space, id), name) in &twin.names {
+        assert_eq!(writer.view().id(space, name), Some(id));
+    }
+}
+
+#[test]
+fn a_pin_holds_still_while_the_writer_goes_on() {
+    for seed in 0..SEEDS {
+        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        let mut pins = std::collections::VecDeque::new();
+        for step in 0..600 {
+            apply(&mut writer, &history.step());
+            if step % 70 == 0 {
+                pins.push_back((writer.pin(), history.twin.clone()));
+            }
+            if pins.len() > 3 {
+                let (pinned, twin) = pins.pop_front().unwrap();
+                assert_eq!(Twin::of(pinned.view()), twin);
+                let found =
+                    |(&(space, id), name): (_, &String)| pinned.view().id(space, name) == Some(id);
+                assert!(twin.names.iter().all(found));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_loaded_snapshot_carries_on_like_its_source() {
+    for seed in 0..SEEDS {
+        let (mut history, mut source) = (History::new(seed), open_writer(None));
+        (1..100).for_each(|at| source.apply_with_reverse(&history.step(), Position(at)).unwrap());
+        let mut both_directions = Vec::new();
+        source.pin().write_snapshot_with_reverse(&mut both_directions).unwrap();
+        both_directions.extend(b"what follows");
+
+        let (mut cache, mut node) = (open_writer(None), open_writer(None));
+        let mut input = &both_directions[..];
+        cache.load(&snapshot(&source.pin())[..], Position(99)).unwrap();
+        node.load(&mut input, Position(99)).unwrap();
+        assert_eq!(input, b"what follows");
+        for space in Space::ALL {
+            assert_eq!(node.view().id_limit(space), source.view().id_limit(space));
+        }
+        for position in 100..200 {
+            if position % 50 == 0 {
+                assert_holds(&cache, &history.twin);
+                assert_holds(&node, &history.twin.with_reverse());
+            }
+            let delta = history.step();
+            apply(&mut cache, &delta);
+            node.apply_with_reverse(&delta, Position(position)).unwrap();
+        }
+    }
+}
+
+/// Sets of up to four levels, grown, thinned, cut in ranges and emptied, with ids of every width.
+#[test]
+fn a_huge_set_agrees_with_a_plain_one() {
+    for seed in 0..4 {
+        println!("seed {seed}");
+        let mut random = SmallRng::seed_from_u64(seed);
+        let limit = [200_000, Id::LIMIT][seed as usize % 2];
+        let any_grant = |random: &mut SmallRng| {
+            let action = Id(random.random_range(0..=limit / 100_000 * 99_999) % limit);
+            Edge::grant(Id(3), action, Id(random.random_range(0..limit)))
+        };
+        let (mut writer, mut twin) = (open_writer(None), Twin::default());
+        for round in 0..60 {
+            let mut delta = Delta::default();
+            let size = 1 << random.random_range(0..17);
+            let (start, stride) = (any_grant(&mut random), random.random_range(1..4));
+            let doomed = twin.edges.range(start..).step_by(stride).take(size);
+            match round % 4 {
+                _ if round == 40 => twin.edges.iter().for_each(|&it| delta.set_edge(it, false)),
+                0 => (0..size).for_each(|_| delta.set_edge(any_grant(&mut random), true)),
+                _ => doomed.for_each(|&edge| delta.set_edge(edge, false)),
+            }
+            twin.apply(&delta);
+            apply(&mut writer, &delta);
+            if round % 20 == 9 {
+                let bytes = snapshot(&writer.pin());
+                writer = open_writer(None);
+                writer.load(&bytes[..], Position(1)).unwrap();
+            }
+            assert!(writer.view().all_edges(Relation::Grants).eq(twin.edges.iter().copied()));
+            assert!(writer.view().edges_from(start).eq(twin.edges.range(start..).copied()));
+        }
+    }
+}

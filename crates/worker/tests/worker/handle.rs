@@ -1,0 +1,176 @@
+//! One handle, through everything that agents do around it.
+
+use std::time::{Duration, Instant};
+
+use inforce_index::Writer;
+use inforce_protocol::{Incarnation, Moment, Origin};
+use inforce_worker::{
+    BadName, Cache, CheckError, Demand, OpenError, Position, Question, Reason, Refusal, Token,
+};
+
+use crate::{FOREVER, agent, place, set_grant};
+
+type Answer = Result<(bool, u64), CheckError>;
+
+fn ask(cache: &Cache) -> Answer {
+    ask_with(cache, Demand::default())
+}
+
+fn ask_with(cache: &Cache, demand: Demand) -> Answer {
+    cache.check_with("ana", "read", "chart", demand).map(|it| (it.allowed, it.position.0))
+}
+
+fn at_least(origin: u64, position: u64) -> Demand {
+    let token = Token { origin: Origin(origin), position: Position(position) };
+    Demand { at_least: Some(token), wait_until: None }
+}
+
+fn behind(position: u64, needed: u64) -> Answer {
+    Err(Refusal::Behind { position: Position(position), needed: Position(needed) }.into())
+}
+
+#[test]
+fn it_rides_out_an_absent_agent_and_a_restart() {
+    let (place, _folder) = place();
+    let cache = Cache::open(&place);
+    assert_eq!(ask(&cache), Err(Refusal::NoCache.into()));
+    let first = agent(&place, 1, 5, true);
+    assert_eq!(ask(&cache), Ok((true, 5)));
+    drop(first);
+    assert_eq!(cache.status(), Err(Refusal::Lapsed(Reason::Closed)));
+    let _second = agent(&place, 1, 6, false);
+    assert_eq!(ask(&cache), Ok((false, 6)));
+}
+
+#[test]
+fn it_moves_to_a_successor_without_refusing_once() {
+    let (place, _folder) = place();
+    let first = agent(&place, 1, 5, true);
+    let cache = Cache::open(&place);
+    let _second = agent(&place, 1, 6, false);
+    first.gate().close();
+    assert_eq!(ask(&cache), Ok((false, 6)));
+}
+
+#[test]
+fn it_never_answers_from_before_an_earlier_answer() {
+    let (place, _folder) = place();
+    let cache = Cache::open(&place);
+    let first = agent(&place, 1, 9, false);
+    assert_eq!(ask(&cache), Ok((false, 9)));
+    drop(first);
+    let mut second = agent(&place, 1, 8, true);
+    assert_eq!(ask(&cache), behind(8, 9), "K2");
+    set_grant(&mut second, 9, false);
+    assert_eq!(ask(&cache), Ok((false, 9)));
+}
+
+#[test]
+fn another_origin_starts_positions_afresh_and_voids_tokens() {
+    let (place, _folder) = place();
+    let cache = Cache::open(&place);
+    let first = agent(&place, 1, 9, false);
+    assert_eq!(ask(&cache), Ok((false, 9)));
+    drop(first);
+    let _restored = agent(&place, 2, 3, true);
+    assert_eq!(ask(&cache), Ok((true, 3)));
+    assert_eq!(ask_with(&cache, at_least(1, 2)), Err(Refusal::OtherOrigin.into()), "H1");
+}
+
+#[test]
+fn a_token_refuses_until_its_position_is_applied() {
+    let (place, _folder) = place();
+    let mut writer = agent(&place, 1, 5, true);
+    let cache = Cache::open(&place);
+    assert_eq!(ask_with(&cache, at_least(1, 5)), Ok((true, 5)));
+    assert_eq!(ask_with(&cache, at_least(1, 6)), behind(5, 6));
+    set_grant(&mut writer, 6, false);
+    assert_eq!(ask_with(&cache, at_least(1, 6)), Ok((false, 6)));
+}
+
+#[test]
+fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
+    let (place, _folder) = place();
+    let cache = Cache::open(&place);
+    let soon = Instant::now() + Duration::from_millis(30);
+    let impatient = Demand { wait_until: Some(soon), ..Demand::default() };
+    assert_eq!(ask_with(&cache, impatient), Err(Refusal::NoCache.into()));
+    assert!(Instant::now() >= soon);
+
+    let patient = Demand { wait_until: Some(soon + Duration::from_secs(60)), ..at_least(1, 6) };
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| ask_with(&cache, patient));
+        let mut writer = agent(&place, 1, 5, true);
+        std::thread::sleep(Duration::from_millis(20));
+        set_grant(&mut writer, 6, false);
+        assert_eq!(waiting.join().unwrap(), Ok((false, 6)));
+    });
+}
+
+#[test]
+fn a_refused_page_of_checks_allows_nothing() {
+    let (place, _folder) = place();
+    let _writer = agent(&place, 1, 5, true);
+    let cache = Cache::open(&place);
+    let page =
+        ["chart", "other"].map(|resource| Question { subject: "ana", action: "read", resource });
+    let mut allowed = [false, true];
+    assert_eq!(cache.check_many(&page, &mut allowed, Demand::default()), Ok(Position(5)));
+    assert_eq!(allowed, [true, false]);
+    assert!(cache.check_many(&page, &mut allowed, at_least(1, 6)).is_err());
+    assert_eq!(allowed, [false, false]);
+}
+
+#[test]
+fn a_bad_name_is_neither_denied_nor_worth_retrying() {
+    let cache = Cache::detached();
+    for name in ["", "a\0", &"a".repeat(1025)] {
+        let error = cache.check("ana", "read", name).unwrap_err();
+        assert_eq!(error, BadName { field: "resource" }.into());
+        assert!(!error.is_retryable());
+    }
+    assert!(cache.check("ana", "read", &"a".repeat(1024)).unwrap_err().is_retryable());
+}
+
+#[test]
+fn a_file_that_is_no_cache_is_refused() {
+    let (place, folder) = place();
+    for contents in [&b""[..], b"inforce", &[0xff; 10_000]] {
+        std::fs::write(&place, contents).unwrap();
+        assert_eq!(Cache::open(&place).status(), Err(Refusal::Unreadable(OpenError::NotARegion)));
+    }
+    assert!(matches!(Cache::open(folder.path()).status(), Err(Refusal::Unreadable(_))));
+}
+
+#[test]
+fn attached_regions_obey_the_same_rules() {
+    let private = |position, granted| {
+        let mut writer = Writer::create(None, Origin(1), Incarnation([0; 16])).unwrap();
+        set_grant(&mut writer, position, granted);
+        writer.gate().set_deadline(FOREVER);
+        writer
+    };
+    let (cache, newer, older) = (Cache::detached(), private(9, false), private(8, true));
+    assert_eq!(ask(&cache), Err(Refusal::NoCache.into()));
+    cache.attach(newer.reader());
+    assert_eq!(ask(&cache), Ok((false, 9)));
+    cache.attach(older.reader());
+    assert_eq!(ask(&cache), behind(8, 9), "K2");
+}
+
+#[test]
+fn checks_allocate_nothing() {
+    let (place, _folder) = place();
+    let writer = agent(&place, 1, 5, true);
+    let cache = Cache::open(&place);
+    // A thread's first check registers the thread.
+    assert_eq!(ask(&cache), Ok((true, 5)));
+    let counted = allocation_counter::measure(|| {
+        assert_eq!(ask(&cache), Ok((true, 5)));
+        assert!(!cache.check("bo", "read", "chart").unwrap().allowed);
+        assert_eq!(ask_with(&cache, at_least(1, 6)), behind(5, 6));
+        writer.gate().set_deadline(Moment::ZERO);
+        assert!(ask(&cache).is_err());
+    });
+    assert_eq!(counted.count_total, 0);
+}
