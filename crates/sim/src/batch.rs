@@ -1,0 +1,83 @@
+//! Running many seeds, and saying how to see a failure again.
+
+use std::num::NonZero;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{panic, thread};
+
+use crate::{Tally, Violation, world};
+
+/// Why a batch of seeds failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// A run broke a promise.
+    #[error(
+        "seed {seed}: {violation}\nreplay it with: cargo run -p inforce-sim -- --seed {seed} | less"
+    )]
+    Seed {
+        /// Together with the commit, it reproduces the run.
+        seed: u64,
+        /// What went wrong.
+        violation: Violation,
+    },
+    /// No promise was broken, but neither were all of them put to the test.
+    #[error("these seeds prove too little, because they had no {0}")]
+    ProvedNothing(String),
+}
+
+/// Runs one seed and prints every step.
+pub fn replay(seed: u64) -> Result<Tally, Failure> {
+    run_seed(seed, true)
+}
+
+/// Runs `seeds` until one fails. Between them they must exercise everything that is counted.
+pub fn run_seeds(seeds: Range<u64>, threads: NonZero<usize>) -> Result<Tally, Failure> {
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        let mut tally = Tally::default();
+        loop {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if seed >= seeds.end {
+                return Ok(tally);
+            }
+            let outcome = run_seed(seed, false);
+            tally += outcome.inspect_err(|_| next.store(seeds.end, Ordering::Relaxed))?;
+        }
+    };
+    let mut total = Tally::default();
+    thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads.get()).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().try_for_each(|worker| {
+            total += worker.join().expect("a run's panic is caught")?;
+            Ok(())
+        })
+    })?;
+    match total.never_seen().as_slice() {
+        [] => Ok(total),
+        missing => Err(Failure::ProvedNothing(missing.join(", no "))),
+    }
+}
+
+fn run_seed(seed: u64, traced: bool) -> Result<Tally, Failure> {
+    panic::catch_unwind(|| world::run(seed, traced))
+        .unwrap_or(Err(Violation::Panic))
+        .map_err(|violation| Failure::Seed { seed, violation })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_always_gives_the_same_run() {
+        for seed in 0..32 {
+            assert_eq!(run_seed(seed, false).unwrap(), run_seed(seed, false).unwrap());
+        }
+    }
+
+    #[test]
+    fn a_batch_that_proves_too_little_fails() {
+        let outcome = run_seeds(1..2, NonZero::<usize>::MIN);
+        assert!(matches!(outcome, Err(Failure::ProvedNothing(_))), "{outcome:?}");
+    }
+}

@@ -1,0 +1,101 @@
+//! Everything that can happen to a party.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use inforce_protocol::{Gossip, Incarnation, LeaseReply, Position, Range, ToFeeder, ToGrantor};
+
+use crate::log::Entry;
+use crate::party::{NodeId, Nodes, ServerId};
+
+/// One step of a run.
+#[derive(Clone)]
+pub(crate) enum Event {
+    Node(NodeId, ToNode),
+    Server(ServerId, ToServer),
+    /// A server's worker takes the next step of a check.
+    Worker(ServerId),
+    /// Consensus commits this.
+    Commit(Proposal),
+    /// The administrator makes a change.
+    Write,
+}
+
+/// Numbers the starts of one party, so that a timer dies with the process that set it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Life(pub(crate) u32);
+
+#[derive(Clone)]
+pub(crate) enum ToNode {
+    Start,
+    Timer(Life, NodeTimer),
+    Lease(ServerId, ToGrantor),
+    /// With the incarnation that opened the link.
+    Feed(ServerId, Incarnation, ToFeeder),
+    FeedLinkClosed(ServerId),
+    Gossip(NodeId, Gossip),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum NodeTimer {
+    Learn(Position),
+    ReadIndex(Position),
+    /// The moment that the grantor asked to be woken at.
+    Vouch,
+    Gossip,
+    Survey,
+}
+
+#[derive(Clone)]
+pub(crate) enum ToServer {
+    Start,
+    Timer(Life, CacheTimer),
+    Reply(NodeId, LeaseReply),
+    LeaseLinkClosed(NodeId),
+    Range(NodeId, TrueRange),
+    Snapshot(Snapshot),
+    Compacted(NodeId),
+    FeedLinkClosed(NodeId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum CacheTimer {
+    Load,
+    Round,
+    Dialed(NodeId),
+    /// The applying thread publishes the new state. A pause of the other thread does not stop it.
+    Publish,
+    /// The other thread hears of that.
+    Published,
+    /// A pause between two effects is over.
+    Resume,
+    Stop,
+    Exit,
+}
+
+/// A range, and the entry that it really leads to.
+#[derive(Clone)]
+pub(crate) struct TrueRange {
+    pub(crate) range: Range,
+    pub(crate) end: Rc<Entry>,
+}
+
+/// The whole state after an entry.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub(crate) entry: Rc<Entry>,
+    pub(crate) bytes: Bytes,
+}
+
+/// An entry that changes no grant.
+#[derive(Clone)]
+pub(crate) enum Proposal {
+    /// N4: a node that has started asks for a read index.
+    ReadIndex(NodeId, Life),
+    /// These nodes become the roster, and the old one's stay as learners (R3).
+    Roster(Nodes),
+    /// R1: this entry is in force.
+    Settle(Rc<Entry>),
+    /// Those that have left the roster stop being learners.
+    Retire,
+}

@@ -1,0 +1,143 @@
+//! The five promises, held against the truth that no party can see.
+//!
+//! Of durability the simulation can say little, since its consensus is given: only that nothing is
+//! acknowledged before a majority holds it.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use inforce_protocol::node::Collector;
+use inforce_protocol::{Incarnation, Position, Vouch};
+
+use crate::clock::Time;
+use crate::log::{Entry, Log};
+use crate::party::{NodeId, ServerId};
+
+/// A broken promise.
+#[derive(Debug, thiserror::Error)]
+pub enum Violation {
+    /// An acknowledged change is on a majority.
+    #[error("promise 1 is broken: {0}")]
+    NotOnMajority(String),
+    /// A check that starts after a change is acknowledged reflects it, or is refused.
+    #[error("promise 2 is broken: {0}")]
+    Stale(String),
+    /// Each cache exposes a prefix of the log.
+    #[error("promise 3 is broken: {0}")]
+    NotAPrefix(String),
+    /// A cache that cannot prove that it is current refuses.
+    #[error("promise 4 is broken: {0}")]
+    Unproven(String),
+    /// No cache delays a write by more than one lease.
+    #[error("promise 5 is broken: {0}")]
+    Overdue(String),
+    /// The faults are over, and the cluster has not done what it should by itself.
+    #[error("no progress: {0}")]
+    Stuck(String),
+    /// The message has been printed already.
+    #[error("the run panicked")]
+    Panic,
+}
+
+/// Returns a [`Violation`] of the given kind, with a message, unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $kind:ident, $($message:tt)+) => {
+        if !$holds {
+            return Err($crate::Violation::$kind(format!($($message)+)));
+        }
+    };
+}
+pub(crate) use require;
+
+pub(crate) type Verdict = Result<(), Violation>;
+
+/// A lease as it really was granted.
+pub(crate) struct Lease {
+    pub(crate) node: NodeId,
+    pub(crate) floor: Rc<Entry>,
+    pub(crate) expiry: Time,
+}
+
+/// Watches what the parties say and do.
+#[derive(Default)]
+pub(crate) struct Judge {
+    /// The last entry that any node could have acknowledged.
+    pub(crate) acknowledged: Rc<Entry>,
+    /// Hears each vouch as it is made, and so acknowledges sooner than the luckiest node could.
+    eavesdropper: Collector,
+    /// The most that each node has ever applied.
+    held: [Position; NodeId::COUNT],
+    leases: BTreeMap<Incarnation, Vec<Lease>>,
+}
+
+impl Judge {
+    pub(crate) fn applied(&mut self, node: NodeId, position: Position) {
+        self.held[node.0] = self.held[node.0].max(position);
+    }
+
+    pub(crate) fn has_held_more(&self, node: NodeId, position: Position) -> bool {
+        self.held[node.0] > position
+    }
+
+    pub(crate) fn granted(&mut self, now: Time, to: Incarnation, lease: Lease) {
+        let leases = self.leases.entry(to).or_default();
+        leases.retain(|lease| now < lease.expiry);
+        leases.push(lease);
+    }
+
+    pub(crate) fn vouched(&mut self, log: &Log, node: NodeId, vouch: Vouch) -> Verdict {
+        self.eavesdropper.hear(node.name(), vouch);
+        let in_force = self.eavesdropper.in_force(&log.last().head.history, &log.last().rosters);
+        self.acknowledge(log, in_force.position)
+    }
+
+    /// Promise 1: somebody has found `position` to be in force.
+    pub(crate) fn acknowledge(&mut self, log: &Log, position: Position) -> Verdict {
+        if position > self.acknowledged.position() {
+            // The first roster replaces none, so it answers for its own entry.
+            let roster = &log.at(position.previous().max(Position(1))).roster;
+            let holders = roster.iter().filter(|node| self.held[node.0] >= position).count();
+            require!(
+                holders > roster.len() / 2,
+                NotOnMajority,
+                "{position} is acknowledged, and only {holders} of {roster:?} have had it"
+            );
+            self.acknowledged = Rc::clone(log.at(position));
+        }
+        Ok(())
+    }
+
+    /// Promise 4: a deadline that lasts `until` rests on a majority's leases, which last as long.
+    pub(crate) fn backs(&self, holder: Incarnation, state: &Entry, until: Time) -> bool {
+        let leases = self.leases.get(&holder).map_or(&[][..], Vec::as_slice);
+        let backing = |node: &&NodeId| {
+            leases.iter().any(|lease| {
+                // Each of the two clocks rounds to a nanosecond.
+                let lasts = until <= lease.expiry + Duration::from_nanos(2);
+                lease.node == **node && lasts && state.reflects(&lease.floor)
+            })
+        };
+        state.roster.iter().filter(backing).count() > state.roster.len() / 2
+    }
+
+    /// The log has been cut back, and with it what was acknowledged.
+    pub(crate) fn restored(&mut self, log: &Log) {
+        let end = log.last().position();
+        self.acknowledged = Rc::clone(log.at(self.acknowledged.position().min(end)));
+        self.eavesdropper = Collector::default();
+        self.held = self.held.map(|held| held.min(end));
+    }
+}
+
+/// Promise 2: `server` answers from `state`, in a check that began once `required` was acknowledged.
+pub(crate) fn fresh(server: ServerId, state: &Entry, required: &Entry) -> Verdict {
+    require!(
+        state.reflects(required),
+        Stale,
+        "{server} answers from {}, which lacks the acknowledged change at {}",
+        state.position(),
+        required.position()
+    );
+    Ok(())
+}

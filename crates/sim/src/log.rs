@@ -1,0 +1,119 @@
+//! Consensus, reduced to what the lease protocol relies on: one committed sequence of entries.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inforce_protocol::{Author, Head, Membership, NodeAddress, Position, Rosters};
+
+use crate::event::Snapshot;
+use crate::party::{Nodes, roster_of};
+use crate::store::Answers;
+
+/// A committed entry, and the truth about the state after it.
+#[derive(Clone, Default)]
+pub(crate) struct Entry {
+    pub(crate) head: Head,
+    pub(crate) rosters: Rosters,
+    /// The roster and the learners.
+    pub(crate) members: Nodes,
+    pub(crate) roster: Nodes,
+    pub(crate) command: Option<Bytes>,
+    pub(crate) answers: Answers,
+    /// Whether it was written after the cluster was restored, which happens at most once. This is
+    /// how the judge tells histories apart without the hashes that are under test.
+    after_restore: bool,
+}
+
+impl Entry {
+    pub(crate) fn position(&self) -> Position {
+        self.head.history.position()
+    }
+
+    /// Whether the state after this entry reflects `other`, which is in the present log.
+    pub(crate) fn reflects(&self, other: &Self) -> bool {
+        self.position() >= other.position() && self.after_restore >= other.after_restore
+    }
+}
+
+/// The committed entries, from the empty state at position zero.
+pub(crate) struct Log {
+    entries: Vec<Rc<Entry>>,
+    /// What nodes have saved. A node may start from any of them: its own, an old one, or a peer's.
+    pub(crate) snapshots: Vec<Snapshot>,
+    term: u64,
+    life: u64,
+    restored: bool,
+}
+
+impl Log {
+    /// A log whose first entry names `roster`.
+    pub(crate) fn new(roster: &Nodes) -> Self {
+        let entries = vec![Rc::default()];
+        let mut log = Self { entries, snapshots: Vec::new(), term: 0, life: 0, restored: false };
+        log.set_members(roster.clone(), roster.clone());
+        log
+    }
+
+    pub(crate) fn last(&self) -> &Rc<Entry> {
+        self.entries.last().expect("position zero is never dropped")
+    }
+
+    pub(crate) fn at(&self, position: Position) -> &Rc<Entry> {
+        &self.entries[position.0 as usize]
+    }
+
+    /// A leader in its `life` takes over.
+    pub(crate) fn elect(&mut self, life: u64) {
+        (self.term, self.life) = (self.term + 1, life);
+        self.append(Author::Consensus { term: self.term, content: &[] }, |_| {});
+    }
+
+    pub(crate) fn write(&mut self, command: Bytes, answers: Answers) {
+        self.append(self.leader(), |it| (it.command, it.answers) = (Some(command), answers));
+    }
+
+    pub(crate) fn barrier(&mut self) {
+        self.append(self.leader(), |_| {});
+    }
+
+    /// R1: records that `entry` is in force, unless a restore has dropped it.
+    pub(crate) fn settle(&mut self, entry: &Rc<Entry>) {
+        if self.entries.get(entry.position().0 as usize).is_some_and(|it| Rc::ptr_eq(it, entry)) {
+            self.append(self.leader(), |it| it.rosters.settle(entry.position()));
+        }
+    }
+
+    pub(crate) fn set_members(&mut self, members: Nodes, roster: Nodes) {
+        let content = format!("{members:?} {roster:?}");
+        let author = Author::Consensus { term: self.term, content: content.as_bytes() };
+        self.append(author, |entry| {
+            entry.rosters.change(entry.position(), roster_of(&roster));
+            let nodes = members.iter().map(|node| node.name());
+            entry.head.membership = Arc::new(Membership {
+                nodes: nodes.map(|name| NodeAddress { name, address: String::new() }).collect(),
+                roster: roster_of(&roster),
+            });
+            (entry.members, entry.roster) = (members, roster);
+        });
+    }
+
+    /// Goes back to `position`. Terms then repeat, as they do after a real restore.
+    pub(crate) fn restore(&mut self, position: Position, term: u64) {
+        self.entries.truncate(position.0 as usize + 1);
+        self.snapshots.retain(|snapshot| snapshot.entry.position() <= position);
+        (self.term, self.restored) = (term, true);
+    }
+
+    fn leader(&self) -> Author<'static> {
+        Author::Leader { term: self.term, life: self.life }
+    }
+
+    fn append(&mut self, author: Author<'_>, fill: impl FnOnce(&mut Entry)) {
+        let mut entry = Entry::clone(self.last());
+        (entry.command, entry.after_restore) = (None, self.restored);
+        entry.head.history.append(author);
+        fill(&mut entry);
+        self.entries.push(Rc::new(entry));
+    }
+}

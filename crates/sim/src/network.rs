@@ -1,0 +1,58 @@
+//! Links that are usually in order and quick, and sometimes neither.
+
+use crate::clock::Time;
+use crate::party::Party;
+
+/// Two parties talk over two links, and a fault may strike only one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Lane {
+    /// Leases, and what nodes tell each other.
+    Control,
+    Feed,
+}
+
+/// What becomes of a message that is sent into a cut.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Cut {
+    #[default]
+    Drops,
+    /// It arrives once the cut has healed, as TCP would have it.
+    Holds,
+}
+
+/// One direction of one link.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wire {
+    last_arrival: Time,
+    cut: Cut,
+    cut_until: Time,
+}
+
+/// Every wire.
+#[derive(Default)]
+pub(crate) struct Network([[[Wire; 2]; Party::COUNT]; Party::COUNT]);
+
+impl Network {
+    pub(crate) fn wire(&mut self, from: Party, to: Party, lane: Lane) -> &mut Wire {
+        &mut self.0[from.index()][to.index()][lane as usize]
+    }
+}
+
+impl Wire {
+    pub(crate) fn cut(&mut self, cut: Cut, until: Time) {
+        (self.cut, self.cut_until) = (cut, until.max(self.cut_until));
+    }
+
+    pub(crate) fn is_cut(&self, now: Time) -> bool {
+        now < self.cut_until
+    }
+
+    /// When a message that is sent now arrives, behind those before it, if it does.
+    pub(crate) fn carry(&mut self, now: Time, latency: Time) -> Option<Time> {
+        if self.is_cut(now) && matches!(self.cut, Cut::Drops) {
+            return None;
+        }
+        self.last_arrival = self.last_arrival.max(now.max(self.cut_until) + latency);
+        Some(self.last_arrival)
+    }
+}

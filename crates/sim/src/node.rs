@@ -1,0 +1,89 @@
+//! A machine that may run a node: its clock, its starts and its crashes.
+
+mod feed;
+mod process;
+
+use inforce_protocol::Position;
+use process::Process;
+
+use crate::clock::{Clock, Time};
+use crate::dice::Dice;
+use crate::env::Env;
+use crate::event::{Life, NodeTimer, ToNode, ToServer};
+use crate::judge::Verdict;
+use crate::party::NodeId;
+use crate::store::Model;
+
+pub(crate) struct Node<M: Model> {
+    id: NodeId,
+    clock: Clock,
+    pub(crate) paused_until: Time,
+    /// Until then it learns of no commit, as if consensus had lost touch with it.
+    pub(crate) stalled_until: Time,
+    life: Life,
+    process: Option<Process<M::Ledger>>,
+}
+
+impl<M: Model> Node<M> {
+    pub(crate) fn new(id: NodeId, dice: &mut Dice) -> Self {
+        Self {
+            id,
+            clock: Clock::of_node(dice),
+            paused_until: Time::ZERO,
+            stalled_until: Time::ZERO,
+            life: Life::default(),
+            process: None,
+        }
+    }
+
+    /// Its present life, if it is running.
+    pub(crate) fn life(&self) -> Option<Life> {
+        self.process.as_ref().map(|_| self.life)
+    }
+
+    /// What it would acknowledge.
+    pub(crate) fn in_force(&self) -> Position {
+        self.process.as_ref().map_or(Position::ZERO, Process::in_force)
+    }
+
+    /// Whether it has ended the silence that follows a start (N4).
+    pub(crate) fn is_vouching(&self, now: Time) -> bool {
+        self.process.as_ref().is_some_and(|process| process.is_vouching(now))
+    }
+
+    pub(crate) fn crash(&mut self) {
+        (self.process, self.paused_until) = (None, Time::ZERO);
+    }
+
+    pub(crate) fn handle(&mut self, env: &mut Env, event: ToNode) -> Verdict {
+        let Some(process) = &mut self.process else {
+            self.handle_while_down(env, &event);
+            return Ok(());
+        };
+        match event {
+            ToNode::Start => Ok(()),
+            ToNode::Timer(life, _) if life != self.life => Ok(()),
+            ToNode::Timer(_, NodeTimer::Learn(_)) if env.now < self.stalled_until => Ok(()),
+            ToNode::Timer(_, timer) => process.timer(env, timer),
+            ToNode::Lease(from, message) => process.lease(env, from, message),
+            ToNode::Feed(from, incarnation, message) => process.follower(env, from, incarnation, message),
+            ToNode::FeedLinkClosed(from) => {
+                process.feed.unfollow(from);
+                Ok(())
+            }
+            ToNode::Gossip(from, gossip) => process.gossip(env, from, gossip),
+        }
+    }
+
+    fn handle_while_down(&mut self, env: &mut Env, event: &ToNode) {
+        match *event {
+            ToNode::Start => {
+                self.life.0 += 1;
+                self.process = Some(Process::start(env, self.id, self.life, self.clock));
+            }
+            ToNode::Lease(to, _) => env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id)),
+            ToNode::Feed(to, ..) => env.refuse_feed(self.id, to),
+            ToNode::Timer(..) | ToNode::FeedLinkClosed(_) | ToNode::Gossip(..) => {}
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! One life of a node: a model of the driver around the production grantor and collector.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use inforce_protocol::node::{Collector, Grantor};
+use inforce_protocol::{
+    Gossip, Incarnation, LeaseRequest, MAX_LEASE, Moment, Position, Report, ToFeeder, ToGrantor,
+};
+
+use super::feed::Feed;
+use crate::clock::{Clock, Time, ms};
+use crate::env::Env;
+use crate::event::{Event, Life, NodeTimer, Proposal, Snapshot, ToNode, ToServer, TrueRange};
+use crate::judge::{Lease, Verdict, require};
+use crate::log::Entry;
+use crate::party::{NodeId, Party, ServerId};
+use crate::store::Ledger;
+use crate::tally::Count;
+
+const SURVEY_EVERY: Duration = ms(25);
+
+/// After this long a node repeats its vouch and looks for commits, in case either was missed.
+const HEARTBEAT: Duration = ms(200);
+
+/// A node this far behind a peer's snapshot may take that instead of the entries.
+const FAR_BEHIND: u64 = 8;
+
+pub(super) struct Process<L> {
+    id: NodeId,
+    life: Life,
+    clock: Clock,
+    applied: Rc<Entry>,
+    ledger: L,
+    pub(super) feed: Feed,
+    grantor: Grantor,
+    collector: Collector,
+    in_force: Position,
+    /// What the other nodes are to be told next.
+    news: Gossip,
+    gossip_due: bool,
+    wake_at: Option<Moment>,
+    next_heartbeat: Time,
+    /// What it has applied and not yet vouched for, and when. Promise 5 is judged by this.
+    unvouched: VecDeque<(Moment, Position)>,
+}
+
+impl<L: Ledger> Process<L> {
+    /// Starts from any disk at all: empty, old or fresh.
+    pub(super) fn start(env: &mut Env, id: NodeId, life: Life, clock: Clock) -> Self {
+        let disk = env.log.snapshots.get(env.dice.within(0..env.log.snapshots.len() + 1)).cloned();
+        let applied = disk.as_ref().map_or(env.log.at(Position::ZERO), |disk| &disk.entry).clone();
+        let mut process = Self {
+            id,
+            life,
+            clock,
+            ledger: L::restore(disk.as_ref().map(|disk| &*disk.bytes)),
+            feed: Feed::new(env, id, applied.position()),
+            applied,
+            grantor: Grantor::new(clock.read(env.now)),
+            collector: Collector::default(),
+            in_force: Position::ZERO,
+            news: Gossip::default(),
+            gossip_due: false,
+            wake_at: None,
+            next_heartbeat: env.now,
+            unvouched: VecDeque::new(),
+        };
+        if env.judge.has_held_more(id, process.applied.position()) {
+            env.tally.count(Count::OldDisks);
+        }
+        process.advance(env);
+        process.set_timer(env, Duration::ZERO, NodeTimer::Vouch);
+        let (survey, barrier) = (env.lag(), env.lag());
+        process.set_timer(env, survey, NodeTimer::Survey);
+        env.after(barrier, Event::Commit(Proposal::ReadIndex(id, life)));
+        process
+    }
+
+    pub(super) fn in_force(&self) -> Position {
+        self.in_force
+    }
+
+    pub(super) fn is_vouching(&self, now: Time) -> bool {
+        self.grantor.is_vouching(self.clock.read(now))
+    }
+
+    pub(super) fn timer(&mut self, env: &mut Env, timer: NodeTimer) -> Verdict {
+        match timer {
+            NodeTimer::Learn(upto) => self.learn(env, upto)?,
+            NodeTimer::ReadIndex(position) => self.grantor.confirm_read_index(position),
+            NodeTimer::Vouch => self.wake_at = None,
+            NodeTimer::Gossip => self.spread_news(env),
+            // No vouch follows, so that polling cannot hide a wake-up that was never asked for.
+            NodeTimer::Survey => return self.survey(env),
+        }
+        self.vouch(env)
+    }
+
+    pub(super) fn lease(&mut self, env: &mut Env, from: ServerId, message: ToGrantor) -> Verdict {
+        match message {
+            ToGrantor::Request(request) => self.grant(env, from, request),
+            ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
+        }
+        self.vouch(env)
+    }
+
+    pub(super) fn follower(
+        &mut self,
+        env: &mut Env,
+        from: ServerId,
+        incarnation: Incarnation,
+        message: ToFeeder,
+    ) -> Verdict {
+        match message {
+            _ if !self.grantor.is_granting() => env.refuse_feed(self.id, from),
+            ToFeeder::Load => {
+                self.feed.unfollow(from);
+                let entry = Rc::clone(&self.applied);
+                let snapshot = Snapshot { entry, bytes: self.ledger.snapshot() };
+                env.tell_server(self.id, from, ToServer::Snapshot(snapshot));
+            }
+            ToFeeder::Follow { incarnation, applied } => {
+                self.report(env, Report::Applied(incarnation, applied));
+                self.feed.follow(env, from, applied.position);
+            }
+            ToFeeder::Applied(mark) => self.report(env, Report::Applied(incarnation, mark)),
+        }
+        self.vouch(env)
+    }
+
+    pub(super) fn gossip(&mut self, env: &mut Env, from: NodeId, gossip: Gossip) -> Verdict {
+        if !self.applied.members.contains(&from) {
+            return Ok(());
+        }
+        let now = self.clock.read(env.now);
+        gossip.reports.into_iter().for_each(|report| self.grantor.report(now, report));
+        if gossip.vouch.position() > self.collector.vouched_by(&from.name()) {
+            self.collector.hear(from.name(), gossip.vouch);
+            self.collect(env)?;
+        }
+        self.vouch(env)
+    }
+
+    fn grant(&mut self, env: &mut Env, to: ServerId, request: LeaseRequest) {
+        let now = self.clock.read(env.now);
+        let reply = self.grantor.request(now, to.name(), request);
+        if let Ok(floor) = reply.floor {
+            env.tally.count(Count::Leases);
+            let floor = Rc::clone(env.log.at(floor.position));
+            let expiry = self.clock.reaches(now + request.length.get());
+            env.judge.granted(env.now, request.incarnation, Lease { node: self.id, floor, expiry });
+        }
+        env.tell_server(self.id, to, ToServer::Reply(self.id, reply));
+    }
+
+    fn report(&mut self, env: &mut Env, report: Report) {
+        self.grantor.report(self.clock.read(env.now), report);
+        self.news.reports.push(report);
+        self.gossip_soon(env);
+    }
+
+    /// Applies the log up to `upto` as one range, or takes a peer's snapshot instead.
+    fn learn(&mut self, env: &mut Env, upto: Position) -> Verdict {
+        let from = self.applied.position();
+        let far_ahead = |it: &&Snapshot| it.entry.position().0 > from.0 + FAR_BEHIND;
+        if let Some(snapshot) = env.log.snapshots.last().filter(far_ahead).cloned()
+            && env.dice.chance(0.5)
+        {
+            env.tally.count(Count::SnapshotsInstalled);
+            (self.applied, self.ledger) = (snapshot.entry, L::restore(Some(&snapshot.bytes)));
+            self.feed.restart(env, self.applied.position());
+            let lag = env.lag();
+            self.set_timer(env, lag, NodeTimer::Learn(upto));
+        } else if upto > from {
+            self.apply(env, upto);
+        }
+        self.advance(env);
+        self.collect(env)
+    }
+
+    fn apply(&mut self, env: &mut Env, upto: Position) {
+        let positions = (self.applied.position().0 + 1..=upto.0).map(Position);
+        let delta = self.ledger.apply(positions.map(|at| (at, env.log.at(at).command.as_deref())));
+        let end = Rc::clone(env.log.at(upto));
+        let range = end.head.range_since(&self.applied.head, delta);
+        self.applied = Rc::clone(&end);
+        if env.dice.chance(0.03) {
+            env.log.snapshots.push(Snapshot { entry: Rc::clone(&end), bytes: self.ledger.save() });
+        }
+        self.feed.push(env, TrueRange { range, end });
+    }
+
+    fn advance(&mut self, env: &mut Env) {
+        let (now, position) = (self.clock.read(env.now), self.applied.position());
+        self.grantor.advance(now, self.applied.head.history.clone());
+        self.unvouched.push_back((now, position));
+        env.judge.applied(self.id, position);
+    }
+
+    fn vouch(&mut self, env: &mut Env) -> Verdict {
+        let now = self.clock.read(env.now);
+        if let Some(vouch) = self.grantor.vouch(now) {
+            env.note(format_args!("    {} vouches for {}", self.id, vouch.position()));
+            env.tally.count(Count::Vouches);
+            env.judge.vouched(&env.log, self.id, vouch)?;
+            self.collector.hear(self.id.name(), vouch);
+            self.collect(env)?;
+            self.news.vouch = vouch;
+            self.gossip_soon(env);
+        }
+        if let Some(due) = self.grantor.next_vouch_by_time(now)
+            && self.wake_at.is_none_or(|planned| due < planned)
+        {
+            self.wake_at = Some(due);
+            self.set_timer(env, self.clock.reaches(due) - env.now, NodeTimer::Vouch);
+        }
+        Ok(())
+    }
+
+    fn collect(&mut self, env: &mut Env) -> Verdict {
+        let Entry { head, rosters, .. } = &*self.applied;
+        self.in_force = self.collector.in_force(&head.history, rosters).position;
+        env.judge.acknowledge(&env.log, self.in_force)
+    }
+
+    fn survey(&mut self, env: &mut Env) -> Verdict {
+        let now = self.clock.read(env.now);
+        self.grantor.survey(now);
+        self.set_timer(env, SURVEY_EVERY, NodeTimer::Survey);
+        if env.now >= self.next_heartbeat {
+            self.next_heartbeat = env.now + HEARTBEAT;
+            self.heartbeat(env);
+        }
+        self.check_bound(now)
+    }
+
+    fn heartbeat(&mut self, env: &mut Env) {
+        self.spread_news(env);
+        let last = env.log.last();
+        if last.members.contains(&self.id) && last.position() > self.applied.position() {
+            let (upto, lag) = (last.position(), env.lag());
+            self.set_timer(env, lag, NodeTimer::Learn(upto));
+        }
+        if self.applied.rosters.unsettled().is_some_and(|change| change <= self.in_force) {
+            let (entry, lag) = (Rc::clone(env.log.at(self.in_force)), env.lag());
+            env.after(lag, Event::Commit(Proposal::Settle(entry)));
+        }
+    }
+
+    /// Promise 5: whatever the caches do, it vouches within `MAX_LEASE` of applying an entry.
+    fn check_bound(&mut self, now: Moment) -> Verdict {
+        let vouched = self.news.vouch.position();
+        while self.unvouched.pop_front_if(|(_, position)| *position <= vouched).is_some() {}
+        // After a pause, the wake-up that it asked for may be next in line.
+        let about_to_wake = self.wake_at.is_some_and(|due| due <= now);
+        if let Some(&(applied_at, position)) = self.unvouched.front().filter(|_| !about_to_wake) {
+            let waited = now.since(applied_at);
+            require!(
+                waited <= MAX_LEASE,
+                Overdue,
+                "{} applied {position} {waited:?} ago, and has vouched only for {vouched}",
+                self.id
+            );
+        }
+        Ok(())
+    }
+
+    fn gossip_soon(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.gossip_due, true) {
+            let delay = env.latency();
+            self.set_timer(env, delay, NodeTimer::Gossip);
+        }
+    }
+
+    fn spread_news(&mut self, env: &mut Env) {
+        let last = Rc::clone(env.log.last());
+        for &peer in self.applied.members.union(&last.members).filter(|&&peer| peer != self.id) {
+            env.tell_node(Party::Node(self.id), peer, ToNode::Gossip(self.id, self.news.clone()));
+        }
+        self.news.reports.clear();
+        self.gossip_due = false;
+    }
+
+    fn set_timer(&self, env: &mut Env, delay: Duration, timer: NodeTimer) {
+        env.after(delay, Event::Node(self.id, ToNode::Timer(self.life, timer)));
+    }
+}

@@ -1,0 +1,132 @@
+//! What a seed decides before its run begins.
+//!
+//! Each run leaves some faults out altogether and overdoes others. A fixed mixture would keep the
+//! cluster too broken to reach the states in which the rare races lie.
+
+use std::time::Duration;
+
+use inforce_protocol::LeaseLength;
+use strum::VariantArray;
+
+use crate::clock::ms;
+use crate::dice::Dice;
+use crate::party::ServerId;
+
+/// No fault outlasts this. It is longer than any lease, and than a node's silence after a start.
+pub(crate) const LONGEST_FAULT: Duration = ms(3_000);
+
+const LEASES_MS: [u64; 7] = [100, 250, 500, 500, 1_000, 2_000, 2_000];
+
+/// One run's cluster and faults.
+#[derive(Debug)]
+pub(crate) struct Plan {
+    pub(crate) nodes: usize,
+    /// One for each server.
+    pub(crate) leases: Vec<LeaseLength>,
+    /// How many ranges a feeder keeps.
+    pub(crate) window: usize,
+    pub(crate) storm: Duration,
+    pub(crate) weather: Weather,
+    /// What may strike, each as often as it is listed.
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) fault_gap: Duration,
+    /// Whether the cluster is put back to an older state during the storm (H1).
+    pub(crate) restored: bool,
+    /// Whether writes stop with the storm, so that recovery cannot lean on them.
+    pub(crate) recovers_idle: bool,
+    pub(crate) drill: Option<Drill>,
+}
+
+/// The conditions that hold everywhere. Times are upper limits, and the rest are probabilities.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weather {
+    pub(crate) write_gap: Duration,
+    pub(crate) latency: Duration,
+    /// For a node to learn of a commit, and for a cache to apply a range.
+    pub(crate) lag: Duration,
+    pub(crate) loss: f64,
+    pub(crate) duplication: f64,
+    /// That a message is held back while later ones overtake it.
+    pub(crate) straggling: f64,
+    /// That a cache is paused between two effects, or a worker inside a check.
+    pub(crate) pausing: f64,
+}
+
+/// A fault that strikes at one moment.
+#[derive(Clone, Copy, Debug, VariantArray)]
+pub(crate) enum Fault {
+    CutLink,
+    Isolate,
+    Partition,
+    CloseLink,
+    PauseNode,
+    PauseCache,
+    StallNode,
+    SlowCache,
+    CrashNode,
+    CrashCache,
+    StopCache,
+    PowerCut,
+    Election,
+    ChangeRoster,
+}
+
+/// One member misbehaves in an otherwise healthy cluster, which must work around it.
+#[derive(Clone, Copy, Debug, VariantArray)]
+pub(crate) enum Drill {
+    SilentCache,
+    SlowCache,
+    FlappingCache,
+    DeafCache,
+    LaggingFeeder,
+}
+
+impl Plan {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let servers = dice.within(1..ServerId::MAX_COUNT + 1);
+        let (usual, mixed) = (dice.pick(&LEASES_MS), dice.chance(0.3));
+        let leases = (0..servers).map(|_| if mixed { dice.pick(&LEASES_MS) } else { usual });
+        let leases = leases.map(|it| ms(it).try_into().expect("a lease's length")).collect();
+        let mut faults = vec![Fault::Election];
+        for &fault in Fault::VARIANTS {
+            faults.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 1, 4])));
+        }
+        Self {
+            nodes: dice.pick(&[3, 3, 5]),
+            leases,
+            window: dice.pick(&[8, 32, 1_000]),
+            storm: ms(4_000) + dice.up_to(ms(6_000)),
+            weather: Weather::draw(dice),
+            faults,
+            fault_gap: ms(dice.pick(&[200, 600, 2_000])),
+            restored: dice.chance(0.1),
+            recovers_idle: dice.chance(0.5),
+            // A cache is judged against its peers, so a drill needs some.
+            drill: (servers > 1 && dice.chance(0.2)).then(|| dice.pick(Drill::VARIANTS)),
+        }
+    }
+}
+
+impl Weather {
+    pub(crate) const CALM: Self = Self {
+        write_gap: ms(200),
+        latency: ms(1),
+        lag: ms(2),
+        loss: 0.0,
+        duplication: 0.0,
+        straggling: 0.0,
+        pausing: 0.0,
+    };
+
+    fn draw(dice: &mut Dice) -> Self {
+        Self {
+            write_gap: ms(dice.pick(&[60, 200, 200, 1_500])),
+            latency: ms(dice.pick(&[1, 1, 10, 60])),
+            lag: ms(dice.pick(&[2, 2, 30, 300])),
+            loss: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+            duplication: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+            straggling: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+            pausing: dice.pick(&[0.0, 0.0, 0.002, 0.02]),
+        }
+    }
+}

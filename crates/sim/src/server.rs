@@ -1,0 +1,169 @@
+//! A server: a cache that starts, loads, stops and crashes, and the regions that it leaves behind.
+
+mod process;
+mod region;
+mod worker;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use inforce_protocol::{Incarnation, LeaseLength, Moment, ToFeeder, ToGrantor};
+use process::{Ending, Process};
+use region::Region;
+use worker::Worker;
+
+use crate::clock::{Clock, Time, ms};
+use crate::dice::Dice;
+use crate::env::Env;
+use crate::event::{CacheTimer, Event, Life, Snapshot, ToNode, ToServer};
+use crate::judge::{self, Verdict};
+use crate::log::Entry;
+use crate::party::{NodeId, Party, ServerId};
+use crate::store::Model;
+use crate::tally::Count;
+
+/// How long a loading cache waits for one node's snapshot before it asks another.
+const LOAD_PATIENCE: Duration = ms(300);
+
+/// What outlasts any one process on a server.
+pub(crate) struct Host {
+    id: ServerId,
+    clock: Clock,
+    pub(crate) lease: LeaseLength,
+    pub(crate) paused_until: Time,
+    /// Until the first time, each range takes the second to apply.
+    pub(crate) slow: (Time, Duration),
+    life: Life,
+    /// Workers may go on reading a region after its writer has died. The last is the current one.
+    regions: Vec<Rc<Region>>,
+    checkpoints: Vec<Snapshot>,
+}
+
+enum Cache<M: Model> {
+    Down,
+    Loading,
+    Running(Box<Process<M::Index>>),
+}
+
+pub(crate) struct Server<M: Model> {
+    pub(crate) host: Host,
+    cache: Cache<M>,
+    worker: Worker,
+}
+
+impl<M: Model> Server<M> {
+    pub(crate) fn new(id: ServerId, lease: LeaseLength, dice: &mut Dice) -> Self {
+        let host = Host {
+            id,
+            clock: Clock::of_cache(dice),
+            lease,
+            paused_until: Time::ZERO,
+            slow: Default::default(),
+            life: Life::default(),
+            regions: Vec::new(),
+            checkpoints: Vec::new(),
+        };
+        Self { host, cache: Cache::Down, worker: Worker::Idle }
+    }
+
+    pub(crate) fn feeder(&self) -> Option<NodeId> {
+        let Cache::Running(process) = &self.cache else { return None };
+        process.feeder()
+    }
+
+    /// Kills the cache. Its region stays as it is, deadline and all.
+    pub(crate) fn crash(&mut self) {
+        (self.cache, self.host.paused_until) = (Cache::Down, Time::ZERO);
+        self.host.life.0 += 1;
+    }
+
+    pub(crate) fn run_worker(&mut self, env: &mut Env) -> Verdict {
+        self.worker.run(env, &self.host)
+    }
+
+    pub(crate) fn handle(&mut self, env: &mut Env, event: ToServer) -> Verdict {
+        match (&mut self.cache, event) {
+            (_, ToServer::Timer(life, _)) if life != self.host.life => {}
+            (Cache::Down, ToServer::Start) => self.start(env)?,
+            (Cache::Loading, ToServer::Timer(_, CacheTimer::Load)) => self.load(env),
+            (Cache::Loading, ToServer::Snapshot(snapshot)) => self.follow(env, &snapshot)?,
+            (Cache::Down | Cache::Loading, _) => {}
+            (Cache::Running(process), event) => match process.handle(env, &mut self.host, event)? {
+                Some(Ending::Exit) => {
+                    self.crash();
+                    self.host.start_after(env, Duration::ZERO);
+                }
+                Some(Ending::Reload) => {
+                    self.crash();
+                    self.host.checkpoints.clear();
+                    self.load(env);
+                }
+                None => {}
+            },
+        }
+        Ok(())
+    }
+
+    /// Starts from any of its checkpoints, however old, or from none.
+    fn start(&mut self, env: &mut Env) -> Verdict {
+        if env.dice.chance(0.5) {
+            self.host.leave_for_predecessor(env);
+        }
+        let checkpoints = &self.host.checkpoints;
+        let Some(checkpoint) = checkpoints.get(env.dice.within(0..checkpoints.len() + 1)) else {
+            self.load(env);
+            return Ok(());
+        };
+        env.tally.count(Count::CheckpointsLoaded);
+        self.follow(env, &checkpoint.clone())
+    }
+
+    fn load(&mut self, env: &mut Env) {
+        self.cache = Cache::Loading;
+        let node = env.any_member();
+        self.host.tell(env, node, ToNode::Feed(self.host.id, Incarnation([0; 16]), ToFeeder::Load));
+        self.host.set_timer(env, LOAD_PATIENCE, CacheTimer::Load);
+    }
+
+    fn follow(&mut self, env: &mut Env, snapshot: &Snapshot) -> Verdict {
+        self.cache = Cache::Running(Box::new(Process::start(env, &mut self.host, snapshot)?));
+        Ok(())
+    }
+}
+
+impl Host {
+    /// The state that a check would be answered from now, if it would be.
+    pub(crate) fn answers_from(&self, now: Time) -> Option<Rc<Entry>> {
+        let region = self.regions.last().filter(|region| self.clock.read(now) < region.deadline());
+        region.map(|region| region.state())
+    }
+
+    /// Promise 2, for a check that began now in any region, without waiting for a worker to try.
+    pub(crate) fn check_fresh(&self, now: Time, required: &Entry) -> Verdict {
+        let now = self.clock.read(now);
+        let mut open = self.regions.iter().filter(|region| now < region.deadline());
+        open.try_for_each(|region| judge::fresh(self.id, &region.state(), required))
+    }
+
+    pub(crate) fn start_after(&self, env: &mut Env, delay: Duration) {
+        env.after(delay, Event::Server(self.id, ToServer::Start));
+    }
+
+    pub(crate) fn set_timer(&self, env: &mut Env, delay: Duration, timer: CacheTimer) {
+        env.after(delay, Event::Server(self.id, ToServer::Timer(self.life, timer)));
+    }
+
+    fn tell(&self, env: &mut Env, node: NodeId, message: ToNode) {
+        env.tell_node(Party::Server(self.id), node, message);
+    }
+
+    /// C5, on behalf of an incarnation that died.
+    fn leave_for_predecessor(&self, env: &mut Env) {
+        let Some(region) = self.regions.last() else { return };
+        env.tally.count(Count::PredecessorsClosed);
+        region.set_deadline(Moment::ZERO);
+        for node in env.log.last().members.clone() {
+            self.tell(env, node, ToNode::Lease(self.id, ToGrantor::Left(region.incarnation)));
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! One incarnation of a cache: a model of the driver around the production follower.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_protocol::cache::{Effect, Follower, Reload};
+use inforce_protocol::{Incarnation, Moment, Position, ToFeeder};
+
+use super::Host;
+use super::region::Region;
+use crate::clock::ms;
+use crate::env::Env;
+use crate::event::{CacheTimer, Snapshot, ToNode, ToServer, TrueRange};
+use crate::judge::{Verdict, Violation, require};
+use crate::log::Entry;
+use crate::network::Lane;
+use crate::party::{NodeId, Nodes, Party};
+use crate::store::Index;
+use crate::tally::Count;
+use crate::trace;
+
+const REDIAL_BACKOFF: Duration = ms(200);
+
+/// Leaving and changing roster are rare, so a pause in the midst of either is made likelier.
+const RARE_STEP_WEIGHT: f64 = 15.0;
+
+/// How a process ends, other than by a crash.
+pub(super) enum Ending {
+    Exit,
+    Reload,
+}
+
+pub(super) struct Process<I> {
+    follower: Follower,
+    index: I,
+    region: Rc<Region>,
+    /// The state before the region's. A deadline that was on its way may rest on that one (R2).
+    earlier: Rc<Entry>,
+    /// The nodes that have a lease link, or one on the way.
+    dialed: Nodes,
+    dialing: Nodes,
+    feeder: Option<NodeId>,
+    inbox: VecDeque<TrueRange>,
+    /// The true end of the range that the follower was last given.
+    incoming: Rc<Entry>,
+    /// Whether the follower has been given a range that it has not yet seen published.
+    busy: bool,
+    applying: Option<(Bytes, Position)>,
+    leaving: bool,
+}
+
+impl<I: Index> Process<I> {
+    pub(super) fn start(env: &mut Env, host: &mut Host, from: &Snapshot) -> Result<Self, Violation> {
+        // The first byte lets a trace say whose incarnation it is.
+        let name = u128::from(env.dice.word()) << 8 | host.id.0 as u128;
+        let (incarnation, entry) = (Incarnation(name.to_le_bytes()), &from.entry);
+        let now = host.clock.read(env.now);
+        let mut process = Self {
+            follower: Follower::new(now, incarnation, host.lease, entry.head.clone()),
+            index: I::load(&from.bytes, entry.position()),
+            region: Rc::new(Region::new(incarnation, Rc::clone(entry))),
+            earlier: Rc::clone(entry),
+            dialed: Nodes::new(),
+            dialing: Nodes::new(),
+            feeder: None,
+            inbox: VecDeque::new(),
+            incoming: Rc::clone(entry),
+            busy: false,
+            applying: None,
+            leaving: false,
+        };
+        process.check_state(env, host, entry)?;
+        host.regions.retain(|region| now < region.deadline());
+        host.regions.push(Rc::clone(&process.region));
+        process.dial_members(env, host);
+        host.set_timer(env, Duration::ZERO, CacheTimer::Round);
+        Ok(process)
+    }
+
+    pub(super) fn feeder(&self) -> Option<NodeId> {
+        self.feeder
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        env: &mut Env,
+        host: &mut Host,
+        event: ToServer,
+    ) -> Result<Option<Ending>, Violation> {
+        let now = host.clock.read(env.now);
+        match event {
+            ToServer::Timer(_, CacheTimer::Exit) => return Ok(Some(Ending::Exit)),
+            ToServer::Timer(_, CacheTimer::Publish) => return self.publish(env, host).map(|()| None),
+            ToServer::Timer(_, timer) => self.timer(env, host, now, timer),
+            ToServer::Reply(from, reply) => self.follower.lease_reply(now, from.name(), reply),
+            ToServer::LeaseLinkClosed(node) => {
+                self.follower.disconnected(node.name());
+                self.dial(env, host, node, REDIAL_BACKOFF);
+            }
+            ToServer::Range(from, range) if self.feeder == Some(from) => self.inbox.push_back(range),
+            ToServer::Range(from, _) => host.tell(env, from, ToNode::FeedLinkClosed(host.id)),
+            ToServer::Compacted(from) if self.feeder == Some(from) => {
+                self.follower.compacted(now, from.name());
+            }
+            ToServer::FeedLinkClosed(from) if self.feeder == Some(from) => {
+                self.follower.feed_lost(now);
+            }
+            _ => {}
+        }
+        self.work(env, host)
+    }
+
+    fn timer(&mut self, env: &mut Env, host: &Host, now: Moment, timer: CacheTimer) {
+        match timer {
+            CacheTimer::Round if !self.leaving => {
+                self.dial_members(env, host);
+                self.follower.tick(now);
+                let next = host.clock.reaches(self.follower.next_tick());
+                host.set_timer(env, next.saturating_sub(env.now).max(ms(1)), CacheTimer::Round);
+            }
+            CacheTimer::Dialed(node) => self.dialed(env, host, now, node),
+            CacheTimer::Published => {
+                self.busy = false;
+                self.follower.published();
+            }
+            CacheTimer::Stop => {
+                env.tally.count(Count::CachesLeft);
+                self.leaving = true;
+                self.follower.leave();
+                // It lingers, so that replies still on their way find it.
+                let linger = env.outage();
+                host.set_timer(env, linger, CacheTimer::Exit);
+            }
+            _ => {}
+        }
+    }
+
+    /// Carries out effects, and hands over waiting ranges, until it is done or paused.
+    fn work(&mut self, env: &mut Env, host: &mut Host) -> Result<Option<Ending>, Violation> {
+        loop {
+            let Some(effect) = self.follower.next_effect() else {
+                let Some(next) = self.inbox.pop_front_if(|_| !self.busy) else { return Ok(None) };
+                self.offer(env, host, next);
+                continue;
+            };
+            env.note(format_args!("    {} {}", host.id, trace::effect(&effect, host.clock)));
+            if let Some(ending) = self.perform(env, host, effect)? {
+                return Ok(Some(ending));
+            }
+            let rare = self.leaving || self.earlier.roster != self.region.state().roster;
+            if env.dice.chance(env.weather.pausing * if rare { RARE_STEP_WEIGHT } else { 1.0 }) {
+                env.tally.count(Count::PausesBetweenEffects);
+                let pause = env.outage();
+                host.paused_until = env.now + pause;
+                host.set_timer(env, pause, CacheTimer::Resume);
+                return Ok(None);
+            }
+        }
+    }
+
+    fn offer(&mut self, env: &mut Env, host: &Host, TrueRange { range, end }: TrueRange) {
+        let position = self.region.state().position();
+        let overlaps = range.span.after < position && position < range.span.upto;
+        env.tally.add(Count::OverlappingRanges, overlaps.into());
+        self.incoming = end;
+        self.follower.range(host.clock.read(env.now), range);
+    }
+
+    fn perform(
+        &mut self,
+        env: &mut Env,
+        host: &Host,
+        effect: Effect,
+    ) -> Result<Option<Ending>, Violation> {
+        match effect {
+            Effect::Apply { delta, position } => {
+                (self.busy, self.applying) = (true, Some((delta, position)));
+                let (slow_until, slowness) = host.slow;
+                let takes = if env.now < slow_until { slowness } else { env.lag() };
+                host.set_timer(env, takes, CacheTimer::Publish);
+            }
+            Effect::SetDeadline(deadline) => self.set_deadline(env, host, deadline)?,
+            Effect::Explain(_) => {}
+            Effect::Close => self.region.set_deadline(Moment::ZERO),
+            Effect::Tell(node, message) => {
+                host.tell(env, NodeId::of(node), ToNode::Lease(host.id, message));
+            }
+            Effect::Redial(node) => self.dial(env, host, NodeId::of(node), Duration::ZERO),
+            Effect::Follow(node, first) => {
+                self.feeder = Some(NodeId::of(node));
+                self.inbox.clear();
+                self.tell_feeder(env, host, first);
+            }
+            Effect::Report(report) => self.tell_feeder(env, host, report),
+            Effect::Reload(why) => {
+                env.tally.count(match why {
+                    Reload::Compacted => Count::ReloadsAfterCompaction,
+                    Reload::Foreign => Count::ReloadsAfterRestore,
+                });
+                return Ok(Some(Ending::Reload));
+            }
+        }
+        Ok(None)
+    }
+
+    fn set_deadline(&self, env: &Env, host: &Host, deadline: Moment) -> Verdict {
+        let (until, state) = (host.clock.reaches(deadline), self.region.state());
+        let backs = |state| env.judge.backs(self.region.incarnation, state, until);
+        require!(
+            until <= env.now || backs(&state) || backs(&self.earlier),
+            Unproven,
+            "{} will answer from {} until {until:?}, and no majority's leases allow that",
+            host.id,
+            state.position()
+        );
+        self.region.set_deadline(deadline);
+        Ok(())
+    }
+
+    fn publish(&mut self, env: &mut Env, host: &mut Host) -> Verdict {
+        let (delta, position) = self.applying.take().expect("a range is being applied");
+        let (before, after) = (self.region.state(), Rc::clone(&self.incoming));
+        require!(
+            position == after.position() && position > before.position(),
+            NotAPrefix,
+            "{} goes from {} to {position}, by a range that ends at {}",
+            host.id,
+            before.position(),
+            after.position()
+        );
+        self.index.apply(&delta, position);
+        self.check_state(env, host, &after)?;
+        self.region.publish(Rc::clone(&after));
+        self.earlier = before;
+        if env.dice.chance(0.03) {
+            host.checkpoints.push(Snapshot { entry: after, bytes: self.index.checkpoint() });
+        }
+        host.set_timer(env, Duration::ZERO, CacheTimer::Published);
+        Ok(())
+    }
+
+    /// Promise 3: the copy gives exactly the answers that the log gives up to `entry`.
+    fn check_state(&self, env: &mut Env, host: &Host, entry: &Entry) -> Verdict {
+        env.tally.count(Count::StatesCompared);
+        let wrong = self.index.answers() ^ entry.answers;
+        require!(
+            wrong == 0,
+            NotAPrefix,
+            "at {}, {} has the wrong answer to question {}",
+            entry.position(),
+            host.id,
+            wrong.trailing_zeros()
+        );
+        Ok(())
+    }
+
+    fn tell_feeder(&self, env: &mut Env, host: &Host, message: ToFeeder) {
+        if let Some(feeder) = self.feeder {
+            host.tell(env, feeder, ToNode::Feed(host.id, self.region.incarnation, message));
+        }
+    }
+
+    /// Dials the nodes that its state names, and those that its operator does: the present roster.
+    fn dial_members(&mut self, env: &mut Env, host: &Host) {
+        let (state, last) = (self.region.state(), Rc::clone(env.log.last()));
+        for &node in state.members.union(&last.roster) {
+            if self.dialed.insert(node) {
+                self.dial(env, host, node, Duration::ZERO);
+            }
+        }
+    }
+
+    fn dial(&mut self, env: &mut Env, host: &Host, node: NodeId, backoff: Duration) {
+        if self.dialing.insert(node) {
+            let handshake = env.latency();
+            host.set_timer(env, backoff + handshake, CacheTimer::Dialed(node));
+        }
+    }
+
+    /// A handshake needs both directions.
+    fn dialed(&mut self, env: &mut Env, host: &Host, now: Moment, node: NodeId) {
+        self.dialing.remove(&node);
+        let (here, there) = (Party::Server(host.id), Party::Node(node));
+        let mut is_cut = |from, to| env.network.wire(from, to, Lane::Control).is_cut(env.now);
+        if is_cut(here, there) || is_cut(there, here) {
+            self.dial(env, host, node, REDIAL_BACKOFF);
+        } else {
+            self.follower.connected(now, node.name());
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What runs have exercised. A batch in which any count is zero has proved too little.
+
+use std::fmt;
+use std::ops::AddAssign;
+
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+
+/// Something that happens in a run.
+#[derive(Clone, Copy, Debug, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub(crate) enum Count {
+    Seeds,
+    SimulatedSeconds,
+    Steps,
+    Writes,
+    Leases,
+    Vouches,
+    ChecksAnswered,
+    ChecksRefused,
+    ChecksRacingAChange,
+    ChecksRefusedWhileStale,
+    StatesCompared,
+    MessagesLost,
+    MessagesRepeated,
+    MessagesHeldBack,
+    LinksCut,
+    LinksClosed,
+    Partitions,
+    Pauses,
+    PausesBetweenEffects,
+    PausesInsideChecks,
+    NodeStalls,
+    NodeCrashes,
+    PowerCuts,
+    OldDisks,
+    SnapshotsInstalled,
+    Elections,
+    RosterChanges,
+    RosterChangesSettled,
+    CacheSlowdowns,
+    CacheCrashes,
+    CachesLeft,
+    PredecessorsClosed,
+    CheckpointsLoaded,
+    OverlappingRanges,
+    ReloadsAfterCompaction,
+    Restores,
+    ReloadsAfterRestore,
+    SilentCachesWaitedOut,
+    SlowCachesFencedAndReadmitted,
+    FlappingCachesFencedAndReadmitted,
+    DeafCachesFencedAndReadmitted,
+    LaggingFeedersLeft,
+}
+
+/// How often each thing happened.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Tally([u64; Count::COUNT]);
+
+impl Tally {
+    pub(crate) fn count(&mut self, what: Count) {
+        self.add(what, 1);
+    }
+
+    pub(crate) fn add(&mut self, what: Count, times: u64) {
+        self.0[what as usize] += times;
+    }
+
+    pub(crate) fn never_seen(&self) -> Vec<String> {
+        self.rows().filter(|&(_, times)| times == 0).map(|(what, _)| what).collect()
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (String, u64)> {
+        Count::VARIANTS.iter().map(|what| <&str>::from(what).replace('-', " ")).zip(self.0)
+    }
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self([0; Count::COUNT])
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, times)| *sum += times);
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.rows().try_for_each(|(what, times)| writeln!(f, "{times:>14}  {what}"))
+    }
+}

@@ -1,0 +1,103 @@
+//! Events and effects as lines that a person can follow.
+
+use std::fmt::{self, Display, Formatter};
+
+use inforce_protocol::cache::Effect;
+use inforce_protocol::{LeaseReply, Report, ToFeeder, ToGrantor};
+
+use crate::clock::Clock;
+use crate::event::{CacheTimer, Event, NodeTimer, Proposal, ToNode, ToServer};
+
+impl Event {
+    /// Whether it would only pad a trace. Whatever it leads to is shown all the same.
+    pub(crate) fn is_routine(&self) -> bool {
+        matches!(
+            self,
+            Self::Worker(_)
+                | Self::Node(_, ToNode::Timer(_, NodeTimer::Survey | NodeTimer::Gossip))
+                | Self::Server(_, ToServer::Timer(_, CacheTimer::Round))
+        )
+    }
+}
+
+impl Display for Event {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node, event) => write!(f, "{node} {event}"),
+            Self::Server(server, event) => write!(f, "{server} {event}"),
+            Self::Worker(server) => write!(f, "{server}'s worker runs"),
+            Self::Write => write!(f, "log: a write"),
+            Self::Commit(Proposal::ReadIndex(node, _)) => write!(f, "log: {node}'s read index"),
+            Self::Commit(Proposal::Roster(roster)) => write!(f, "log: the roster is {roster:?}"),
+            Self::Commit(Proposal::Settle(it)) => write!(f, "log: {} is in force", it.position()),
+            Self::Commit(Proposal::Retire) => write!(f, "log: the learners retire"),
+        }
+    }
+}
+
+impl Display for ToNode {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Start => write!(f, "is started"),
+            Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
+            Self::Lease(from, message) => write!(f, "<- {from}: {}", to_grantor(message)),
+            Self::Feed(from, _, message) => write!(f, "<- {from}: {}", to_feeder(message)),
+            Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
+            Self::Gossip(from, gossip) => {
+                write!(f, "<- {from}: vouches for {}", gossip.vouch.position())?;
+                gossip.reports.iter().try_for_each(|report| match report {
+                    Report::Applied(who, mark) => write!(f, ", s{} has {}", who.0[0], mark.position),
+                    Report::Left(who) => write!(f, ", s{} has left", who.0[0]),
+                })
+            }
+        }
+    }
+}
+
+impl Display for ToServer {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Start => write!(f, "is started"),
+            Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
+            Self::Reply(from, LeaseReply { id, floor, latest, .. }) => {
+                write!(f, "<- {from} (at {}): request {} ", latest.position, id.0)?;
+                match floor {
+                    Ok(floor) => write!(f, "is granted with floor {}", floor.position),
+                    Err(why) => write!(f, "is withheld: {why:?}"),
+                }
+            }
+            Self::LeaseLinkClosed(to) => write!(f, "loses its lease link to {to}"),
+            Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
+            Self::Range(from, it) => write!(f, "<- {from}: range ({}, {}]", it.range.span.after, it.end.position()),
+            Self::Snapshot(it) => write!(f, "<- a snapshot at {}", it.entry.position()),
+            Self::Compacted(from) => write!(f, "<- {from}: compacted"),
+        }
+    }
+}
+
+/// Describes an effect of the cache that reads `clock`. Deadlines are given in true time.
+pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
+    fmt::from_fn(move |f| match effect {
+        Effect::Apply { position, .. } => write!(f, "begins to apply up to {position}"),
+        Effect::SetDeadline(at) => write!(f, "answers until {:.6}", clock.reaches(*at).as_secs_f64()),
+        Effect::Tell(node, message) => write!(f, "-> {node}: {}", to_grantor(message)),
+        Effect::Follow(node, message) => write!(f, "-> {node}: {}", to_feeder(message)),
+        Effect::Report(message) => write!(f, "-> its feeder: {}", to_feeder(message)),
+        other => write!(f, "{other:?}"),
+    })
+}
+
+fn to_grantor(message: &ToGrantor) -> impl Display {
+    fmt::from_fn(move |f| match message {
+        ToGrantor::Request(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
+        ToGrantor::Left(_) => write!(f, "has left"),
+    })
+}
+
+fn to_feeder(message: &ToFeeder) -> impl Display {
+    fmt::from_fn(move |f| match message {
+        ToFeeder::Load => write!(f, "asks for a snapshot"),
+        ToFeeder::Follow { applied, .. } => write!(f, "follows from {}", applied.position),
+        ToFeeder::Applied(mark) => write!(f, "has {}", mark.position),
+    })
+}

@@ -1,0 +1,138 @@
+//! One run: the parties, and the loop that moves them one step at a time.
+
+mod consensus;
+mod drills;
+mod recovery;
+mod storm;
+
+use std::time::Duration;
+
+use inforce_protocol::Position;
+
+use crate::clock::Time;
+use crate::dice::Dice;
+use crate::env::Env;
+use crate::event::{CacheTimer, Event, ToServer};
+use crate::judge::{Verdict, Violation};
+use crate::log::Log;
+use crate::node::Node;
+use crate::party::{NodeId, ServerId};
+use crate::plan::Plan;
+use crate::server::Server;
+use crate::store::{Bits, Model};
+use crate::tally::{Count, Tally};
+
+/// Runs one seed from beginning to end.
+pub(crate) fn run(seed: u64, traced: bool) -> Result<Tally, Violation> {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::draw(&mut dice);
+    World::<Bits>::new(&plan, dice, traced).run(&plan)
+}
+
+struct World<M: Model> {
+    env: Env,
+    nodes: Vec<Node<M>>,
+    servers: Vec<Server<M>>,
+    /// Every write so far, oldest first.
+    writes: Vec<Write<M>>,
+    writing: bool,
+}
+
+struct Write<M> {
+    position: Position,
+    committed_at: Time,
+    /// The truth after it.
+    model: M,
+}
+
+impl<M: Model> World<M> {
+    fn new(plan: &Plan, mut dice: Dice, traced: bool) -> Self {
+        let nodes = NodeId::all().map(|id| Node::new(id, &mut dice)).collect();
+        let servers = plan.leases.iter().enumerate();
+        let servers = servers.map(|(id, &it)| Server::new(ServerId(id), it, &mut dice)).collect();
+        let env = Env {
+            now: Time::ZERO,
+            dice,
+            weather: plan.weather,
+            window: plan.window,
+            agenda: Default::default(),
+            network: Default::default(),
+            log: Log::new(&NodeId::all().take(plan.nodes).collect()),
+            judge: Default::default(),
+            tally: Tally::default(),
+            traced,
+        };
+        Self { env, nodes, servers, writes: Vec::new(), writing: true }
+    }
+
+    fn run(mut self, plan: &Plan) -> Result<Tally, Violation> {
+        self.env.note(format_args!("{plan:?}"));
+        self.elect();
+        self.start_members();
+        for (id, server) in self.servers.iter().enumerate() {
+            server.host.start_after(&mut self.env, Duration::ZERO);
+            self.env.after(Duration::ZERO, Event::Worker(ServerId(id)));
+        }
+        self.env.after(Duration::ZERO, Event::Write);
+
+        self.storm(plan)?;
+        self.recover(plan)?;
+        if let Some(drill) = plan.drill {
+            self.drill(drill)?;
+        }
+        self.env.tally.count(Count::Seeds);
+        self.env.tally.add(Count::SimulatedSeconds, self.env.now.as_secs());
+        Ok(self.env.tally)
+    }
+
+    fn run_for(&mut self, span: Duration) -> Verdict {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `done`, which is asked before and after each step, or until `limit` has passed.
+    /// Returns whether it was done.
+    fn run_until(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let end = self.env.now + limit;
+        while !done(self) {
+            let Some((at, event)) = self.env.agenda.take_by(end) else {
+                self.env.now = end;
+                return Ok(false);
+            };
+            self.env.now = at;
+            match self.paused_until(&event).filter(|&until| at < until) {
+                Some(until) => self.env.agenda.add(until, event),
+                None => self.step(event)?,
+            }
+        }
+        Ok(true)
+    }
+
+    fn paused_until(&self, event: &Event) -> Option<Time> {
+        match event {
+            Event::Node(node, _) => Some(self.nodes[node.0].paused_until),
+            Event::Server(_, ToServer::Timer(_, CacheTimer::Publish)) => None,
+            Event::Server(server, _) => Some(self.servers[server.0].host.paused_until),
+            Event::Worker(_) | Event::Commit(_) | Event::Write => None,
+        }
+    }
+
+    fn step(&mut self, event: Event) -> Verdict {
+        if self.env.traced && !event.is_routine() {
+            self.env.note(format_args!("{event}"));
+        }
+        self.env.tally.count(Count::Steps);
+        match event {
+            Event::Node(node, event) => self.nodes[node.0].handle(&mut self.env, event)?,
+            Event::Server(server, event) => self.servers[server.0].handle(&mut self.env, event)?,
+            Event::Worker(server) => self.servers[server.0].run_worker(&mut self.env)?,
+            Event::Commit(proposal) => self.commit(proposal),
+            Event::Write => self.write(),
+        }
+        let Env { now, judge, .. } = &self.env;
+        self.servers.iter().try_for_each(|it| it.host.check_fresh(*now, &judge.acknowledged))
+    }
+}

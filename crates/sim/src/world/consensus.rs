@@ -1,0 +1,125 @@
+//! Committing entries, and letting each member learn of them in its own time.
+
+use std::time::Duration;
+
+use inforce_protocol::Position;
+
+use super::{World, Write};
+use crate::clock::ms;
+use crate::event::{Event, Life, NodeTimer, Proposal, ToNode};
+use crate::party::{NodeId, Nodes};
+use crate::store::Model;
+use crate::tally::Count;
+
+/// How soon a node that got no read index asks again.
+const READ_INDEX_RETRY: Duration = ms(200);
+
+impl<M: Model> World<M> {
+    pub(super) fn write(&mut self) {
+        if self.writing {
+            let mut model = self.writes.last().map(|last| last.model.clone()).unwrap_or_default();
+            let command = model.write(&mut self.env.dice, self.env.now);
+            self.env.log.write(command, model.answers());
+            let position = self.env.log.last().position();
+            self.writes.push(Write { position, committed_at: self.env.now, model });
+            self.env.tally.count(Count::Writes);
+            self.replicate();
+        }
+        let gap = self.env.dice.up_to(self.env.weather.write_gap);
+        self.env.after(gap, Event::Write);
+    }
+
+    pub(super) fn commit(&mut self, proposal: Proposal) {
+        let last = self.env.log.last().clone();
+        let unsettled = last.rosters.unsettled().is_some();
+        match proposal {
+            Proposal::ReadIndex(node, life) => return self.confirm_read_index(node, life),
+            Proposal::Roster(roster) => {
+                self.env.tally.count(Count::RosterChanges);
+                self.env.log.set_members(&last.members | &roster, roster);
+                self.start_members();
+            }
+            Proposal::Settle(entry) if unsettled => {
+                self.env.tally.count(Count::RosterChangesSettled);
+                self.env.log.settle(&entry);
+                let delay = self.env.lag();
+                self.env.after(delay, Event::Commit(Proposal::Retire));
+            }
+            // R3: a leaving node stays a learner until its removal is in force.
+            Proposal::Retire if !unsettled && last.members != last.roster => {
+                self.env.log.set_members(last.roster.clone(), last.roster.clone());
+                // The others run on, granting leases from the last state that they knew.
+                let stopped = (&last.members - &last.roster).into_iter();
+                let stopped = stopped.filter(|_| self.env.dice.chance(0.5));
+                stopped.for_each(|node| self.nodes[node.0].crash());
+            }
+            Proposal::Settle(_) | Proposal::Retire => return,
+        }
+        self.replicate();
+    }
+
+    pub(super) fn elect(&mut self) {
+        self.env.tally.count(Count::Elections);
+        self.env.log.elect(self.env.dice.word());
+        self.replicate();
+    }
+
+    /// R3: the new roster's nodes are learners first, though not for long enough to be ready.
+    pub(super) fn change_roster(&mut self, roster: Nodes) {
+        let last = self.env.log.last().clone();
+        self.env.log.set_members(&last.members | &roster, last.roster.clone());
+        self.start_members();
+        self.replicate();
+        let delay = self.env.outage();
+        self.env.after(delay, Event::Commit(Proposal::Roster(roster)));
+    }
+
+    /// H1: every node is stopped and put back to an earlier position, while the caches run on.
+    pub(super) fn restore(&mut self) {
+        self.env.tally.count(Count::Restores);
+        let end = self.env.log.last().position().0 as usize;
+        let position = Position(self.env.dice.within(1..end + 1) as u64);
+        self.env.note(format_args!("FAULT: the cluster is restored to {position}"));
+        self.nodes.iter_mut().for_each(|node| node.crash());
+        self.env.log.restore(position, self.env.dice.pick(&[0, 1]));
+        self.env.judge.restored(&self.env.log);
+        self.writes.retain(|write| write.position <= position);
+        self.elect();
+        self.start_members();
+    }
+
+    pub(super) fn start_members(&mut self) {
+        for node in self.env.log.last().members.clone() {
+            self.env.after(Duration::ZERO, Event::Node(node, ToNode::Start));
+        }
+    }
+
+    /// N4. Only a member that consensus can reach gets one.
+    fn confirm_read_index(&mut self, id: NodeId, life: Life) {
+        let node = &self.nodes[id.0];
+        if node.life() != Some(life) {
+            return;
+        }
+        if self.env.now < node.stalled_until || !self.env.log.last().members.contains(&id) {
+            return self.env.after(READ_INDEX_RETRY, Event::Commit(Proposal::ReadIndex(id, life)));
+        }
+        self.env.log.barrier();
+        self.replicate();
+        self.tell_later(id, NodeTimer::ReadIndex(self.env.log.last().position()));
+    }
+
+    fn replicate(&mut self) {
+        let last = self.env.log.last().clone();
+        self.env.note(format_args!("    committed at {}", last.position()));
+        for &node in &last.members {
+            self.tell_later(node, NodeTimer::Learn(last.position()));
+        }
+    }
+
+    fn tell_later(&mut self, node: NodeId, news: NodeTimer) {
+        if let Some(life) = self.nodes[node.0].life() {
+            let lag = self.env.lag();
+            self.env.after(lag, Event::Node(node, ToNode::Timer(life, news)));
+        }
+    }
+}

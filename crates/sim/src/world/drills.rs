@@ -1,0 +1,112 @@
+//! The last part of some runs: one member of a healthy cluster misbehaves, and the rest work on.
+
+use std::time::Duration;
+
+use super::World;
+use super::recovery::PROMPT;
+use crate::clock::{Time, ms};
+use crate::judge::{Verdict, require};
+use crate::network::{Cut, Lane};
+use crate::party::{NodeId, Party, ServerId};
+use crate::plan::{Drill, LONGEST_FAULT};
+use crate::store::Model;
+use crate::tally::Count;
+
+/// A cache that has recovered answers again within this.
+const READMISSION: Duration = ms(5_000);
+
+/// How long writes are watched once the culprit should have been fenced out.
+const WATCH: Duration = ms(4_000);
+
+impl<M: Model> World<M> {
+    pub(super) fn drill(&mut self, drill: Drill) -> Verdict {
+        // Whatever is left of the storm comes first.
+        self.run_for(2 * LONGEST_FAULT)?;
+        self.become_well(READMISSION)?;
+        self.env.weather.write_gap = ms(80);
+        let culprit = self.any_server();
+        let lease = self.servers[culprit.0].host.lease.get();
+        self.env.note(format_args!("DRILL: {drill:?}, with {culprit}"));
+        let passed = match drill {
+            Drill::SilentCache => self.silent_cache(culprit, lease),
+            Drill::SlowCache => self.slow_cache(culprit, lease),
+            Drill::FlappingCache => self.flapping_cache(culprit, lease),
+            Drill::DeafCache => self.deaf_cache(culprit, lease),
+            Drill::LaggingFeeder => self.lagging_feeder(culprit, lease),
+        }?;
+        self.become_well(READMISSION)?;
+        self.env.tally.count(passed);
+        Ok(())
+    }
+
+    /// Promise 5: it costs one lease of its own length, once.
+    fn silent_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        self.servers[culprit.0].host.paused_until = self.env.now + lease * 2 + WATCH;
+        self.watch(culprit, lease * 2, on_slowest_node(lease) + PROMPT)?;
+        self.watch(culprit, WATCH, PROMPT)?;
+        Ok(Count::SilentCachesWaitedOut)
+    }
+
+    /// It renews its leases on time, and takes half of one to apply each range.
+    fn slow_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        let grace = lease * 5 + ms(1_000);
+        self.servers[culprit.0].host.slow = (self.env.now + grace + WATCH, lease / 2);
+        self.run_for(grace)?;
+        self.watch(culprit, WATCH, PROMPT)?;
+        Ok(Count::SlowCachesFencedAndReadmitted)
+    }
+
+    /// It is paused for longer than a lease, over and over, with a good second in between.
+    fn flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        const FORGIVEN_FLAPS: usize = 3;
+        let pause = lease * 3 / 2 + ms(100);
+        for flap in 0..FORGIVEN_FLAPS + 2 {
+            self.servers[culprit.0].host.paused_until = self.env.now + pause;
+            let wait = if flap < FORGIVEN_FLAPS { on_slowest_node(lease) } else { Time::ZERO };
+            self.watch(culprit, pause + ms(1_000), wait + PROMPT)?;
+        }
+        Ok(Count::FlappingCachesFencedAndReadmitted)
+    }
+
+    /// It is heard, and it hears its leases, but no data reaches it.
+    fn deaf_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        let grace = lease * 3 + ms(1_000);
+        for node in NodeId::all() {
+            let wire = self.env.network.wire(Party::Node(node), Party::Server(culprit), Lane::Feed);
+            wire.cut(Cut::Drops, self.env.now + grace + WATCH);
+        }
+        self.run_for(grace)?;
+        self.watch(culprit, WATCH, PROMPT)?;
+        Ok(Count::DeafCachesFencedAndReadmitted)
+    }
+
+    /// Its feeder answers requests for leases, but has stopped learning the log.
+    fn lagging_feeder(&mut self, cache: ServerId, lease: Duration) -> Outcome {
+        let feeder = self.servers[cache.0].feeder().expect("a cache that is well has a feeder");
+        let limit = lease + ms(100);
+        self.nodes[feeder.0].stalled_until = self.env.now + limit;
+        let left = self.run_until(limit, |it| it.servers[cache.0].feeder() != Some(feeder))?;
+        require!(left, Stuck, "{cache} still follows {feeder}, which has lagged for {limit:?}");
+        Ok(Count::LaggingFeedersLeft)
+    }
+
+    /// For `span`, no write may wait longer than `wait`, and only the `culprit` may refuse.
+    fn watch(&mut self, culprit: ServerId, span: Duration, wait: Duration) -> Verdict {
+        let mut others = (0..self.servers.len()).filter(|&id| id != culprit.0).collect::<Vec<_>>();
+        let slow = |it: &Self| it.wait_beyond(it.env.judge.acknowledged.position()) > wait;
+        let refuses = |it: &Self, id: usize| it.servers[id].host.answers_from(it.env.now).is_none();
+        self.run_until(span, |it| slow(it) || others.iter().any(|&id| refuses(it, id)))?;
+        require!(!slow(self), Overdue, "{culprit} has delayed a write for more than {wait:?}");
+        others.retain(|&id| refuses(self, id));
+        require!(others.is_empty(), Stuck, "servers {others:?} refuse because of {culprit}");
+        Ok(())
+    }
+}
+
+/// What a drill that passed is counted as.
+type Outcome = Result<Count, crate::Violation>;
+
+/// How long a lease lasts on a node whose clock is 1% slow.
+fn on_slowest_node(lease: Duration) -> Duration {
+    lease * 100 / 99
+}

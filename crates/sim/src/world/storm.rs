@@ -1,0 +1,169 @@
+//! The first part of a run, in which faults strike at random and overlap.
+
+use std::time::Duration;
+
+use super::World;
+use crate::clock::ms;
+use crate::event::{CacheTimer, Event, ToNode, ToServer};
+use crate::judge::Verdict;
+use crate::network::{Cut, Lane};
+use crate::party::{NodeId, Nodes, Party, ServerId};
+use crate::plan::{Fault, Plan};
+use crate::store::Model;
+use crate::tally::Count;
+
+const BOTH_LANES: &[Lane] = &[Lane::Control, Lane::Feed];
+
+impl<M: Model> World<M> {
+    pub(super) fn storm(&mut self, plan: &Plan) -> Verdict {
+        let mut restore_at = plan.restored.then(|| self.env.dice.up_to(plan.storm));
+        while self.env.now < plan.storm {
+            let gap = self.env.dice.up_to(plan.fault_gap);
+            self.run_for(gap)?;
+            if restore_at.take_if(|at| *at <= self.env.now).is_some() {
+                self.restore();
+            }
+            let fault = self.env.dice.pick(&plan.faults);
+            self.strike(fault);
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, fault: Fault) {
+        let (node, server) = (self.env.any_member(), self.any_server());
+        let span = self.env.outage();
+        let until = self.env.now + span;
+        self.env.note(format_args!("FAULT: {fault:?} ({node} or {server}, for {span:?})"));
+        let count = match fault {
+            Fault::CutLink => self.cut_link(node, server, span),
+            Fault::Isolate => self.isolate(node, server, span),
+            Fault::Partition => self.partition(span),
+            Fault::CloseLink => self.close_link(node, server),
+            Fault::PauseNode => {
+                self.nodes[node.0].paused_until = until.max(self.nodes[node.0].paused_until);
+                Count::Pauses
+            }
+            Fault::PauseCache => {
+                let host = &mut self.servers[server.0].host;
+                host.paused_until = until.max(host.paused_until);
+                Count::Pauses
+            }
+            Fault::StallNode => {
+                self.nodes[node.0].stalled_until = until;
+                Count::NodeStalls
+            }
+            Fault::SlowCache => {
+                self.servers[server.0].host.slow = (until, self.env.outage());
+                Count::CacheSlowdowns
+            }
+            Fault::CrashNode => self.crash_node(node),
+            Fault::CrashCache => {
+                self.servers[server.0].crash();
+                self.servers[server.0].host.start_after(&mut self.env, span / 4);
+                Count::CacheCrashes
+            }
+            Fault::StopCache => {
+                let host = &self.servers[server.0].host;
+                return host.set_timer(&mut self.env, Duration::ZERO, CacheTimer::Stop);
+            }
+            Fault::PowerCut => {
+                for node in self.env.log.last().members.clone() {
+                    self.crash_node(node);
+                }
+                Count::PowerCuts
+            }
+            Fault::Election => return self.elect(),
+            Fault::ChangeRoster => {
+                let roster = self.any_roster();
+                return self.change_roster(roster);
+            }
+        };
+        self.env.tally.count(count);
+    }
+
+    /// It often comes back well within the leases that it has forgotten, and is slow to catch up.
+    fn crash_node(&mut self, id: NodeId) -> Count {
+        let node = &mut self.nodes[id.0];
+        node.crash();
+        let downtime = self.env.dice.spell(ms(1_000));
+        self.env.after(downtime, Event::Node(id, ToNode::Start));
+        if self.env.dice.chance(0.3) {
+            node.stalled_until = self.env.now + self.env.outage();
+        }
+        Count::NodeCrashes
+    }
+
+    /// Cuts one direction of one link, or of both links, between a node and a cache.
+    fn cut_link(&mut self, node: NodeId, server: ServerId, span: Duration) -> Count {
+        let (node, server) = ([Party::Node(node)], [Party::Server(server)]);
+        let (from, to) = if self.env.dice.chance(0.5) { (node, server) } else { (server, node) };
+        let lanes = self.env.dice.pick(&[&[Lane::Control], &[Lane::Feed], BOTH_LANES]);
+        self.cut(&from, &to, lanes, span);
+        Count::LinksCut
+    }
+
+    fn isolate(&mut self, node: NodeId, server: ServerId, span: Duration) -> Count {
+        let victim = self.env.dice.pick(&[Party::Node(node), Party::Server(server)]);
+        self.separate(|party| party == victim, span)
+    }
+
+    fn partition(&mut self, span: Duration) -> Count {
+        let sides = self.env.dice.word();
+        self.separate(|party| sides >> party.index() & 1 == 1, span)
+    }
+
+    /// Cuts off the parties that are `inside`: both ways, one way, or only from data.
+    fn separate(&mut self, inside: impl Fn(Party) -> bool, span: Duration) -> Count {
+        let servers = (0..self.servers.len()).map(|id| Party::Server(ServerId(id)));
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            NodeId::all().map(Party::Node).chain(servers).partition(|&it| inside(it));
+        let (inward, outward) = self.env.dice.pick(&[(true, true), (true, false), (false, true)]);
+        let lanes = self.env.dice.pick(&[BOTH_LANES, BOTH_LANES, &[Lane::Feed]]);
+        if inward {
+            self.cut(&outside, &inside, lanes, span);
+        }
+        if outward {
+            self.cut(&inside, &outside, lanes, span);
+        }
+        // Consensus loses touch with the nodes inside, or with none.
+        if self.env.dice.chance(0.5) {
+            for party in inside {
+                if let Party::Node(node) = party {
+                    self.nodes[node.0].stalled_until = self.env.now + span;
+                }
+            }
+        }
+        Count::Partitions
+    }
+
+    fn cut(&mut self, from: &[Party], to: &[Party], lanes: &[Lane], span: Duration) {
+        let cut = self.env.dice.pick(&[Cut::Drops, Cut::Holds]);
+        self.env.note(format_args!("    {from:?} -> {to:?} {lanes:?}: {cut:?}"));
+        for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            for &lane in lanes {
+                self.env.network.wire(from, to, lane).cut(cut, self.env.now + span);
+            }
+        }
+    }
+
+    fn close_link(&mut self, node: NodeId, server: ServerId) -> Count {
+        let news = [ToServer::LeaseLinkClosed(node), ToServer::FeedLinkClosed(node)];
+        let news = self.env.dice.pick(&news);
+        self.env.after(Duration::ZERO, Event::Server(server, news));
+        Count::LinksClosed
+    }
+
+    pub(super) fn any_server(&mut self) -> ServerId {
+        ServerId(self.env.dice.within(0..self.servers.len()))
+    }
+
+    /// It may share any number of nodes with the present one, or none.
+    fn any_roster(&mut self) -> Nodes {
+        let size = self.env.dice.pick(&[3, 3, 4, 5]);
+        let mut roster = Nodes::new();
+        while roster.len() < size {
+            roster.insert(NodeId(self.env.dice.within(0..NodeId::COUNT)));
+        }
+        roster
+    }
+}
