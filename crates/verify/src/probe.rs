@@ -13,8 +13,9 @@ use inforce_checker::{
     record::Recorder,
     ward::{SUBJECTS, TRIPLES, Triple, Ward},
 };
+use inforce_link::NodeAddress;
 use inforce_protocol::LeaseLength;
-use inforce_worker::{Cache, CheckError, Demand, Question, Token};
+use inforce_worker::{Cache, CheckError, Demand, PrivateCache, PrivateConfig, Question, Token};
 use rand::random_range;
 
 use crate::{
@@ -58,20 +59,23 @@ pub(crate) struct Args {
     tls: Option<PathBuf>,
     /// A node of the private cache, as NAME=HOST:PORT; repeat it for each
     #[arg(long)]
-    node: Vec<String>,
+    node: Vec<NodeAddress>,
     /// Another address for the private cache to reach a node at
     #[arg(long)]
-    route: Vec<String>,
+    route: Vec<NodeAddress>,
     /// The private cache's lease
     #[arg(long, default_value = "500ms", value_parser = crate::lease)]
     lease: LeaseLength,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    match (&args.cache, &args.tls) {
-        (Some(path), _) => probe(args, &Cache::open(path)),
-        (None, _) => anyhow::bail!("this build has no private cache"),
-    }
+    let Some(tls) = args.tls.clone() else {
+        return probe(args, &Cache::open(args.cache.as_ref().context("no cache")?));
+    };
+    let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), args.lease);
+    let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease })?;
+    probe(args, &cache)?;
+    Ok(cache.leave()?)
 }
 
 fn probe(args: &Args, cache: &Cache) -> Result<()> {
