@@ -131,7 +131,7 @@ fn lock(path: &Path) -> io::Result<File> {
 }
 
 /// With a checksum, so that a flipped bit cannot pass for another version.
-fn sealed(format: &str) -> String {
+pub(super) fn sealed(format: &str) -> String {
     format!("{format}\n{:016x}\n", xxh3_64(format.as_bytes()))
 }
 

@@ -7,6 +7,8 @@ mod contents;
 mod folder;
 mod record;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod wal;
 
 use std::fs::{self, File};

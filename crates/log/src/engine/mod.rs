@@ -4,6 +4,8 @@ mod applier;
 mod compaction;
 mod network;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -118,3 +118,74 @@ impl From<Rejection> for AppendError<Types> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+    use crate::Stamp;
+    use crate::disk::{Contents, Edit};
+    use crate::net::wire::Numbered;
+    use crate::types::{Entry, Membership, Proposal, log_id};
+
+    /// Random bytes seldom get past the first tag, so well-formed batches are damaged instead.
+    fn samples() -> [Vec<u8>; 2] {
+        let (vote, members) = (Vote::new(3, 1.into()), Addresses::from([(1.into(), "a:1".into())]));
+        let proposal = Proposal { stamp: Stamp { life: 1, unix_ms: 2 }, command: Some("x".into()) };
+        let membership = EntryPayload::Membership(Membership::from(members.clone()));
+        let entries = vec![
+            Entry { log_id: log_id(0, 0), payload: membership },
+            Entry { log_id: log_id(3, 1), payload: EntryPayload::Normal(proposal) },
+        ];
+        let mut log = Contents::default();
+        log.edit(Edit::Append(entries.clone()));
+        let append = AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None };
+        let requests = [
+            Request::Append(append),
+            Request::Vote(VoteRequest::new(vote, log.last())),
+            Request::Order(Order::SetVoters([1.into()].into())),
+            Request::Found(members),
+        ];
+        let replies = [
+            Reply::Appended(Err(Rejection::Conflict { log_id: log_id(3, 1), hint: Some(vec![]) })),
+            Reply::Report(Report::new(1, &log)),
+            Reply::Entries(Piece::cut(&log, None, BATCH_BYTES)),
+            Reply::SnapshotBytes("bytes".into()),
+        ];
+        [encode(requests), encode(replies)]
+    }
+
+    fn encode<M: Message>(messages: impl IntoIterator<Item = M>) -> Vec<u8> {
+        postcard::to_stdvec(&(0u64..).zip(messages).collect::<Vec<_>>()).unwrap()
+    }
+
+    /// Whatever decodes must encode to something that decodes the same.
+    fn decodes<M: Message>(bytes: &[u8]) -> bool {
+        let Ok(batch) = postcard::from_bytes::<Vec<Numbered<M>>>(bytes) else { return false };
+        let again = postcard::to_stdvec(&batch).unwrap();
+        let twice: Vec<Numbered<M>> = postcard::from_bytes(&again).unwrap();
+        assert_eq!(postcard::to_stdvec(&twice).unwrap(), again);
+        true
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(10_000))]
+
+        #[test]
+        fn no_damage_makes_a_message_panic(noise in vec(any::<(Index, u8)>(), 1..6), cut: Index) {
+            let [requests, replies] = samples();
+            prop_assert!(decodes::<Request>(&requests) && decodes::<Reply>(&replies));
+            for mut bytes in [requests, replies] {
+                noise.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+                for bytes in [&bytes[..], &bytes[..cut.index(bytes.len())]] {
+                    decodes::<Request>(bytes);
+                    decodes::<Reply>(bytes);
+                }
+            }
+        }
+    }
+}

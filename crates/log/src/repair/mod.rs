@@ -9,6 +9,8 @@
 mod live;
 mod report;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

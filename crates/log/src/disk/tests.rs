@@ -1,0 +1,173 @@
+//! A disk must reopen as it was written; after damage, as a prefix of that or empty, never else.
+
+use std::fs;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use raft_log::codeq::Decode;
+use tempfile::TempDir;
+
+use super::folder::sealed;
+use super::record::Record;
+use super::{Disk, Edit, Folder, Header};
+use crate::error::Halt;
+use crate::types::{Entry, LogId, Proposal, Vote, log_id};
+use crate::{Stamp, Stopped};
+
+const STATE: &[u8] = b"what the machine wrote";
+
+fn open(folder: &Path) -> Disk {
+    Folder::open(folder.into(), Halt::default()).unwrap().1
+}
+
+fn entry(term: u64, index: u64) -> Entry {
+    let command = Some(format!("command {term}/{index}").into());
+    let proposal = Proposal { stamp: Stamp { life: term, unix_ms: index }, command };
+    Entry { log_id: log_id(term, index), payload: EntryPayload::Normal(proposal) }
+}
+
+fn entries(disk: &Disk) -> Vec<Entry> {
+    disk.contents().entries(0..u64::MAX).cloned().collect()
+}
+
+fn take_snapshot(disk: &Disk, last: LogId) {
+    let header = Header { last: Some(last), ..Header::default() };
+    let snapshot = disk.draft().unwrap().fill(header, Box::new(|to| to.write_all(STATE)));
+    disk.publish(&snapshot.unwrap()).unwrap();
+}
+
+/// Ten entries, of which a snapshot covers five and three are purged.
+fn written() -> (TempDir, Vec<Entry>) {
+    let folder = TempDir::new().unwrap();
+    let disk = open(folder.path());
+    let all: Vec<_> = (0..10).map(|index| entry(1, index)).collect();
+    disk.write(Edit::Vote(Vote::new(1, 1.into())));
+    disk.write(Edit::Append(all.clone()));
+    disk.commit(log_id(1, 4));
+    take_snapshot(&disk, log_id(1, 4));
+    disk.write(Edit::Purge(log_id(1, 2)));
+    disk.close();
+    (folder, all)
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let wal = fs::read_dir(folder.join("log-1/wal")).unwrap().map(|file| file.unwrap().path());
+    let wal = wal.filter(|path| path.extension().is_some_and(|ending| ending == "wal"));
+    wal.chain(["log-1/format", "log-1/snapshot"].map(|file| folder.join(file))).collect()
+}
+
+#[derive(Clone, Debug)]
+enum Damage {
+    Flip(Index, u8),
+    Overwrite(Index, Vec<u8>),
+    Cut(Index),
+    Extend(Vec<u8>),
+    Remove,
+}
+
+fn damage() -> impl Strategy<Value = Damage> {
+    let bytes = || prop_oneof![vec(any::<u8>(), 1..64), vec(Just(0), 1..64)];
+    prop_oneof![
+        4 => (any::<Index>(), 0..8u8).prop_map(|(at, bit)| Damage::Flip(at, bit)),
+        4 => (any::<Index>(), bytes()).prop_map(|(at, bytes)| Damage::Overwrite(at, bytes)),
+        2 => any::<Index>().prop_map(Damage::Cut),
+        1 => bytes().prop_map(Damage::Extend),
+        1 => Just(Damage::Remove),
+    ]
+}
+
+fn inflict(damage: Damage, file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    let length = bytes.len();
+    match damage {
+        Damage::Flip(at, bit) => bytes[at.index(length)] ^= 1 << bit,
+        Damage::Overwrite(at, noise) => {
+            bytes[at.index(length)..].iter_mut().zip(noise).for_each(|(old, new)| *old = new);
+        }
+        Damage::Cut(at) => bytes.truncate(at.index(length)),
+        Damage::Extend(noise) => bytes.extend(noise),
+        Damage::Remove => return fs::remove_file(file).unwrap(),
+    }
+    fs::write(file, bytes).unwrap();
+}
+
+proptest! {
+    #[test]
+    fn damage_leaves_an_older_disk_or_an_empty_one(file: Index, damage in damage()) {
+        let (folder, all) = written();
+        inflict(damage, file.get::<PathBuf>(&files(folder.path())));
+        let disk = open(folder.path());
+        let (start, end) = {
+            let log = disk.contents();
+            (log.purged().next_index() as usize, log.last().next_index() as usize)
+        };
+        prop_assert_eq!(entries(&disk), &all[start..end]);
+        let mut state = Vec::new();
+        match disk.snapshot().unwrap() {
+            Some(snapshot) => _ = snapshot.body().read_to_end(&mut state).unwrap(),
+            None => prop_assert_eq!(start, 0),
+        }
+        prop_assert!(state == STATE || disk.contents().snapshot().last.is_none());
+        disk.close();
+    }
+
+    #[test]
+    fn no_bytes_make_a_record_panic(body in vec(any::<u8>(), 0..200), claimed in 0..220u32) {
+        let bytes = [&claimed.to_le_bytes(), &body[..]].concat();
+        _ = Record::<Entry>::decode(&bytes[..]);
+        _ = Record::<Header>::decode(&bytes[..]);
+        _ = Record::<Vote>::decode(&body[..]);
+    }
+}
+
+#[test]
+fn a_disk_reopens_as_it_was_written() {
+    let (folder, all) = written();
+    let disk = open(folder.path());
+    disk.write(Edit::Truncate(8));
+    disk.write(Edit::Append(vec![entry(2, 8)]));
+    disk.close();
+
+    let disk = open(folder.path());
+    assert_eq!(entries(&disk), [&all[3..8], &[entry(2, 8)]].concat());
+    let log = disk.contents();
+    assert_eq!((log.term(), log.committed()), (1, Some(log_id(1, 4))));
+    assert_eq!(log.snapshot().last, Some(log_id(1, 4)));
+}
+
+#[test]
+fn a_snapshot_that_outran_or_overruled_the_log_replaces_it() {
+    for last in [log_id(1, 20), log_id(2, 7)] {
+        let (folder, _) = written();
+        let disk = open(folder.path());
+        take_snapshot(&disk, last);
+        disk.close();
+        for _ in 0..2 {
+            let disk = open(folder.path());
+            assert_eq!((entries(&disk), disk.contents().last()), (vec![], Some(last)));
+            disk.close();
+        }
+    }
+}
+
+#[test]
+fn a_damaged_log_is_kept_for_the_operator() {
+    let (folder, _) = written();
+    fs::write(folder.path().join("log-1/snapshot"), "evidence").unwrap();
+    assert_eq!(open(folder.path()).contents().last(), None);
+    let kept = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().path());
+    assert!(kept.flat_map(|log| fs::read(log.join("snapshot"))).any(|bytes| bytes == b"evidence"));
+}
+
+#[test]
+fn a_log_of_another_version_is_refused_and_left_alone() {
+    let (folder, _) = written();
+    fs::write(folder.path().join("log-1/format"), sealed("inforce log 2")).unwrap();
+    let refusal = Folder::open(folder.path().into(), Halt::default()).err().unwrap();
+    assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 2")));
+    assert!(folder.path().join("log-1/snapshot").exists());
+}

@@ -1,0 +1,44 @@
+//! openraft's own suite for storage, run on the real disk and the real applier.
+
+use std::io::{self, Read};
+
+use bytes::Bytes;
+use openraft::StorageError;
+use openraft::testing::log::{StoreBuilder, Suite};
+use tempfile::TempDir;
+
+use super::Applier;
+use crate::disk::{Disk, Folder};
+use crate::error::Halt;
+use crate::types::Types;
+use crate::{Committed, Machine, WriteSnapshot};
+
+struct Stateless;
+
+impl Machine for Stateless {
+    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+        Ok(vec![Bytes::new(); entries.len()])
+    }
+
+    fn snapshot(&mut self) -> WriteSnapshot {
+        Box::new(|_| Ok(()))
+    }
+
+    fn restore(&mut self, _: &mut dyn Read) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl StoreBuilder<Types, Disk, Applier, TempDir> for Stateless {
+    async fn build(&self) -> Result<(TempDir, Disk, Applier), StorageError<Types>> {
+        let folder = TempDir::new().unwrap();
+        let (_, disk) = Folder::open(folder.path().into(), Halt::default()).unwrap();
+        let applier = Applier::start(Box::new(Self), disk.clone()).unwrap();
+        Ok((folder, disk, applier))
+    }
+}
+
+#[tokio::test]
+async fn the_storage_passes_the_suite_of_openraft() {
+    Suite::test_all(Stateless).await.unwrap();
+}

@@ -1,0 +1,267 @@
+//! The least Raft that the repair can be held against, on the production [`Contents`].
+//!
+//! It panics as soon as one of Raft's own promises breaks: one leader a term, no committed entry
+//! lost or replaced, no log spliced from two, and no follower forgetting what it acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use inforce_protocol::NodeName;
+use openraft::entry::RaftEntry;
+use openraft::{EntryPayload, LogIdOptionExt};
+
+use crate::Stamp;
+use crate::disk::{Contents, Edit};
+use crate::types::{Entry, LogId, Membership, Proposal, Vote, log_id};
+
+#[derive(Default)]
+pub(super) struct Node {
+    pub(super) memory: Contents,
+    pub(super) disk: Contents,
+    pub(super) life: u64,
+    pub(super) role: Role,
+}
+
+#[derive(Default)]
+pub(super) enum Role {
+    #[default]
+    Repairing,
+    Follower,
+    Candidate(BTreeSet<usize>),
+    /// With how far each follower has acknowledged.
+    Leader(BTreeMap<usize, Option<LogId>>),
+}
+
+#[derive(Clone)]
+pub(super) struct Message {
+    pub(super) from: usize,
+    pub(super) to: usize,
+    term: u64,
+    /// The life of the node that made the request.
+    life: u64,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    AskVote(Option<LogId>),
+    Vote,
+    Append(Rc<Contents>),
+    Acknowledge(Option<LogId>),
+    Reject,
+}
+
+pub(super) struct Cluster {
+    pub(super) nodes: Vec<Node>,
+    pub(super) network: Vec<Message>,
+    /// Each committed entry, with the term in which it was committed.
+    pub(super) committed: Vec<(LogId, u64)>,
+    leaders: BTreeSet<u64>,
+    /// The entry that each one was written after.
+    parents: BTreeMap<LogId, Option<LogId>>,
+}
+
+pub(super) fn name(node: usize) -> NodeName {
+    NodeName::from(node as u64)
+}
+
+pub(super) fn membership(voters: impl IntoIterator<Item = NodeName>) -> Membership {
+    voters.into_iter().map(|name| (name, String::new())).collect::<BTreeMap<_, _>>().into()
+}
+
+pub(super) fn voters(log: &Contents) -> BTreeSet<NodeName> {
+    log.recent_memberships().last().into_iter().flat_map(|members| members.voter_ids()).collect()
+}
+
+impl Cluster {
+    /// A cluster just after `init`, in which every disk has the first entry.
+    pub(super) fn new(size: usize) -> Self {
+        let payload = EntryPayload::Membership(membership((0..size).map(name)));
+        let mut disk = Contents::default();
+        disk.edit(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
+        Self {
+            nodes: (0..size).map(|_| Node { disk: disk.clone(), ..Node::default() }).collect(),
+            network: Vec::new(),
+            committed: Vec::new(),
+            leaders: BTreeSet::new(),
+            parents: BTreeMap::from([(log_id(0, 0), None)]),
+        }
+    }
+
+    pub(super) fn leads(&self, node: usize) -> bool {
+        matches!(self.nodes[node].role, Role::Leader(_))
+    }
+
+    pub(super) fn sync(&mut self, node: usize) {
+        self.nodes[node].disk = self.nodes[node].memory.clone();
+        self.advance_commit(node);
+    }
+
+    pub(super) fn join(&mut self, node: usize) {
+        self.nodes[node].role = Role::Follower;
+        let log = &self.nodes[node].memory;
+        let mut parent = log.purged();
+        for entry in log.entries(0..u64::MAX) {
+            assert_eq!(self.parents[&entry.log_id], parent.replace(entry.log_id), "a spliced log");
+        }
+        for leader in self.nodes.iter().filter(|leader| leader.memory.term() >= log.term()) {
+            if let Role::Leader(matched) = &leader.role {
+                assert!(matched.get(&node).copied().flatten() <= log.last(), "a log went back");
+            }
+        }
+    }
+
+    pub(super) fn stand(&mut self, node: usize) {
+        let Node { memory, role, life, .. } = &mut self.nodes[node];
+        if matches!(role, Role::Follower | Role::Candidate(_)) {
+            memory.edit(Edit::Vote(Vote::new(memory.term() + 1, name(node))));
+            *role = Role::Candidate([node].into());
+            let (life, body) = (*life, Body::AskVote(memory.last()));
+            self.sync(node);
+            self.broadcast(node, life, &body);
+        }
+    }
+
+    /// In memory only: a leader replicates before its own sync.
+    pub(super) fn append(&mut self, node: usize, members: Option<Membership>) -> Option<LogId> {
+        let leads = self.leads(node);
+        let log = Some(&mut self.nodes[node].memory).filter(|_| leads)?;
+        let id = log_id(log.term(), log.last().next_index());
+        let barrier = Proposal { stamp: Stamp { life: 0, unix_ms: 0 }, command: None };
+        let payload = members.map_or(EntryPayload::Normal(barrier), EntryPayload::Membership);
+        assert!(self.parents.insert(id, log.last()).is_none(), "two entries are called {id}");
+        log.edit(Edit::Append(vec![Entry { log_id: id, payload }]));
+        Some(id)
+    }
+
+    pub(super) fn replicate(&mut self, node: usize) {
+        if self.leads(node) {
+            let Node { memory, life, .. } = &self.nodes[node];
+            self.broadcast(node, *life, &Body::Append(Rc::new(memory.clone())));
+        }
+    }
+
+    pub(super) fn compact(&mut self, node: usize) {
+        let Node { memory, role, .. } = &mut self.nodes[node];
+        let mut header = memory.snapshot().clone();
+        for entry in memory.entries(header.last.next_index()..memory.committed().next_index()) {
+            header.advance(entry.log_id, entry.get_membership());
+        }
+        if let Some(last) = header.last.filter(|_| !matches!(role, Role::Repairing)) {
+            memory.set_snapshot(header);
+            memory.edit(Edit::Purge(last));
+            self.sync(node);
+        }
+    }
+
+    pub(super) fn receive(&mut self, message: Message) {
+        let Message { from, to, term, life, body } = message;
+        let node = &mut self.nodes[to];
+        let is_reply = matches!(body, Body::Vote | Body::Acknowledge(_) | Body::Reject);
+        if matches!(node.role, Role::Repairing) || is_reply && life != node.life {
+            return;
+        }
+        if term < node.memory.term() {
+            return self.send(to, from, life, (!is_reply).then_some(Body::Reject));
+        }
+        if term > node.memory.term() {
+            let wins = matches!(body, Body::AskVote(last) if last >= node.memory.last());
+            node.memory.edit(Edit::Vote(Vote::new(term, name(if wins { from } else { to }))));
+            node.role = Role::Follower;
+            self.sync(to);
+        }
+        let reply = self.handle(from, to, body);
+        self.send(to, from, life, reply);
+    }
+
+    fn handle(&mut self, from: usize, to: usize, body: Body) -> Option<Body> {
+        let Node { memory, role, .. } = &mut self.nodes[to];
+        match (body, role) {
+            (Body::AskVote(last), _) => {
+                let chosen = memory.vote()?.leader_id.voted_for == name(from);
+                return (chosen && last >= memory.last()).then_some(Body::Vote);
+            }
+            (Body::Append(leader), role) => {
+                *role = Role::Follower;
+                follow(memory, &leader);
+                self.sync(to);
+                return Some(Body::Acknowledge(leader.last()));
+            }
+            (Body::Vote, Role::Candidate(votes)) => {
+                votes.insert(from);
+                if is_majority(votes.iter().copied(), memory) {
+                    self.lead(to);
+                }
+            }
+            (Body::Acknowledge(last), Role::Leader(matched)) => {
+                let known = matched.entry(from).or_default();
+                *known = last.max(*known);
+                self.advance_commit(to);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn lead(&mut self, node: usize) {
+        let log = &self.nodes[node].memory;
+        assert!(self.leaders.insert(log.term()), "term {} has two leaders", log.term());
+        for (id, _) in self.committed.iter().filter(|(_, term)| *term < log.term()) {
+            assert!(Some(*id) <= log.purged() || log.holds(Some(*id)), "a leader lacks {id}");
+        }
+        self.nodes[node].role = Role::Leader(BTreeMap::new());
+        self.append(node, None);
+    }
+
+    fn advance_commit(&mut self, node: usize) {
+        let Node { memory, disk, role: Role::Leader(matched), .. } = &mut self.nodes[node] else {
+            return;
+        };
+        matched.insert(node, disk.last());
+        let holders = |id| matched.iter().filter(move |(_, last)| **last >= Some(id));
+        let ids = memory.entries(memory.committed().next_index()..u64::MAX).map(|e| e.log_id);
+        let ids: Vec<_> = ids.collect();
+        let commits = |id: &LogId| {
+            id.leader_id.term == memory.term() && is_majority(holders(*id).map(|(n, _)| *n), memory)
+        };
+        let Some(last) = ids.iter().rposition(commits) else { return };
+        memory.commit(ids[last]);
+        for id in &ids[..=last] {
+            match self.committed.get(id.index as usize) {
+                Some((known, _)) => assert_eq!(known, id, "a committed entry was replaced"),
+                None => self.committed.push((*id, memory.term())),
+            }
+        }
+    }
+
+    fn broadcast(&mut self, from: usize, life: u64, body: &Body) {
+        for to in (0..self.nodes.len()).filter(|to| *to != from) {
+            self.send(from, to, life, Some(body.clone()));
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, life: u64, body: Option<Body>) {
+        let term = self.nodes[from].memory.term();
+        self.network.extend(body.map(|body| Message { from, to, term, life, body }));
+    }
+}
+
+fn is_majority(nodes: impl Iterator<Item = usize>, log: &Contents) -> bool {
+    let voters = voters(log);
+    nodes.filter(|node| voters.contains(&name(*node))).count() > voters.len() / 2
+}
+
+fn follow(log: &mut Contents, leader: &Contents) {
+    if leader.snapshot().last > log.snapshot().last {
+        log.set_snapshot(leader.snapshot().clone());
+        log.edits_to_meet_snapshot().into_iter().for_each(|edit| log.edit(edit));
+    }
+    for entry in leader.entries(log.purged().next_index()..u64::MAX) {
+        if !log.holds(Some(entry.log_id)) {
+            assert!(log.committed().next_index() <= entry.log_id.index, "a commit was undone");
+            log.edit(Edit::Truncate(entry.log_id.index));
+            log.edit(Edit::Append(vec![entry.clone()]));
+        }
+    }
+    leader.committed().into_iter().for_each(|id| _ = log.commit(id));
+}
