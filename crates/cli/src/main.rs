@@ -6,6 +6,7 @@
 mod commands;
 mod connection;
 mod failure;
+mod https;
 mod output;
 mod runtime;
 mod settings;

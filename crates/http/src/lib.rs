@@ -7,12 +7,14 @@ mod activity;
 mod body;
 mod listener;
 mod routes;
+mod scrape;
 mod secret;
 mod server;
 mod tls;
 
 pub use body::{Bodies, Held};
 pub use listener::{Endpoint, ListenError, Listener};
-pub use routes::{Failures, Path, Query, finish, metrics};
+pub use routes::{Failures, Path, Query, finish};
+pub use scrape::Scrape;
 pub use secret::{BadSecret, Secret, bearer};
 pub use tls::TlsFiles;

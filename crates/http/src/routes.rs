@@ -6,10 +6,8 @@ use axum::body::Bytes;
 use axum::extract::{self, FromRequestParts};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use axum::response::{IntoResponse, Response};
 use axum::routing::{Router, get};
 use inforce_api::{Outcome, Problem, ProblemKind};
-use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
@@ -46,18 +44,6 @@ pub fn finish<S: Clone + Send + Sync + 'static>(routes: OpenApiRouter<S>) -> Rou
         .method_not_allowed_fallback(async move || {
             Problem::new(ProblemKind::MethodNotAllowed, listed)
         })
-}
-
-/// The reply to `GET /metrics`.
-pub fn metrics(registry: &Registry) -> Response {
-    let mut text = String::new();
-    match prometheus_client::encoding::text::encode(&mut text, registry) {
-        Ok(()) => {
-            let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-            ([(CONTENT_TYPE, format)], text).into_response()
-        }
-        Err(error) => Problem::new(ProblemKind::Internal, error).into_response(),
-    }
 }
 
 macro_rules! extractor {

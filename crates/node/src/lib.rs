@@ -7,6 +7,7 @@
 mod clock;
 mod command;
 mod feed;
+pub mod http;
 mod lanes;
 mod leases;
 mod listen;

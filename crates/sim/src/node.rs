@@ -66,7 +66,9 @@ impl<M: Model> Node<M> {
             ToNode::Timer(_, NodeTimer::Learn(_)) if env.now < self.stalled_until => Ok(()),
             ToNode::Timer(_, timer) => process.timer(env, timer),
             ToNode::Lease(from, message) => process.lease(env, from, message),
-            ToNode::Feed(from, incarnation, message) => process.follower(env, from, incarnation, message),
+            ToNode::Feed(from, incarnation, message) => {
+                process.follower(env, from, incarnation, message)
+            }
             ToNode::FeedLinkClosed(from) => {
                 process.feed.unfollow(from);
                 Ok(())
@@ -81,7 +83,9 @@ impl<M: Model> Node<M> {
                 self.life.0 += 1;
                 self.process = Some(Process::start(env, self.id, self.life, self.clock));
             }
-            ToNode::Lease(to, _) => env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id)),
+            ToNode::Lease(to, _) => {
+                env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id))
+            }
             ToNode::Feed(to, ..) => env.refuse_feed(self.id, to),
             ToNode::Timer(..) | ToNode::FeedLinkClosed(_) | ToNode::Gossip(..) => {}
         }

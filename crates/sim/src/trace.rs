@@ -46,7 +46,9 @@ impl Display for ToNode {
             Self::Gossip(from, gossip) => {
                 write!(f, "<- {from}: vouches for {}", gossip.vouch.position())?;
                 gossip.reports.iter().try_for_each(|report| match report {
-                    Report::Applied(who, mark) => write!(f, ", s{} has {}", who.0[0], mark.position),
+                    Report::Applied(who, mark) => {
+                        write!(f, ", s{} has {}", who.0[0], mark.position)
+                    }
                     Report::Left(who) => write!(f, ", s{} has left", who.0[0]),
                 })
             }
@@ -68,7 +70,9 @@ impl Display for ToServer {
             }
             Self::LeaseLinkClosed(to) => write!(f, "loses its lease link to {to}"),
             Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
-            Self::Range(from, it) => write!(f, "<- {from}: range ({}, {}]", it.range.span.after, it.end.position()),
+            Self::Range(from, it) => {
+                write!(f, "<- {from}: range ({}, {}]", it.range.span.after, it.end.position())
+            }
             Self::Snapshot(it) => write!(f, "<- a snapshot at {}", it.entry.position()),
             Self::Compacted(from) => write!(f, "<- {from}: compacted"),
         }
@@ -79,7 +83,9 @@ impl Display for ToServer {
 pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
     fmt::from_fn(move |f| match effect {
         Effect::Apply { position, .. } => write!(f, "begins to apply up to {position}"),
-        Effect::SetDeadline(at) => write!(f, "answers until {:.6}", clock.reaches(*at).as_secs_f64()),
+        Effect::SetDeadline(at) => {
+            write!(f, "answers until {:.6}", clock.reaches(*at).as_secs_f64())
+        }
         Effect::Tell(node, message) => write!(f, "-> {node}: {}", to_grantor(message)),
         Effect::Follow(node, message) => write!(f, "-> {node}: {}", to_feeder(message)),
         Effect::Report(message) => write!(f, "-> its feeder: {}", to_feeder(message)),

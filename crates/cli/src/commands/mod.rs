@@ -1,5 +1,6 @@
 //! The commands, one to a file, in the order that `--help` lists them.
 
+mod agent;
 mod apply;
 mod bench;
 mod cert;
@@ -10,6 +11,7 @@ mod doctor;
 mod export;
 mod import;
 mod init;
+mod node;
 mod probe;
 mod status;
 mod up;
@@ -35,6 +37,8 @@ pub(crate) enum Command {
     Doctor(doctor::Args),
     Probe(probe::Args),
     Init(init::Args),
+    Node(node::Args),
+    Agent(agent::Args),
     #[command(subcommand)]
     Cert(cert::Command),
     Bench(inforce_bench::Args),
@@ -58,6 +62,8 @@ impl Command {
             Self::Init(args) => block_on(init::run(args, output))?,
             Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
+            Self::Node(args) => node::run(args, output)?,
+            Self::Agent(args) => block_on(agent::run(args, output))?,
             Self::Bench(args) => return bench::run(&args, output),
             Self::Completions(args) => completions::run(&args)?,
         }

@@ -52,7 +52,11 @@ pub(super) struct Process<I> {
 }
 
 impl<I: Index> Process<I> {
-    pub(super) fn start(env: &mut Env, host: &mut Host, from: &Snapshot) -> Result<Self, Violation> {
+    pub(super) fn start(
+        env: &mut Env,
+        host: &mut Host,
+        from: &Snapshot,
+    ) -> Result<Self, Violation> {
         // The first byte lets a trace say whose incarnation it is.
         let name = u128::from(env.dice.word()) << 8 | host.id.0 as u128;
         let (incarnation, entry) = (Incarnation(name.to_le_bytes()), &from.entry);
@@ -92,14 +96,18 @@ impl<I: Index> Process<I> {
         let now = host.clock.read(env.now);
         match event {
             ToServer::Timer(_, CacheTimer::Exit) => return Ok(Some(Ending::Exit)),
-            ToServer::Timer(_, CacheTimer::Publish) => return self.publish(env, host).map(|()| None),
+            ToServer::Timer(_, CacheTimer::Publish) => {
+                return self.publish(env, host).map(|()| None);
+            }
             ToServer::Timer(_, timer) => self.timer(env, host, now, timer),
             ToServer::Reply(from, reply) => self.follower.lease_reply(now, from.name(), reply),
             ToServer::LeaseLinkClosed(node) => {
                 self.follower.disconnected(node.name());
                 self.dial(env, host, node, REDIAL_BACKOFF);
             }
-            ToServer::Range(from, range) if self.feeder == Some(from) => self.inbox.push_back(range),
+            ToServer::Range(from, range) if self.feeder == Some(from) => {
+                self.inbox.push_back(range)
+            }
             ToServer::Range(from, _) => host.tell(env, from, ToNode::FeedLinkClosed(host.id)),
             ToServer::Compacted(from) if self.feeder == Some(from) => {
                 self.follower.compacted(now, from.name());

@@ -1,0 +1,86 @@
+//! The agent's routes, and what they share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use inforce_api::{Problem, ProblemKind};
+use inforce_cache::Progress;
+use inforce_http::{Bodies, Secret};
+use inforce_worker::Cache;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use tokio::sync::{Semaphore, watch};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{checks, health};
+
+/// Room for the most checks in one request, all with the longest names.
+const MAX_BODY_BYTES: usize = 4 << 20;
+const BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
+
+/// Checks that wait for the cache at once. Any more are refused without waiting.
+const MAX_WAITING: usize = 1_024;
+
+pub(crate) struct Api {
+    pub(crate) cache: Cache,
+    pub(crate) progress: watch::Receiver<Progress>,
+    pub(crate) bodies: Bodies,
+    pub(crate) waiting: Semaphore,
+    /// Checks by what came of them.
+    pub(crate) checks: Family<[(&'static str, &'static str); 1], Counter>,
+    token: Option<Secret>,
+}
+
+pub(crate) type Shared = axum::extract::State<Arc<Api>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "inforce agent",
+        description = "A check reflects every acknowledged change, or is refused."
+    ),
+    security((), ("bearer" = []))
+)]
+struct Document;
+
+pub(crate) fn router(
+    place: PathBuf,
+    progress: watch::Receiver<Progress>,
+    token: Option<Secret>,
+) -> Router {
+    let routes = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(checks::one))
+        .routes(routes!(checks::many))
+        .routes(routes!(health::alive))
+        .routes(routes!(health::ready))
+        .routes(routes!(health::scrape));
+    inforce_http::finish(routes).with_state(Arc::new(Api {
+        cache: Cache::open(place),
+        progress,
+        bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
+        waiting: Semaphore::new(MAX_WAITING),
+        checks: Family::default(),
+        token,
+    }))
+}
+
+/// A client that has the agent's token, if it was given one.
+pub(crate) struct Caller;
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        match &api.token {
+            Some(token) if !token.matches(inforce_http::bearer(&request.headers)?) => {
+                Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"))
+            }
+            _ => Ok(Self),
+        }
+    }
+}

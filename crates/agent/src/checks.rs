@@ -1,0 +1,113 @@
+//! `POST /v1/check` and `POST /v1/checks`. A refusal is a 503, and never a denial.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use inforce_api::{
+    CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind, Verdict,
+};
+use inforce_http::Failures;
+use inforce_protocol::{Position, Token};
+use inforce_worker::{CheckError, Demand, Question};
+use tokio::time::{Instant, sleep};
+
+use crate::api::{Api, Caller, Shared};
+
+const MAX_WAIT: Duration = Duration::from_secs(30);
+
+/// A waiting check looks again after the first pause, and doubles it up to the second.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(16);
+
+/// Check whether a subject may do an action to a resource
+#[utoipa::path(
+    post,
+    path = "/v1/check",
+    request_body = CheckRequest,
+    responses((status = OK, description = "Allowed or denied.", body = CheckReply), Failures)
+)]
+pub(crate) async fn one(
+    State(api): Shared,
+    _: Caller,
+    body: Body,
+) -> Result<Json<CheckReply>, Problem> {
+    let (request, _memory) = api.bodies.json(body).await?;
+    let CheckRequest { subject, action, resource, at_least, wait_ms } = request;
+    let checks = vec![Grant { subject, action, resource }];
+    let reply = api.decide(&ChecksRequest { checks, at_least, wait_ms }).await?;
+    Ok(Json(CheckReply { decision: reply.decisions[0], position: reply.position }))
+}
+
+/// Make many checks at one position
+#[utoipa::path(
+    post,
+    path = "/v1/checks",
+    request_body = ChecksRequest,
+    responses((status = OK, description = "Each allowed or denied.", body = ChecksReply), Failures)
+)]
+pub(crate) async fn many(
+    State(api): Shared,
+    _: Caller,
+    body: Body,
+) -> Result<Json<ChecksReply>, Problem> {
+    let (request, _memory) = api.bodies.json(body).await?;
+    api.decide(&request).await.map(Json)
+}
+
+impl Api {
+    /// Answers every check at one position, or none.
+    pub(crate) async fn decide(&self, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
+        let questions: Vec<_> = request.checks.iter().map(question).collect();
+        let mut allowed = vec![false; questions.len()];
+        let wait = MAX_WAIT.min(Duration::from_millis(request.wait_ms.unwrap_or(0).into()));
+        let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
+        let position = asked.map_err(|error| {
+            self.count(if error.is_retryable() { "refused" } else { "error" }, questions.len());
+            problem(error)
+        })?;
+        let allows = allowed.iter().filter(|&&allowed| allowed).count();
+        self.count("allow", allows);
+        self.count("deny", allowed.len() - allows);
+        Ok(ChecksReply { decisions: allowed.into_iter().map(Verdict::of).collect(), position })
+    }
+
+    /// Waits here and not in the worker's library, whose waiting would block the only thread.
+    async fn ask(
+        &self,
+        questions: &[Question<'_>],
+        allowed: &mut [bool],
+        at_least: Option<Token>,
+        wait: Duration,
+    ) -> Result<Position, CheckError> {
+        let (deadline, mut pause) = (Instant::now() + wait, FIRST_PAUSE);
+        loop {
+            let answer =
+                self.cache.check_many(questions, allowed, Demand { at_least, wait_until: None });
+            let left = deadline.saturating_duration_since(Instant::now());
+            if left.is_zero() || !answer.is_err_and(|error| error.is_retryable()) {
+                return answer;
+            }
+            let Ok(_place) = self.waiting.try_acquire() else { return answer };
+            sleep(pause.min(left)).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    fn count(&self, result: &'static str, checks: usize) {
+        self.checks.get_or_create(&[("result", result)]).inc_by(checks as u64);
+    }
+}
+
+fn question(Grant { subject, action, resource }: &Grant) -> Question<'_> {
+    Question { subject, action, resource }
+}
+
+fn problem(error: CheckError) -> Problem {
+    match error {
+        CheckError::NotCurrent(refusal) => Problem::new(ProblemKind::NotCurrent, refusal),
+        CheckError::BadName(_) => Problem::new(ProblemKind::BadRequest, error),
+        CheckError::WalkTooLong(_) => Problem::new(ProblemKind::TooComplex, error),
+    }
+}

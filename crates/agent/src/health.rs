@@ -1,0 +1,56 @@
+//! How this server is. These are open to all, so they tell nothing of any grant.
+
+use axum::extract::State;
+use inforce_api::{Problem, ProblemKind};
+use inforce_http::{Failures, Scrape};
+
+use crate::api::Shared;
+
+/// Ask whether the process is alive
+#[utoipa::path(
+    get,
+    path = "/healthz",
+    responses((status = OK, description = "It is.", body = String))
+)]
+pub(crate) async fn alive() -> &'static str {
+    "ok\n"
+}
+
+/// Ask whether this server answers checks, rather than refusing them
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses((status = OK, description = "It does.", body = String), Failures)
+)]
+pub(crate) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
+    api.cache.status().map(|_| "ready\n").map_err(|why| Problem::new(ProblemKind::NotCurrent, why))
+}
+
+/// Scrape the metrics
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses((
+        status = OK,
+        description = "For Prometheus.",
+        content_type = "application/openmetrics-text",
+        body = String
+    ))
+)]
+pub(crate) async fn scrape(State(api): Shared) -> Scrape {
+    let (progress, refusal) = (*api.progress.borrow(), api.cache.status().err());
+    let mut scrape = Scrape::new("inforce_agent");
+    scrape.gauge("current", "1 if workers' checks are answered", refusal.is_none().into());
+    scrape.gauges(
+        "refusing",
+        "1 for the reason why they are not",
+        "reason",
+        refusal.map(|it| (it.code(), 1)),
+    );
+    scrape.gauge("position", "The position that workers see", progress.position.0);
+    scrape.gauge("region_bytes", "The size of the shared memory", progress.region_bytes);
+    scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
+    scrape.counter("feed_bytes", "Bytes of log received", progress.feed_bytes);
+    scrape.add("http_checks", "Checks over HTTP by result, without the workers' own", &api.checks);
+    scrape
+}

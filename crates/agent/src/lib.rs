@@ -1,0 +1,83 @@
+//! A server's agent: it keeps the cache that the workers share, and answers checks over HTTP.
+//!
+//! The cache has a thread to itself, so no HTTP client can hold up a lease. The HTTP side reads the
+//! region just as a worker does, and so refuses exactly when a worker would.
+
+mod api;
+mod checks;
+mod health;
+
+use std::path::PathBuf;
+
+use inforce_cache::{CacheError, Layout, RunningCache};
+use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
+use inforce_link::Dialer;
+use inforce_protocol::{LeaseLength, NodeAddress};
+
+/// What an agent needs to be told.
+pub struct Config {
+    /// Holds the certificate that names the server.
+    pub dialer: Dialer,
+    /// Some of the nodes. The log names the rest.
+    pub nodes: Vec<NodeAddress>,
+    /// The longest that this server can delay a write by falling silent.
+    pub lease: LeaseLength,
+    /// Where workers find the region.
+    pub cache: PathBuf,
+    /// The folder for the checkpoint.
+    pub data: PathBuf,
+    /// Where to answer over HTTP, if at all.
+    pub http: Option<Http>,
+}
+
+/// An agent's HTTP port. Beyond this machine it needs both TLS and a token.
+pub struct Http {
+    /// Where it listens.
+    pub endpoint: Endpoint,
+    /// Its certificate.
+    pub tls: Option<TlsFiles>,
+    /// What a check must carry as its bearer token.
+    pub token: Option<Secret>,
+}
+
+/// Why an agent stopped, or never started.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Anyone on the network could find out who may do what.
+    #[error("checks are served beyond loopback only with a token: give --http-token-file for {0}")]
+    Unguarded(Endpoint),
+    /// The HTTP port could not be opened.
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    /// The cache failed.
+    #[error(transparent)]
+    Cache(#[from] CacheError),
+}
+
+/// Runs an agent until `stop` resolves, and then gives up its leases so that it delays no write.
+pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    let Config { dialer, nodes, lease, cache: place, data, http } = config;
+    let port = http.map(Http::open).transpose()?;
+    let (layout, data) = (Layout::Shared(place.clone()), Some(data));
+    let cache = RunningCache::start(inforce_cache::Config { dialer, nodes, lease, layout, data })?;
+    tracing::info!(cache = %place.display(), "the agent has started");
+    let serve = async {
+        let Some((listener, token)) = port else { return std::future::pending().await };
+        listener.serve(api::router(place, cache.progress(), token)).await
+    };
+    tokio::select! {
+        () = stop => {}
+        () = cache.stopped() => {}
+        never = serve => match never {},
+    }
+    Ok(cache.leave()?)
+}
+
+impl Http {
+    fn open(self) -> Result<(Listener, Option<Secret>), Error> {
+        if self.token.is_none() && !self.endpoint.is_local() {
+            return Err(Error::Unguarded(self.endpoint));
+        }
+        Ok((Listener::bind(&self.endpoint, self.tls)?, self.token))
+    }
+}

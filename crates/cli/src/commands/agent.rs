@@ -1,0 +1,58 @@
+//! `inforce agent`: one server's cache.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use inforce_agent::{Config, Http};
+use inforce_http::{Endpoint, Secret};
+use inforce_link::{Credentials, Dialer, NodeAddress};
+use inforce_protocol::LeaseLength;
+
+use crate::https::Https;
+use crate::output::Output;
+use crate::runtime::{become_member, interrupted, lease_length};
+
+/// Run one server's cache, which all its workers share
+///
+/// On SIGINT or SIGTERM it gives up its leases, so that it delays no write.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  inforce agent --tls tls/server-1 --data /var/lib/inforce --cache /dev/shm/inforce/cache \\
+    --node node-1=10.0.0.1:7400 --node node-2=10.0.0.2:7400 --node node-3=10.0.0.3:7400")]
+pub(crate) struct Args {
+    /// The server's credentials, which name it.
+    #[arg(long, value_name = "DIR")]
+    tls: PathBuf,
+    /// The folder for its checkpoint.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where workers find the cache. It should be in shared memory.
+    #[arg(long, value_name = "PATH")]
+    cache: PathBuf,
+    /// A node. The log names any that are left out.
+    #[arg(long = "node", value_name = "NAME=ADDR", value_delimiter = ',', required = true)]
+    nodes: Vec<NodeAddress>,
+    /// Dial a node at another address than its own.
+    #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
+    routes: Vec<NodeAddress>,
+    /// The longest that this server can delay a write by falling silent.
+    #[arg(long, value_name = "TIME", default_value = "500ms", value_parser = lease_length)]
+    lease: LeaseLength,
+    /// Answer checks at IP:PORT or unix:PATH. Beyond loopback it needs a certificate and a token.
+    #[arg(long, value_name = "ADDR")]
+    http: Option<Endpoint>,
+    #[command(flatten)]
+    https: Https,
+    /// A file that holds the bearer token that checks over HTTP must carry.
+    #[arg(long, value_name = "FILE", requires = "http")]
+    http_token_file: Option<PathBuf>,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    become_member(output)?;
+    let Args { tls, data, cache, nodes, routes, lease, http, https, http_token_file } = args;
+    let (stop, dialer) = (interrupted()?, Dialer::new(Credentials::load(&tls)?, routes));
+    let token = http_token_file.as_deref().map(Secret::load).transpose()?;
+    let http = http.map(|endpoint| Http { endpoint, tls: https.files(), token });
+    Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, http }, stop).await?)
+}

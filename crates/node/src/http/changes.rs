@@ -1,0 +1,75 @@
+//! `POST /v1/changes`.
+
+use std::time::Instant;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use inforce_api::{Problem, ProblemKind, WriteReply, WriteRequest};
+use inforce_http::Failures;
+use inforce_ledger::{Outcome, Request};
+use inforce_log::ProposeError;
+
+use super::Shared;
+use super::admission::Caller;
+use crate::{Proposal, WriteError, Written};
+
+/// Make changes, all at one position or not at all
+///
+/// The reply comes once they are in force: from then on, every check on every server reflects them
+/// or is refused. After a failure whose `outcome` is `unknown`, send the same request again.
+#[utoipa::path(
+    post,
+    path = "/v1/changes",
+    request_body = WriteRequest,
+    responses((status = OK, description = "In force everywhere.", body = WriteReply), Failures)
+)]
+pub(super) async fn write(
+    State(api): Shared,
+    _: Caller,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    let arrived = Instant::now();
+    let encode = |request: WriteRequest| Ok(Proposal::new(Request::new(&request, "root")));
+    let (proposal, _memory) = api.bodies.json_into(body, encode).await?;
+    let Written { outcome, token, census } = api.node.write(proposal).await?;
+    match outcome {
+        Outcome::Applied | Outcome::Repeated { .. } => {}
+        Outcome::IdConflict => {
+            let detail = "this id was used before, for other changes or preconditions";
+            return Err(Problem::new(ProblemKind::IdReused, detail));
+        }
+        Outcome::PreconditionFailed { index } => {
+            let detail = format!("precondition {index} does not hold");
+            return Err(Problem::new(ProblemKind::PreconditionFailed, detail));
+        }
+    }
+    let waited = arrived.elapsed();
+    api.metrics.written(waited, census);
+    Ok(Json(WriteReply {
+        position: token.position,
+        token,
+        waited_ms: waited.as_millis() as u64,
+        caches: census.caches,
+        fenced: census.fenced,
+    }))
+}
+
+impl From<WriteError> for Problem {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Overloaded => Self::new(ProblemKind::Overloaded, error),
+            WriteError::Log(ProposeError::NotApplied { .. }) => {
+                Self::new(ProblemKind::Unavailable, error)
+            }
+            WriteError::Log(ProposeError::Unknown { .. }) | WriteError::NotInForce(_) => {
+                Self::unknown(ProblemKind::Unavailable, error)
+            }
+        }
+    }
+}
+
+/// The problem with a read that could not be ordered after earlier writes. A read changes nothing.
+pub(super) fn unavailable(error: impl ToString) -> Problem {
+    Problem::new(ProblemKind::Unavailable, error)
+}

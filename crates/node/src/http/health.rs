@@ -1,0 +1,49 @@
+//! How this node is. None of it needs a majority, since it is wanted most when there is none.
+
+use axum::Json;
+use axum::extract::State;
+use inforce_api::{NodeState, Problem, Status};
+use inforce_http::Failures;
+
+use super::Shared;
+use super::admission::Caller;
+use super::changes::unavailable;
+
+/// See the nodes, the caches, and who is delaying writes
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    responses((status = OK, description = "As this node sees it.", body = Status), Failures)
+)]
+pub(super) async fn status(State(api): Shared, _: Caller) -> Json<Status> {
+    Json(api.node.status())
+}
+
+/// Ask whether the process is alive
+#[utoipa::path(
+    get,
+    path = "/healthz",
+    security(()),
+    responses((status = OK, description = "It is.", body = String))
+)]
+pub(super) async fn alive() -> &'static str {
+    "ok\n"
+}
+
+/// Ask whether the node grants leases, vouches, and knows a leader
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    security(()),
+    responses((status = OK, description = "It does.", body = String), Failures)
+)]
+pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
+    match api.node.status() {
+        Status { state: NodeState::Repairing, .. } => {
+            Err(unavailable("the node is repairing its disk, or waiting for `inforce init`"))
+        }
+        Status { leader: None, .. } => Err(unavailable("the node knows no leader")),
+        Status { state: NodeState::Serving, .. } => Ok("ready\n"),
+        _ => Err(unavailable("the node is starting")),
+    }
+}

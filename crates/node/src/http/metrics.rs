@@ -1,0 +1,101 @@
+//! `GET /metrics`. It is open to all, so it holds numbers and never a name.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::Response;
+use inforce_api::{CacheState, NodeState, Status};
+use inforce_http::Scrape;
+use inforce_protocol::Census;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+
+use super::Shared;
+
+/// Finest where a healthy fleet's waits fall, and around the usual lengths of a lease.
+const WAIT_BUCKETS: [f64; 14] =
+    [0.002, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.55, 1.0, 2.1, 4.0, 10.0];
+
+/// What the API counts. Everything else is read from the node at each scrape.
+pub(super) struct Metrics {
+    replies: Family<[(&'static str, u16); 1], Counter>,
+    waits: Histogram,
+    writes_that_fenced: Counter,
+}
+
+impl Metrics {
+    pub(super) fn new() -> Self {
+        let (replies, writes_that_fenced) = Default::default();
+        Self { replies, waits: Histogram::new(WAIT_BUCKETS), writes_that_fenced }
+    }
+
+    pub(super) fn written(&self, waited: Duration, census: Census) {
+        self.waits.observe(waited.as_secs_f64());
+        self.writes_that_fenced.inc_by((census.fenced > 0).into());
+    }
+}
+
+pub(super) async fn count(State(api): Shared, reply: Response) -> Response {
+    api.metrics.replies.get_or_create(&[("status", reply.status().as_u16())]).inc();
+    reply
+}
+
+/// Scrape the metrics
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    security(()),
+    responses((
+        status = OK,
+        description = "For Prometheus.",
+        content_type = "application/openmetrics-text",
+        body = String
+    ))
+)]
+pub(super) async fn scrape(State(api): Shared) -> Scrape {
+    let Metrics { replies, waits, writes_that_fenced } = &api.metrics;
+    let mut scrape = Scrape::new("inforce");
+    scrape.add("http_replies", "Replies by HTTP status", replies);
+    scrape.add("write_wait_seconds", "From a write's arrival until it was in force", waits);
+    scrape.add(
+        "writes_that_fenced",
+        "Writes that some cache was fenced out of",
+        writes_that_fenced,
+    );
+    add_status(&mut scrape, &api.node.status());
+    scrape
+}
+
+fn add_status(scrape: &mut Scrape, status: &Status) {
+    let serving = |state| state == NodeState::Serving;
+    scrape.gauge("node_serving", "1 if it grants leases and vouches", serving(status.state).into());
+    scrape.gauge("node_leads", "1 if it leads", (status.leader == Some(status.node)).into());
+    scrape.gauge("node_has_leader", "1 if it knows a leader", status.leader.is_some().into());
+    scrape.gauge("term", "The leader's term", status.term);
+    scrape.gauge(
+        "committed_position",
+        "The last position durable on a majority",
+        status.committed.0,
+    );
+    scrape.gauge(
+        "in_force_position",
+        "The last position that every check reflects",
+        status.in_force.0,
+    );
+
+    let voters = || status.nodes.iter().filter(|node| node.voter);
+    scrape.gauge("voters", "Nodes on the roster", voters().count() as u64);
+    let serving = voters().filter(|node| serving(node.state)).count();
+    scrape.gauge("voters_serving", "Nodes on the roster that it knows to serve", serving as u64);
+
+    let states = [
+        ("loading", CacheState::Loading),
+        ("current", CacheState::Current),
+        ("lagging", CacheState::Lagging),
+        ("refusing", CacheState::Refusing),
+    ];
+    let count = |state| status.caches.iter().filter(|cache| cache.state == state).count() as u64;
+    scrape.gauges("caches", "Caches by state", "state", states.map(|(name, it)| (name, count(it))));
+    scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);
+}
