@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const GRANTS_PER_SUBJECT: u64 = 20;
 const GRANTS_PER_RESOURCE: u64 = 60;
-const ACTIONS: [&str; 4] = ["read", "write", "prescribe", "discharge"];
+pub(crate) const ACTIONS: [&str; 4] = ["read", "write", "prescribe", "discharge"];
 const ZIPF_EXPONENT: f64 = 0.99;
 
 /// A prime above any number of subjects, so that multiplying by it shuffles them.

@@ -14,6 +14,7 @@ mod histogram;
 mod load;
 mod local;
 mod news;
+mod openfga;
 mod probe;
 mod remote;
 mod report;
@@ -59,6 +60,8 @@ enum Part {
     Load(remote::load::Args),
     /// Make one report from the results of a benchmark that spanned machines
     Merge(remote::merge::Args),
+    /// Put the same data and load on a running OpenFGA, for comparison
+    Openfga(openfga::Args),
     #[command(hide = true)]
     Worker(worker::Args),
     #[command(hide = true)]
@@ -98,6 +101,7 @@ pub fn run(args: &Args, format: Format) -> Result<ExitCode> {
     match &args.part {
         None => return local::run(&args.local, format),
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
+        Some(Part::Openfga(args)) => return openfga::run(args, format),
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use inforce_protocol::{Moment, Position};
 use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 
 use crate::board::{Board, Count, History, Latency, Mark, Tally};
 use crate::clock;
@@ -65,7 +65,7 @@ impl<'a> Probe<'a> {
 
     /// Makes one check, which was due at `due`.
     pub(crate) fn check(&mut self, due: Moment, ask: impl FnOnce(&Names) -> Reply) {
-        let question = self.question();
+        let question = draw(&self.data, self.history, &mut self.rng);
         self.data.spell(question, &mut self.names);
 
         let began = clock::now();
@@ -104,16 +104,6 @@ impl<'a> Probe<'a> {
         }
     }
 
-    fn question(&mut self) -> Question {
-        if self.rng.random_bool(AIMED_SHARE) {
-            let reach = 1 << self.rng.random_range(0..=AIM_BITS);
-            if let Some(key) = self.history.recent(self.rng.random_range(0..reach)) {
-                return Question::About(key);
-            }
-        }
-        self.data.popular_question(&mut self.rng)
-    }
-
     fn answered(&mut self, answer: Answer, floor: Position) {
         if answer.position < floor {
             self.violation(Count::Stale, &format!("stale: {answer:?}, begun after {floor}"));
@@ -149,6 +139,17 @@ impl<'a> Probe<'a> {
         let line = format!("{:.3} worker {}: {what}\n", jiff::Timestamp::now(), self.worker);
         eprint!("{line}");
     }
+}
+
+/// Draws the next question: about a recent change, or about a popular subject.
+pub(crate) fn draw(data: &Data, history: &History, rng: &mut impl Rng) -> Question {
+    if rng.random_bool(AIMED_SHARE) {
+        let reach = 1 << rng.random_range(0..=AIM_BITS);
+        if let Some(key) = history.recent(rng.random_range(0..reach)) {
+            return Question::About(key);
+        }
+    }
+    data.popular_question(rng)
 }
 
 #[cfg(test)]

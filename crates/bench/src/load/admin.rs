@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::future::BoxFuture;
 use inforce_api::client::Client;
 use inforce_api::{Grant, WriteRequest};
 use inforce_protocol::Position;
@@ -14,17 +15,32 @@ use crate::board::Toggle;
 use crate::data::Data;
 use crate::news::{Audience, News};
 
+/// A change that takes longer than this, retries included, ends the run.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// What the administrator sends changes to.
+pub(crate) trait Service: Send + Sync {
+    fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>>;
+}
+
+impl Service for Client {
+    fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>> {
+        let client = self.clone().with_patience(PATIENCE);
+        Box::pin(async move { Ok(client.write(&draft.request).await?.position) })
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Admin {
-    client: Client,
+    service: Arc<dyn Service>,
     audience: Arc<dyn Audience>,
     flights: Arc<Mutex<Flights>>,
 }
 
 /// A request that is ready to send, so that building it is no part of the wait.
-pub(super) struct Draft {
-    request: WriteRequest,
-    toggles: Vec<Toggle>,
+pub(crate) struct Draft {
+    pub request: WriteRequest,
+    pub toggles: Vec<Toggle>,
 }
 
 impl Draft {
@@ -49,27 +65,26 @@ impl Draft {
 }
 
 impl Admin {
-    pub(super) fn new(client: Client, audience: Arc<dyn Audience>) -> Self {
-        Self { client, audience, flights: Arc::default() }
+    pub(super) fn new(service: Arc<dyn Service>, audience: Arc<dyn Audience>) -> Self {
+        Self { service, audience, flights: Arc::default() }
     }
 
     /// Another administrator, whose requests do not queue behind this one's.
-    pub(super) fn colleague(&self, client: Client) -> Self {
-        Self { client, ..self.clone() }
+    pub(super) fn colleague(&self, service: Arc<dyn Service>) -> Self {
+        Self { service, ..self.clone() }
     }
 
     /// Returns when the change was acknowledged. A failure ends the run, since the truth would
     /// be unknown from then on.
     pub(super) async fn send(self, draft: Draft) -> Result<Instant> {
         let flight = self.flights.lock().depart();
-        let reply = self.client.write(&draft.request).await.context("a change failed")?;
+        let position = self.service.write(&draft).await.context("a change failed")?;
         let acknowledged = Instant::now();
 
         // Told under the lock, so that `settled` never overtakes a change that it covers.
         let mut flights = self.flights.lock();
-        let settled = flights.land(flight, reply.position);
-        let (toggles, position) = (draft.toggles, reply.position);
-        self.audience.tell(News::InForce { toggles, position, settled })?;
+        let settled = flights.land(flight, position);
+        self.audience.tell(News::InForce { toggles: draft.toggles, position, settled })?;
         Ok(acknowledged)
     }
 }

@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use inforce_api::client::Client;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use self::admin::{Admin, Draft};
+use self::admin::Admin;
+pub(crate) use self::admin::{Draft, Service};
 use self::picker::Picker;
 use crate::board::Toggle;
 use crate::clock::sleep_until;
@@ -32,7 +32,6 @@ use crate::traffic::Traffic;
 const WARM_UP: Duration = Duration::from_secs(2);
 const BETWEEN_BURSTS: Duration = Duration::from_secs(4);
 const BETWEEN_FLOOR_ROUNDS: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(120);
 
 const IMPORT_BATCH: u64 = 100_000;
 const IMPORTS_AT_ONCE: usize = 3;
@@ -77,12 +76,12 @@ impl Load {
     pub(crate) fn new(
         size: &Size,
         runtime: Handle,
-        [client, burst_client]: [Client; 2],
+        [service, burst_service]: [Arc<dyn Service>; 2],
         audience: Arc<dyn Audience>,
         traffic: Traffic,
     ) -> Self {
-        let admin = Admin::new(client.with_patience(PATIENCE), audience.clone());
-        let burst_admin = admin.colleague(burst_client.with_patience(PATIENCE));
+        let admin = Admin::new(service, audience.clone());
+        let burst_admin = admin.colleague(burst_service);
         let (size, data) = (size.clone(), size.data());
         Self { size, data, runtime, audience, admin, burst_admin, traffic }
     }

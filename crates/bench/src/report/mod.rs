@@ -17,6 +17,7 @@ use crate::load::Writes;
 use crate::scenario::Scenario;
 use crate::servers::Checks;
 use crate::size::Size;
+use crate::worker::TICK;
 
 /// How the report is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +40,9 @@ pub(crate) struct Report {
     output: Output,
     format: Format,
     size: Size,
+    /// What is measured, in a few words and in full.
+    title: String,
+    heading: String,
     scenarios: Vec<Figures>,
 }
 
@@ -47,7 +51,14 @@ impl Report {
         if let Some(out) = &output.out {
             fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
-        Ok(Self { output, format, size, scenarios: Vec::new() })
+        let title = format!("{} caches, leases of {:?}", size.caches(), size.lease);
+        let heading = format!("{size}; a worker's checks fall due together every {TICK:?}");
+        Ok(Self { output, format, size, title, heading, scenarios: Vec::new() })
+    }
+
+    /// For a report on something other than a fleet.
+    pub(crate) fn titled(self, title: String) -> Self {
+        Self { heading: title.clone(), title, ..self }
     }
 
     /// Shows a scenario as soon as it has ended.
@@ -64,8 +75,7 @@ impl Report {
         self.scenarios.push(figures);
         let Some(out) = &self.output.out else { return Ok(()) };
         fs::write(out.join("report.json"), self.json()?)?;
-        let (caches, lease) = (self.size.caches(), self.size.lease);
-        let title = format!("{scenario}: {caches} caches, leases of {lease:?}");
+        let title = format!("{scenario}: {}", self.title);
         let path = out.join(format!("{}-{scenario}.svg", self.scenarios.len()));
         plot::draw(&path, &title, &scenario.faults(&self.size), writes, checks)
     }
@@ -75,7 +85,7 @@ impl Report {
         if self.format == Format::Json {
             println!("{}", self.json()?);
         } else {
-            println!("{}\n{}", self.size, Line::LEGEND);
+            println!("{}\n{}", self.heading, Line::LEGEND);
             self.scenarios.iter().for_each(|figures| println!("{}", Line(figures)));
         }
         let clean = self.scenarios.iter().all(|figures| figures.bad_answers() == 0);
@@ -83,8 +93,8 @@ impl Report {
     }
 
     fn json(&self) -> Result<String> {
-        let axes = self.size.to_string();
-        let report = json!({ "size": self.size, "axes": axes, "scenarios": self.scenarios });
+        let report =
+            json!({ "size": self.size, "heading": self.heading, "scenarios": self.scenarios });
         Ok(serde_json::to_string_pretty(&report)?)
     }
 }

@@ -3,7 +3,6 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::figures::{Figures, Spread};
-use crate::worker::TICK;
 
 pub(super) struct Table<'a>(pub &'a Figures);
 
@@ -62,10 +61,7 @@ impl Table<'_> {
 
     fn checks(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Figures { checks, violations, checks_per_second: rate, recovery_ms, .. } = self.0;
-        writeln!(
-            f,
-            "  checks   {rate:.0} a second, due in a batch for each worker every {TICK:?}"
-        )?;
+        writeln!(f, "  checks   {rate:.0} a second")?;
         writeln!(
             f,
             "  answers  {}: {} stale, {} wrong, {} unverified",
@@ -100,7 +96,9 @@ impl Display for Line<'_> {
             write!(f, " back {:.0}", figures.recovery_ms)?;
         }
         let cores = figures.usage.values().map(|usage| format!("{:.1}", usage.cores));
-        write!(f, " cores {}", cores.collect::<Vec<_>>().join("+"))?;
+        if !figures.usage.is_empty() {
+            write!(f, " cores {}", cores.collect::<Vec<_>>().join("+"))?;
+        }
         write!(f, " bad {}", figures.bad_answers())
     }
 }

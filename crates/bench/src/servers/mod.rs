@@ -17,7 +17,7 @@ use inforce_link::{Authority, NodeAddress};
 use inforce_protocol::Moment;
 use rustix::process::Signal;
 
-pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations};
+pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations, record};
 use self::server::Server;
 use crate::board::{Board, Count, Mark, Tally};
 use crate::clock::{self, poll};
@@ -70,6 +70,14 @@ pub(crate) struct Noticeboard {
     cues: Sender<Cue>,
 }
 
+impl Noticeboard {
+    /// Also returns the cues that will be heard there.
+    pub(crate) fn new(board: Arc<Board>) -> (Self, Receiver<Cue>) {
+        let (cues, heard) = mpsc::channel();
+        (Self { board, cues }, heard)
+    }
+}
+
 impl Audience for Noticeboard {
     fn tell(&self, news: News) -> Result<()> {
         match news {
@@ -96,10 +104,8 @@ impl Servers {
         Ok(Self { size: size.clone(), first: site.servers.start, servers, board: Arc::new(board) })
     }
 
-    /// Where to tell the news, and the cues that will be heard there.
     pub(crate) fn noticeboard(&self) -> (Noticeboard, Receiver<Cue>) {
-        let (cues, heard) = mpsc::channel();
-        (Noticeboard { board: self.board.clone(), cues }, heard)
+        Noticeboard::new(self.board.clone())
     }
 
     /// Returns once every worker has had an answer. The grants must be in force by now.
@@ -131,7 +137,7 @@ impl Servers {
         let (mut checks, meter) = thread::scope(|scope| {
             let meter = scope.spawn(|| Meter::start(&self.cast(nodes)));
             let faults = scope.spawn(|| self.inject(&blows, begin));
-            let checks = recorder::record(&self.board.tallies, cues, begin)?;
+            let checks = record(&self.board.tallies, cues, begin)?;
             faults.join().expect("injecting does not panic")?;
             anyhow::Ok((checks, meter.join().expect("metering does not panic")))
         })?;

@@ -101,7 +101,7 @@ impl Counts {
 
 impl Violations {
     /// Moves them out of the tallies, so that those between two scenarios are reported too.
-    pub(super) fn take(tallies: &Tallies) -> Self {
+    pub(crate) fn take(tallies: &Tallies) -> Self {
         let take = |count| tallies.all().map(|tally| tally.take(count)).sum();
         Self {
             stale: take(Count::Stale),
@@ -131,7 +131,7 @@ impl Latencies {
 }
 
 /// Records from `begin` until the cue to end.
-pub(super) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
+pub(crate) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
     let mut checks = Checks::default();
     let (first, at_begin) = (Counts::read(tallies), Latencies::read(tallies));
     let (mut previous, mut before_burst) = (first, Latencies::default());
