@@ -25,6 +25,8 @@ pub(crate) struct Plan {
     pub(crate) leases: Vec<LeaseLength>,
     /// How many ranges a feeder keeps.
     pub(crate) window: usize,
+    /// Whether the log carries the product's ledger and index, which cost more than a word of bits.
+    pub(crate) real_index: bool,
     pub(crate) storm: Duration,
     pub(crate) weather: Weather,
     /// What may strike, each as often as it is listed.
@@ -95,6 +97,7 @@ impl Plan {
             nodes: dice.pick(&[3, 3, 5]),
             leases,
             window: dice.pick(&[8, 32, 1_000]),
+            real_index: dice.chance(0.1),
             storm: ms(4_000) + dice.up_to(ms(6_000)),
             weather: Weather::draw(dice),
             faults,

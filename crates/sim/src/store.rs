@@ -1,9 +1,12 @@
 //! The permissions that the log carries, which the lease protocol never looks into.
 
 mod bits;
+mod hospital;
+mod product;
 
 pub(crate) use bits::Bits;
 use bytes::Bytes;
+pub(crate) use hospital::Hospital;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 

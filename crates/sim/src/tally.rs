@@ -10,6 +10,7 @@ use strum::{EnumCount, IntoStaticStr, VariantArray};
 #[strum(serialize_all = "kebab-case")]
 pub(crate) enum Count {
     Seeds,
+    SeedsWithTheRealLedgerAndIndex,
     SimulatedSeconds,
     Steps,
     Writes,

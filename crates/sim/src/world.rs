@@ -19,14 +19,18 @@ use crate::node::Node;
 use crate::party::{NodeId, ServerId};
 use crate::plan::Plan;
 use crate::server::Server;
-use crate::store::{Bits, Model};
+use crate::store::{Bits, Hospital, Model};
 use crate::tally::{Count, Tally};
 
 /// Runs one seed from beginning to end.
 pub(crate) fn run(seed: u64, traced: bool) -> Result<Tally, Violation> {
     let mut dice = Dice::new(seed);
     let plan = Plan::draw(&mut dice);
-    World::<Bits>::new(&plan, dice, traced).run(&plan)
+    if plan.real_index {
+        World::<Hospital>::new(&plan, dice, traced).run(&plan)
+    } else {
+        World::<Bits>::new(&plan, dice, traced).run(&plan)
+    }
 }
 
 struct World<M: Model> {
@@ -81,6 +85,7 @@ impl<M: Model> World<M> {
             self.drill(drill)?;
         }
         self.env.tally.count(Count::Seeds);
+        self.env.tally.add(Count::SeedsWithTheRealLedgerAndIndex, plan.real_index.into());
         self.env.tally.add(Count::SimulatedSeconds, self.env.now.as_secs());
         Ok(self.env.tally)
     }
