@@ -18,7 +18,7 @@ fn run_in(namespaces: &[&str], place: &Path) {
     let wrapper = [&["unshare", "--map-root-user", "--fork"], namespaces].concat();
     let allowed = Command::new("env").args(&wrapper).arg("true").output().unwrap().status.success();
     if !allowed && std::env::var_os("CI").is_none() {
-        writeln!(std::io::stderr(), "NOT TESTED: this machine refuses {wrapper:?}").unwrap();
+        writeln!(std::io::stderr(), "NOT TESTED: this machine refuses {wrapper:?}").ok();
         return;
     }
     let output = this_test(&wrapper, "inside", place).output().unwrap();
