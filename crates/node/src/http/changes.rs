@@ -59,10 +59,8 @@ impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {
         match error {
             WriteError::Overloaded => Self::new(ProblemKind::Overloaded, error),
-            WriteError::Log(ProposeError::NotApplied { .. }) => {
-                Self::new(ProblemKind::Unavailable, error)
-            }
-            WriteError::Log(ProposeError::Unknown { .. }) | WriteError::NotInForce(_) => {
+            WriteError::Log(ProposeError::NotApplied) => Self::new(ProblemKind::Unavailable, error),
+            WriteError::Log(ProposeError::Unknown) | WriteError::NotInForce(_) => {
                 Self::unknown(ProblemKind::Unavailable, error)
             }
         }
