@@ -27,6 +27,7 @@ use history::{Event, Handle, Round};
 pub use report::{Count, Report, Rule};
 use requests::Requests;
 use timeline::Timeline;
+use ward::Ward;
 
 /// What the administrator's and the saboteur's records say must have happened.
 pub struct Checker<'a> {
@@ -59,6 +60,14 @@ impl<'a> Checker<'a> {
         rules::waits::judge(self, &mut report);
         rules::evidence::judge(self, &mut report);
         report
+    }
+
+    /// One line for each request that touched a ward, for whoever looks into a breach.
+    pub fn chronicle(&self, ward: Ward) -> Vec<String> {
+        let mut lines: Vec<_> =
+            self.requests.stories.iter().filter_map(|story| story.line(ward)).collect();
+        lines.sort();
+        lines.into_iter().map(|(_, line)| line).collect()
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::history::{Attempt, Event, Moment, Outcome, Position, Request};
+use crate::{
+    history::{Attempt, Event, Moment, Outcome, Position, Request},
+    ward::Ward,
+};
 
 pub(crate) struct Story<'a> {
     pub(crate) request: &'a Request,
@@ -35,6 +38,21 @@ impl<'a> Story<'a> {
             None if open || self.attempts.is_empty() => Fate::Unknown(self.told()),
             None => Fate::NeverApplied,
         }
+    }
+
+    /// What the request did to a ward, if it touched it, and about where in the log.
+    pub(crate) fn line(&self, ward: Ward) -> Option<(Position, String)> {
+        let changes = self.request.changes.iter();
+        let ops: Vec<_> = changes.filter(|(it, _)| *it == ward).map(|(_, op)| op).collect();
+        let sent = self.attempts.first().filter(|_| !ops.is_empty())?.span.from;
+        let (position, fate) = match self.fate() {
+            Fate::Applied(position, _) => (position, "applied"),
+            Fate::Rejected(_) => (self.told(), "rejected"),
+            Fate::NeverApplied => (self.told(), "not applied"),
+            Fate::Unknown(after) => (after, "unknown"),
+        };
+        let id = self.request.id;
+        Some((position, format!("{position:>8}  request {id}, sent at {sent}, {fate}: {ops:?}")))
     }
 
     /// The highest position acknowledged before the request was first sent.

@@ -24,7 +24,7 @@ pub const TRIPLES: u8 = SUBJECTS * ACTIONS * RESOURCES;
 pub struct Ward(pub u32);
 
 /// A subject, an action and a resource of one ward: a grant, or a question.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Triple(pub u8);
 
 impl Triple {
@@ -63,6 +63,12 @@ impl Triple {
 impl fmt::Display for Triple {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "s{} a{} r{}", self.subject(), self.action(), self.resource())
+    }
+}
+
+impl fmt::Debug for Triple {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
     }
 }
 

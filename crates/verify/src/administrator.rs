@@ -46,7 +46,7 @@ pub(crate) struct Load {
     /// Changes in the large batch that is sent every few seconds
     #[arg(long, default_value_t = 2_000)]
     pub(crate) burst: usize,
-    /// Independent sets of names, of about eight grants and links each
+    /// Independent sets of names, of up to twenty grants and links each
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) wards: u32,
 }

@@ -24,6 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use inforce_checker::{Checker, record::read_events, ward::Ward};
 use inforce_protocol::LeaseLength;
 use tokio::runtime::{Builder, Runtime};
 
@@ -48,6 +49,9 @@ enum Part {
     Judge {
         /// The folder
         records: PathBuf,
+        /// List the requests that touched this ward instead, to look into a breach
+        #[arg(long)]
+        ward: Option<u32>,
     },
 }
 
@@ -55,7 +59,10 @@ enum Part {
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.part {
         None => return trial::run(&args.trial),
-        Some(Part::Judge { records }) => return judge(&records),
+        Some(Part::Judge { records, ward: None }) => return judge(&records),
+        Some(Part::Judge { records, ward: Some(ward) }) => {
+            println!("{}", Checker::new(&read_events(&records)?).chronicle(Ward(ward)).join("\n"));
+        }
         Some(Part::Administer(args)) => runtime()?.block_on(apart::administer(args))?,
         Some(Part::Probe(args)) => probe::run(&args)?,
     }

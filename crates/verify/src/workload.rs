@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 /// Half of all changes go to this many wards, so that requests in flight contend.
 const HOT_WARDS: u32 = 8;
 /// A ward holds about half this many grants and links, which leaves both answers common.
-const CROWDED: usize = 16;
+const CROWDED: usize = 40;
 
 pub(crate) struct Workload {
     random: StdRng,
