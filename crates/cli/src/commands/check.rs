@@ -5,17 +5,23 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use inforce_api::{CheckRequest, Name};
-use inforce_worker::{Cache, CheckError, Decision, Demand, Position, Token};
+use inforce_protocol::{LeaseLength, NodeAddress};
+use inforce_worker::{
+    Cache, CheckError, Decision, Demand, Position, PrivateCache, PrivateConfig, Token,
+};
 use serde::Serialize;
 
-use crate::failure::TRY_AGAIN;
+use crate::failure::{BadInput, TRY_AGAIN};
 use crate::output::{Output, word};
+use crate::runtime::lease_length;
 
 const DENIED: u8 = 1;
 /// `EX_SOFTWARE`. It must not be mistaken for a denial, nor for a refusal that will pass.
 const NO_ANSWER: u8 = 70;
+
+const PRIVATE: &str = "Where there is no agent";
 
 /// Three names of the greatest length fit, even with every byte escaped.
 const MAX_LINE_BYTES: u64 = 32 << 10;
@@ -41,7 +47,7 @@ pub(crate) struct Args {
     resource: Option<Name>,
     /// The region that this server's agent keeps.
     #[arg(long, value_name = "PATH")]
-    cache: PathBuf,
+    cache: Option<PathBuf>,
     /// Read one check a line, in JSON, and answer each at once with a line.
     #[arg(long)]
     stdin: bool,
@@ -51,6 +57,18 @@ pub(crate) struct Args {
     /// Wait this long for the cache to become current before refusing.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
+    /// Without --cache: run a private cache in this process, with these credentials.
+    #[arg(long, value_name = "DIR", help_heading = PRIVATE)]
+    tls: Option<PathBuf>,
+    /// Some of the nodes.
+    #[arg(long = "node", value_name = "NAME=ADDR", value_delimiter = ',', help_heading = PRIVATE)]
+    nodes: Vec<NodeAddress>,
+    /// Dial a node at another address than its own.
+    #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',', help_heading = PRIVATE)]
+    routes: Vec<NodeAddress>,
+    /// The longest that this process delays a write by falling silent [default: 500ms]
+    #[arg(long, value_name = "TIME", value_parser = lease_length, help_heading = PRIVATE)]
+    lease: Option<LeaseLength>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -77,16 +95,31 @@ struct Why {
     retryable: bool,
 }
 
-struct Worker {
-    cache: Cache,
+struct Worker<'a> {
+    cache: &'a Cache,
     at_least: Option<Token>,
     wait: Option<Duration>,
     answered: Position,
 }
 
 pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
-    let (cache, Args { at_least, wait, .. }) = (Cache::open(&args.cache), &args);
-    let mut worker = Worker { cache, at_least: *at_least, wait: *wait, answered: Position::ZERO };
+    match (&args.cache, &args.tls) {
+        (Some(path), _) => ask(&Cache::open(path), args, output),
+        (None, Some(tls)) if !args.nodes.is_empty() => {
+            let (tls, nodes, routes) = (tls.clone(), args.nodes.clone(), args.routes.clone());
+            let lease = args.lease.unwrap_or(LeaseLength::DEFAULT);
+            let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease });
+            ask(&*cache.context(BadInput)?, args, output)
+        }
+        _ => {
+            Err(anyhow!("give --cache, or --tls and --node for a private cache").context(BadInput))
+        }
+    }
+}
+
+fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
+    let Args { at_least, wait, .. } = args;
+    let mut worker = Worker { cache, at_least, wait, answered: Position::ZERO };
     let (Some(subject), Some(action), Some(resource)) = (args.subject, args.action, args.resource)
     else {
         return worker.serve(io::stdin().lock()).map(|()| ExitCode::SUCCESS);
@@ -103,7 +136,7 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
     })
 }
 
-impl Worker {
+impl Worker<'_> {
     /// A bad line gets an answer too, or the caller would match later answers to the wrong checks.
     fn serve(&mut self, mut input: impl BufRead) -> Result<()> {
         let mut line = Vec::new();

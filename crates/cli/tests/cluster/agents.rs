@@ -1,0 +1,104 @@
+//! Agents that stop, die, come late or are cut off; and workers that do without one.
+
+use std::time::Instant;
+
+use inforce_fleet::Flow;
+use inforce_protocol::MAX_LEASE;
+use rustix::process::Signal;
+
+use crate::harness::Answer::{Allow, Deny, Refused};
+use crate::harness::{Cluster, Worker, reader};
+
+#[tokio::test]
+async fn a_stopping_agent_gives_up_its_leases() {
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.server.lease) = (2, MAX_LEASE.try_into().unwrap());
+    })
+    .await;
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check(&ana).await, Allow);
+
+    let stopping = Instant::now();
+    assert!(cluster.server(0).stop().await.unwrap().success());
+    assert_eq!(worker.check(&ana).await, Refused);
+    let reply = cluster.write([ana.revoke()]).await;
+    assert_eq!((reply.caches, reply.fenced), (1, 0));
+    assert!(stopping.elapsed() < MAX_LEASE / 2, "the write waited for a lease to run out");
+}
+
+#[tokio::test]
+async fn a_worker_rides_out_its_agents_absence_and_restarts() {
+    let cluster = Cluster::start(0).await;
+    let (server, ana) = (cluster.plan_server(&cluster.config().server).unwrap(), reader("ana"));
+    let mut worker = cluster.worker(0);
+    assert_eq!(worker.check(&ana).await, Refused);
+    server.start().unwrap();
+    assert_eq!(worker.check_patiently(&ana).await, Deny);
+
+    for ending in ["stopped", "killed", "wiped"] {
+        cluster.write([ana.clone().grant()]).await;
+        assert_eq!(worker.check(&ana).await, Allow);
+        match ending {
+            "stopped" => drop(server.stop().await),
+            _ => server.kill(),
+        }
+        if ending == "wiped" {
+            server.wipe().unwrap();
+        }
+        cluster.write([ana.clone().revoke()]).await;
+        assert_eq!(worker.check(&ana).await, Refused, "{ending}");
+        server.start().unwrap();
+        assert_eq!(worker.check_patiently(&ana).await, Deny, "{ending}");
+    }
+}
+
+#[tokio::test]
+async fn a_second_agent_does_not_disturb_the_first() {
+    let cluster =
+        Cluster::start_with(|config| (config.servers, config.server.http) = (1, false)).await;
+    let twin = cluster.server(0).argv()[1..].join(" ");
+    cluster.inforce(&twin).run().await.ended(1, "error");
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Allow);
+}
+
+#[tokio::test]
+async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
+    let cluster =
+        Cluster::start_with(|config| (config.servers, config.server.proxied) = (1, true)).await;
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    for (deaf, mute) in [(Flow::Cut, Flow::Cut), (Flow::Cut, Flow::Open), (Flow::Open, Flow::Cut)] {
+        cluster.write([ana.clone().grant()]).await;
+        assert_eq!(worker.check_patiently(&ana).await, Allow);
+        cluster.network().set_to("server-1", deaf);
+        cluster.network().set_from("server-1", mute);
+        cluster.write([ana.clone().revoke()]).await;
+        assert_eq!(worker.check(&ana).await, Refused, "to it {deaf:?}, from it {mute:?}");
+        cluster.network().heal();
+        assert_eq!(worker.check_patiently(&ana).await, Deny);
+    }
+}
+
+#[tokio::test]
+async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
+    let cluster = Cluster::start(0).await;
+    let (server, ana) = (cluster.plan_server(&cluster.config().server).unwrap(), reader("ana"));
+    let [mut paused, mut other] = [(); 2].map(|()| Worker::private(&cluster, &server));
+    assert_eq!(
+        (paused.check_patiently(&ana).await, other.check_patiently(&ana).await),
+        (Deny, Deny)
+    );
+    assert_eq!(cluster.write([ana.clone().grant()]).await.caches, 2);
+    assert_eq!((paused.check(&ana).await, other.check(&ana).await), (Allow, Allow));
+
+    paused.signal(Signal::STOP);
+    cluster.write([ana.clone().revoke()]).await;
+    assert_eq!(other.check(&ana).await, Deny);
+    paused.signal(Signal::CONT);
+    assert_ne!(paused.check(&ana).await, Allow);
+    assert_eq!(paused.check_patiently(&ana).await, Deny);
+
+    other.finish().await;
+    assert_eq!(cluster.write([ana.grant()]).await.caches, 1);
+}

@@ -1,0 +1,160 @@
+//! Nobody gets in where they do not belong: roles, renewal, revocation and foreign authorities.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use inforce_index::Reader;
+use inforce_link::{Credentials, Dialer, LinkError, NodeAddress, Purpose};
+use inforce_protocol::{
+    Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId, ToFeeder, ToGrantor,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::TcpListener;
+use tokio::process::Command;
+
+use crate::harness::Answer::{Allow, Deny, Refused};
+use crate::harness::{Cluster, eventually, reader};
+
+fn dialer(tls: &Path) -> Dialer {
+    Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
+}
+
+#[tokio::test]
+async fn a_caches_certificate_cannot_speak_raft_vouch_write_or_run_a_node() {
+    let cluster = Cluster::start(1).await;
+    let (cache, node) = (dialer(&cluster.server(0).tls), &cluster.nodes()[0]);
+    // Proposals reach the leader over Raft links, and the HTTP API takes no certificate at all.
+    for purpose in [Purpose::Raft, Purpose::Vouch, Purpose::Operate] {
+        let refused = cache.dial(&node.address, purpose).await.unwrap_err();
+        assert!(matches!(refused, LinkError::Forbidden { .. }), "{purpose}: {refused}");
+    }
+    node.kill();
+    let as_a_node = node.argv()[1..].join(" ").replace("tls/node-1", "tls/server-1");
+    cluster.inforce(&as_a_node).run().await.ended(1, "server-1.cache.inforce");
+}
+
+/// Tells `node`, in every way that a cache can, that `victim` has caught up and has left.
+async fn lie_about(
+    victim: Incarnation,
+    liar: &Dialer,
+    node: &NodeAddress,
+) -> Result<(), LinkError> {
+    let mut lease = liar.dial(node, Purpose::Lease).await?;
+    let mut applied = Mark::default();
+    for id in (0..2).map(RequestId) {
+        let length = Duration::from_millis(20).try_into().unwrap();
+        let request = LeaseRequest { incarnation: victim, id, length, applied };
+        lease.send(&ToGrantor::Request(request)).await?;
+        applied = lease.receive::<LeaseReply>().await?.latest;
+    }
+    let mut feed = liar.dial(node, Purpose::Feed).await?;
+    feed.send(&ToFeeder::Follow { incarnation: victim, applied }).await?;
+    feed.send(&ToFeeder::Applied(applied)).await?;
+    lease.send(&ToGrantor::Left(victim)).await
+}
+
+#[tokio::test]
+async fn a_cache_cannot_report_or_leave_for_another() {
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.server.lease) = (2, MAX_LEASE.try_into().unwrap());
+    })
+    .await;
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check(&ana).await, Allow);
+    let victim = Reader::open(&cluster.server(0).cache).unwrap().incarnation();
+    let liar = dialer(&cluster.server(1).tls);
+
+    cluster.server(0).freeze();
+    let lies = cluster.nodes().iter().map(async |node| {
+        loop {
+            lie_about(victim, &liar, &node.address).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
+    tokio::select! {
+        _ = join_all(lies) => unreachable!(),
+        _ = cluster.write([ana.clone().revoke()]) => {}
+    }
+    assert_eq!(worker.check(&ana).await, Refused);
+}
+
+#[tokio::test]
+async fn a_revoked_server_is_shut_out_until_it_is_renewed_and_nobody_restarts() {
+    let cluster = Cluster::start(2).await;
+    let (mut revoked, mut other, ana) = (cluster.worker(0), cluster.worker(1), reader("ana"));
+    let revoke =
+        "cert revoke tls/server-1/cert.pem --ca ca --publish tls/node-1 tls/node-2 tls/node-3";
+    cluster.inforce(revoke).run().await.ended(0, "3 members");
+    eventually("it has lost its leases", async || revoked.check(&ana).await == Refused).await;
+    cluster.inforce("doctor").run().await.ended(1, "revoked");
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!((revoked.check(&ana).await, other.check(&ana).await), (Refused, Allow));
+
+    cluster.inforce("cert renew tls/server-1 --ca ca").run().await.ended(0, "valid until");
+    assert_eq!(revoked.check_patiently(&ana).await, Allow);
+}
+
+#[tokio::test]
+async fn a_running_node_presents_its_renewed_certificate() {
+    let cluster = Cluster::start(1).await;
+    let (cache, node) = (&cluster.server(0).tls, &cluster.nodes()[0].address);
+    let revoke = "cert revoke tls/node-1/cert.pem --ca ca --publish tls/server-1";
+    cluster.inforce(revoke).run().await.succeeded();
+    assert!(matches!(dialer(cache).dial(node, Purpose::Lease).await, Err(LinkError::Revoked)));
+    cluster.inforce("cert renew tls/node-1 --ca ca").run().await.succeeded();
+    eventually("it does", async || dialer(cache).dial(node, Purpose::Lease).await.is_ok()).await;
+}
+
+/// Replaces every member's credentials with ones from an RSA root and an intermediate.
+const OWN_AUTHORITY: &str = r#"set -e
+new() { openssl req -new -newkey rsa:2048 -nodes -subj "/CN=$1" -keyout "$2"; }
+sign() { printf "$2" > ext; openssl x509 -req -days 90 -CA $1.pem -CAkey $1.key -CAcreateserial -extfile ext; }
+openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=root -keyout root.key -out root.pem
+new middle middle.key | sign root 'basicConstraints=critical,CA:TRUE' > middle.pem
+for name in node-1.node node-2.node node-3.node server-1.cache; do
+  tls=tls/${name%.*}
+  new $name $tls/key.pem | sign middle "subjectAltName=DNS:host.example,DNS:$name.inforce" > leaf
+  cat leaf middle.pem > $tls/cert.pem
+  cp root.pem $tls/ca.pem
+done"#;
+
+#[tokio::test]
+async fn an_operators_own_authority_works_and_shuts_out_the_former_one() {
+    let cluster = Cluster::start(1).await;
+    cluster.stop().await;
+    let made =
+        Command::new("sh").args(["-c", OWN_AUTHORITY]).current_dir(cluster.dir()).output().await;
+    assert!(made.as_ref().unwrap().status.success(), "{made:?}");
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    cluster.server(0).start().unwrap();
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    assert_eq!(worker.check_patiently(&ana).await, Deny);
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check_patiently(&ana).await, Allow);
+
+    let former = cluster.operator_tls();
+    std::fs::copy(cluster.dir().join("root.pem"), former.join("ca.pem")).unwrap();
+    dialer(former).dial(&cluster.nodes()[0].address, Purpose::Operate).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_node_of_another_wire_version_is_a_clear_error() {
+    let cluster = Cluster::start(1).await;
+    let tls = &cluster.nodes()[0].tls;
+    let chain = vec![CertificateDer::from_pem_file(tls.join("cert.pem")).unwrap()];
+    let key = PrivateKeyDer::from_pem_file(tls.join("key.pem")).unwrap();
+    let mut config =
+        rustls::ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key).unwrap();
+    config.alpn_protocols = vec![b"inforce/999/lease".to_vec()];
+    let future_node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let doctor = format!("doctor --node node-1={}", future_node.local_addr().unwrap());
+    let handshake = async {
+        let socket = future_node.accept().await.unwrap().0;
+        tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket).await.unwrap_err()
+    };
+    tokio::join!(cluster.inforce(&doctor).run(), handshake).0.ended(1, "wire version");
+}

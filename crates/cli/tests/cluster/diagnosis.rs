@@ -1,0 +1,59 @@
+//! `inforce doctor` and `inforce probe` find what they are there to find.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
+
+use crate::harness::Cluster;
+
+async fn failed_checks(cluster: &Cluster) -> Vec<String> {
+    let ran = cluster.inforce("doctor --json").run().await;
+    let findings: Vec<Value> = serde_json::from_str(&ran.stdout).unwrap();
+    let failed = findings.iter().filter(|finding| finding["result"] == "failed");
+    let failed: Vec<_> = failed.map(|it| it["check"].as_str().unwrap().to_owned()).collect();
+    assert_eq!(ran.code, Some(i32::from(!failed.is_empty())));
+    failed
+}
+
+#[tokio::test]
+async fn the_doctor_names_each_ailment() {
+    let cluster = Cluster::start(1).await;
+    assert_eq!(failed_checks(&cluster).await, [""; 0]);
+
+    let leader = cluster.leader().await.unwrap();
+    let follower = cluster.nodes().iter().find(|node| node.name != leader.name).unwrap();
+    follower.kill();
+    cluster.server(0).stop().await;
+    let key = cluster.server(0).tls.join("key.pem");
+    fs::set_permissions(key, Permissions::from_mode(0o644)).unwrap();
+    assert_eq!(failed_checks(&cluster).await, ["certificate", &follower.name, "cache"]);
+
+    for (lifetime, words) in [("3days", "soon"), ("0s", "it has expired")] {
+        let renew = format!("cert renew tls/server-1 --ca ca --valid-for {lifetime}");
+        cluster.inforce(&renew).run().await.succeeded();
+        cluster.inforce("doctor").run().await.ended(1, words);
+    }
+}
+
+#[tokio::test]
+async fn the_probe_takes_refusals_calmly_and_leaves_no_canary() {
+    let cluster = Cluster::start(2).await;
+    let probe = async || cluster.inforce("probe --rounds 3 --every 10ms").run().await;
+    probe().await.ended(0, "2 right, 0 refused");
+    cluster.server(0).freeze();
+    probe().await.ended(0, "1 right, 1 refused");
+    cluster.server(1).stop().await;
+    probe().await.ended(1, "nothing was shown");
+    assert!(cluster.export().await.is_empty());
+}
+
+#[tokio::test]
+async fn the_probe_raises_the_alarm_at_a_cache_that_does_not_follow_the_writes() {
+    let cluster = Cluster::start(0).await;
+    let dir = cluster.dir().join("other");
+    let other = inforce_fleet::Config { servers: 1, dir, ..cluster.config().clone() };
+    let other = inforce_fleet::Fleet::start(other).await.unwrap();
+    let probe = cluster.inforce("probe --cache").arg(&other.server(0).cache);
+    probe.run().await.ended(1, "STALE ANSWER");
+}

@@ -1,0 +1,139 @@
+//! A cluster for one test, and the ways in which its users talk to it.
+
+mod command;
+mod worker;
+
+use std::num::NonZero;
+use std::ops::Deref;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use inforce_api::client::Client;
+use inforce_api::{Change, Grant, WriteReply, WriteRequest};
+use inforce_fleet::{Config, Fleet};
+use reqwest::{Method, RequestBuilder};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub(crate) use self::command::{Inforce, Ran, inforce};
+pub(crate) use self::worker::{Answer, Worker};
+
+pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_inforce");
+
+/// How long to wait for what is bound to happen. No test measures speed by it.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Long enough that a busy test machine does not make a healthy server refuse.
+pub(crate) const LEASE: Duration = Duration::from_secs(1);
+
+const CORES_A_CLUSTER: usize = 4;
+
+/// A cluster that is starved of CPU loses its leases, so only so many run at once.
+pub(crate) async fn turn() -> SemaphorePermit<'static> {
+    static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Semaphore::new(cores.div_ceil(CORES_A_CLUSTER))
+    });
+    TURNS.acquire().await.unwrap()
+}
+
+/// A running cluster. If the test fails, its folder is kept and the ends of its logs are printed.
+pub(crate) struct Cluster {
+    fleet: Fleet,
+    pub(crate) client: Client,
+    dir: TempDir,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Cluster {
+    /// Three nodes and this many servers.
+    pub(crate) async fn start(servers: usize) -> Self {
+        Self::start_with(|config| config.servers = servers).await
+    }
+
+    pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
+        let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
+        let mut config = Config { patience: PATIENCE, ..Config::new(BINARY, dir.path()) };
+        config.server.lease = LEASE.try_into().unwrap();
+        shape(&mut config);
+        let fleet = Fleet::start(config).await.unwrap();
+        fleet.write_cluster_file().unwrap();
+        Self { client: fleet.client(), fleet, dir, _turn }
+    }
+
+    /// Returns once `changes` are in force.
+    pub(crate) async fn write(&self, changes: impl IntoIterator<Item = Change>) -> WriteReply {
+        self.client.write(&WriteRequest::new(changes.into_iter().collect())).await.unwrap()
+    }
+
+    /// A command, split at spaces, that runs in this cluster's folder and talks to it.
+    pub(crate) fn inforce(&self, line: &str) -> Inforce {
+        inforce(line).env("INFORCE_CLUSTER", self.dir()).within(self.dir())
+    }
+
+    /// A new worker process on the server at this place in `servers()`.
+    pub(crate) fn worker(&self, server: usize) -> Worker {
+        Worker::shared(&self.server(server).cache)
+    }
+
+    /// A request to the node at this place in `nodes()`, with the token.
+    pub(crate) fn http(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        http(method, format!("{}{path}", self.nodes()[node].url)).bearer_auth(self.token())
+    }
+
+    /// The rows of an export, without its header, sorted.
+    pub(crate) async fn export(&self) -> Vec<String> {
+        let file = self.inforce("export").run().await.succeeded();
+        let mut rows: Vec<String> = file.lines().skip(1).map(str::to_owned).collect();
+        rows.sort();
+        rows
+    }
+}
+
+impl Deref for Cluster {
+    type Target = Fleet;
+
+    fn deref(&self) -> &Fleet {
+        &self.fleet
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            self.nodes().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.last_words()));
+            self.servers().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.last_words()));
+            eprintln!("the cluster's folder is kept: {}", self.dir().display());
+        }
+    }
+}
+
+/// The grant that lets `subject` read `ward/4`.
+pub(crate) fn reader(subject: impl ToString) -> Grant {
+    Grant::new(&subject.to_string(), "read", "ward/4").unwrap()
+}
+
+/// A plain HTTP/1.1 request, as curl would send it.
+pub(crate) fn http(method: Method, url: String) -> RequestBuilder {
+    #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE);
+    client.build().unwrap().request(method, url)
+}
+
+/// The status and the JSON body of the reply to `request`.
+pub(crate) async fn reply(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+/// Waits until `condition` holds.
+pub(crate) async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition().await {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

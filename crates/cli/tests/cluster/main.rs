@@ -1,0 +1,15 @@
+//! The whole product from outside, on real processes, sockets and disks.
+//!
+//! This is one binary with a module for each topic, since linking takes longer than most tests.
+
+mod agents;
+mod bad_input;
+mod certificates;
+mod diagnosis;
+mod harness;
+mod import;
+mod main_job;
+mod manners;
+mod retries;
+mod tokens;
+mod up;

@@ -1,0 +1,136 @@
+//! The command line's manners: help, settings, exit codes and errors that say what to do.
+
+use std::fs;
+
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, inforce};
+
+fn subcommands(help: &str) -> Vec<String> {
+    let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let lines = listed.take_while(|line| !line.is_empty()).filter(|line| !line.starts_with("   "));
+    let names = lines.filter_map(|line| line.split_whitespace().next());
+    names.filter(|name| *name != "help").map(str::to_owned).collect()
+}
+
+#[tokio::test]
+async fn every_command_has_an_example_and_completions() {
+    let mut commands = subcommands(&inforce("--help").run().await.succeeded());
+    assert!(commands.len() > 20, "{commands:?}");
+    for shell in ["bash", "zsh", "fish"] {
+        let script = inforce("completions").arg(shell).run().await.succeeded();
+        assert!(commands.iter().all(|command| script.contains(command)));
+    }
+    while let Some(command) = commands.pop() {
+        let help = inforce(&command).arg("--help").run().await.succeeded();
+        let below = subcommands(&help);
+        let has_example = help.contains("Example") && help.contains(&format!("inforce {command}"));
+        assert!(has_example || !below.is_empty(), "`{command} --help` has no example");
+        if !has_example {
+            commands.extend(below.iter().map(|name| format!("{command} {name}")));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_flag_beats_a_variable_which_beats_the_file() {
+    let home = TempDir::new().unwrap();
+    let file = "ca = 'for-all'\n[cert.init]\nca = 'from-file'\n";
+    fs::write(home.path().join("inforce.toml"), file).unwrap();
+    let init = |flags: &str| {
+        inforce(&format!("cert init --json --config inforce.toml {flags}")).within(home.path())
+    };
+    assert_eq!(init("").run().await.json()["ca"], "from-file");
+    assert_eq!(init("").env("INFORCE_CA", "variable").run().await.json()["ca"], "variable");
+    assert_eq!(init("--ca flag").env("INFORCE_CA", "x").run().await.json()["ca"], "flag");
+    let issue = inforce("cert issue node a --out a").env("INFORCE_CONFIG", "inforce.toml");
+    issue.within(home.path()).run().await.ended(1, "for-all");
+
+    for (file, words) in [("leese = '1s'", "leese"), ("[agnet]", "agnet"), ("=", "line 1")] {
+        fs::write(home.path().join("inforce.toml"), file).unwrap();
+        init("").run().await.ended(2, words);
+    }
+}
+
+#[tokio::test]
+async fn an_agent_runs_from_a_config_file_alone() {
+    let cluster = Cluster::start(0).await;
+    let server = cluster.plan_server(&cluster.config().server).unwrap();
+    let nodes: Vec<String> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let (tls, cache, data) = (&server.tls, &server.cache, &server.data);
+    let file =
+        format!("tls = {tls:?}\ncache = {cache:?}\nnode = {nodes:?}\n[agent]\ndata = {data:?}");
+    fs::write(cluster.dir().join("server.toml"), file).unwrap();
+    let _agent = cluster.inforce("agent --config server.toml").spawn();
+    let check = cluster.inforce("check ana read ward/4 --wait 30s --config server.toml");
+    check.run().await.ended(1, "deny");
+    cluster.inforce("doctor --config server.toml").run().await.ended(0, "server-1.cache.inforce");
+}
+
+#[tokio::test]
+async fn mistakes_are_told_apart_from_refusals() {
+    let cases = [
+        ("check ana read --cache nowhere", 2, "RESOURCE"),
+        ("check ana read ward/4", 2, "--cache"),
+        ("check ana read ward/4 --cache nowhere", 75, "is the agent running?"),
+        ("check ana read ward/4 --cache nowhere --json", 75, r#""decision":"refused""#),
+        ("revoke ana read ward/4", 2, "--cluster"),
+        ("status --cluster nowhere", 2, "inforce up"),
+        ("status --url http://127.0.0.1:1", 2, "--token-file"),
+        ("up --lease 3s", 2, "2s"),
+    ];
+    for (line, code, words) in cases {
+        inforce(line).run().await.ended(code, words);
+    }
+    let revoke = inforce("revoke ana read ward/4 --url http://127.0.0.1:1 --timeout 100ms --json");
+    revoke.env("INFORCE_TOKEN", "t").run().await.ended(75, r#""outcome":"not_applied""#);
+}
+
+#[tokio::test]
+async fn each_kind_of_change_has_a_command() {
+    let cluster = Cluster::start(1).await;
+    let story = [
+        ("define-role carer read annotate", 1),
+        ("grant nurses carer ward/4 --expires 12h --reason rota", 1),
+        ("join ana nurses", 1),
+        ("set-parent chart/17 ward/4", 0),
+        ("suspend nurses", 1),
+        ("resume nurses", 0),
+        ("unset-parent chart/17 ward/4", 1),
+        ("set-parent chart/17 ward/4", 0),
+        ("leave ana nurses", 1),
+        ("grant ana read chart/17", 0),
+        ("revoke-all ana", 1),
+    ];
+    for (line, code) in story {
+        cluster.inforce(line).run().await.ended(0, "on 1 cache");
+        let check =
+            cluster.inforce("check ana read chart/17 --cache").arg(&cluster.server(0).cache);
+        assert_eq!(check.run().await.code, Some(code), "after {line}");
+    }
+}
+
+#[tokio::test]
+async fn status_is_a_table_or_json_and_no_secret_is_shown_anywhere() {
+    let cluster = Cluster::start(2).await;
+    let status = cluster.inforce("status --json").run().await.json();
+    assert!(status["in_force"].as_u64().unwrap() <= status["committed"].as_u64().unwrap());
+    let table = cluster.inforce("status").run().await.succeeded();
+    for words in [&format!("{} leads", status["leader"].as_str().unwrap()), "node-3", "server-2"] {
+        assert!(table.contains(words), "{table}");
+    }
+    let help = cluster.inforce("status --help").env("INFORCE_TOKEN", cluster.token()).run().await;
+    let logs = cluster.nodes().iter().map(|node| fs::read_to_string(node.log()).unwrap());
+    let argvs = cluster.nodes().iter().map(|node| node.argv().join(" "));
+    for text in logs.chain(argvs).chain([table, help.succeeded()]) {
+        assert!(!text.contains(cluster.token()), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn init_is_refused_where_there_is_a_cluster() {
+    let cluster = Cluster::start(0).await;
+    let peers: Vec<String> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let init = format!("init --tls tls/operator --peer {}", peers.join(","));
+    cluster.inforce(&init).run().await.ended(1, "has a log already");
+}

@@ -1,0 +1,78 @@
+//! A request that is sent again applies once.
+
+use futures_util::future::join_all;
+use inforce_api::{ProblemKind, WriteRequest};
+
+use crate::harness::Answer::{Deny, Refused};
+use crate::harness::{Cluster, reader};
+
+#[tokio::test]
+async fn a_retried_old_grant_does_not_undo_a_later_revoke() {
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.node_args) = (1, vec!["--snapshot-every=20".to_owned()]);
+    })
+    .await;
+    let (mut worker, grant) = (cluster.worker(0), WriteRequest::new(vec![reader("ana").grant()]));
+    let first = cluster.client.write(&grant).await.unwrap();
+    cluster.write([reader("ana").revoke()]).await;
+    let mut retry_on_every_node = async || {
+        for node in 0..3 {
+            let again = cluster.client.only(node).write(&grant).await.unwrap();
+            assert_eq!((again.position, again.token), (first.position, first.token));
+            assert_eq!(worker.check_patiently(&reader("ana")).await, Deny);
+        }
+    };
+    retry_on_every_node().await;
+
+    // The id must outlive its log entry, and every node's memory.
+    for n in 0..100 {
+        cluster.write([reader(n).grant()]).await;
+    }
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    retry_on_every_node().await;
+}
+
+#[tokio::test]
+async fn copies_that_race_on_every_node_get_one_position() {
+    let cluster = Cluster::start(0).await;
+    let request = WriteRequest::new(vec![reader("ana").grant()]);
+    let copies = (0..30).map(async |node| cluster.client.only(node).write(&request).await.unwrap());
+    let replies = join_all(copies).await;
+    assert!(replies.iter().all(|reply| reply.position == replies[0].position), "{replies:?}");
+
+    let other = WriteRequest { changes: vec![reader("bo").grant()], ..request };
+    let refused = cluster.client.write(&other).await.unwrap_err();
+    assert_eq!(refused.kind(), Some(ProblemKind::IdReused));
+    assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
+}
+
+#[tokio::test]
+async fn a_retry_waits_until_the_first_attempt_is_in_force() {
+    let cluster = Cluster::start(1).await;
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let granted = cluster.write([ana.clone().grant()]).await;
+    cluster.server(0).freeze();
+    let (revoke, other_node) =
+        (WriteRequest::new(vec![ana.clone().revoke()]), cluster.client.only(1));
+    let retry = async {
+        while other_node.status().await.unwrap().committed <= granted.position {}
+        other_node.write(&revoke).await.unwrap();
+        worker.check(&ana).await
+    };
+    let (first, answer) = tokio::join!(cluster.client.write(&revoke), retry);
+    first.unwrap();
+    assert_eq!(answer, Refused);
+}
+
+#[tokio::test]
+async fn the_command_line_retries_under_a_given_id() {
+    let cluster = Cluster::start(0).await;
+    let grant =
+        async || cluster.inforce("grant ana read ward/4 --id one --json").run().await.json();
+    let first = grant().await;
+    cluster.inforce("revoke ana read ward/4").run().await.ended(0, "in force");
+    assert_eq!(grant().await["position"], first["position"]);
+    cluster.inforce("grant bo read ward/4 --id one").run().await.ended(1, "nothing was changed");
+    assert!(cluster.export().await.is_empty());
+}

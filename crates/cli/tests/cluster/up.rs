@@ -1,0 +1,119 @@
+//! `inforce up`: what it starts, what it leaves behind, and resuming.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use inforce_fleet::{ClusterFile, MemberEntry, Process};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Ran, Worker, eventually, inforce, reader, turn};
+
+struct Up {
+    child: Child,
+    cluster: ClusterFile,
+    welcome: String,
+}
+
+impl Up {
+    async fn start(home: &Path, flags: &str) -> Self {
+        let mut child = inforce(&format!("up {flags}")).within(home).spawn();
+        let mut stdout = BufReader::new(child.stdout.take().unwrap());
+        let mut welcome = String::new();
+        while !welcome.contains("Ctrl-C") {
+            if stdout.read_line(&mut welcome).await.unwrap() == 0 {
+                panic!("{:#?}", Ran::wait(child).await);
+            }
+        }
+        Self { child, cluster: ClusterFile::read(&home.join("demo")).unwrap(), welcome }
+    }
+
+    fn cache(&self) -> &Path {
+        self.cluster.servers[0].cache.as_ref().unwrap()
+    }
+
+    /// Signals it, and waits until neither a member nor a region is left.
+    async fn end(mut self, signal: Signal) -> Option<i32> {
+        send(self.child.id().unwrap(), signal);
+        let status = self.child.wait().await.unwrap();
+        let (cluster, regions) = (&self.cluster, self.cache().parent().unwrap());
+        let members = || cluster.nodes.iter().chain(&cluster.servers);
+        eventually("nothing is left", async || !members().any(runs) && !regions.exists()).await;
+        status.code()
+    }
+}
+
+fn send(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
+}
+
+fn runs(member: &MemberEntry) -> bool {
+    fs::read_link(format!("/proc/{}/exe", member.pid.unwrap())).is_ok()
+}
+
+#[tokio::test]
+async fn the_tour_that_it_prints_works_as_printed() {
+    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let up = Up::start(home.path(), "").await;
+    assert_eq!((up.cluster.nodes.len(), up.cluster.servers.len()), (3, 4));
+    let file = home.path().join("demo/cluster.json").metadata().unwrap();
+    assert_eq!(file.permissions().mode() & 0o777, 0o600);
+
+    let tour: Vec<&str> = up.welcome.lines().filter(|line| line.starts_with("  ")).collect();
+    let shell = Command::new("sh").args(["-c", &tour.join("\n")]).output().await.unwrap();
+    let said = String::from_utf8(shell.stdout).unwrap();
+    let words = said.lines().filter_map(|line| line.split([' ', ':']).next());
+    let answers: Vec<_> =
+        words.filter(|word| ["allow", "deny", "refused"].contains(word)).collect();
+    assert_eq!(answers, ["allow", "deny", "refused", "deny"], "{said}");
+    assert!(said.contains("1 fenced out"), "{said}");
+    assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+#[tokio::test]
+async fn it_resumes_however_it_ended_and_imports_only_once() {
+    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let grants = "subject,action,resource\nana,read,ward/4\nbo,read,ward/4\n";
+    fs::write(home.path().join("grants.csv"), grants).unwrap();
+    let mut up = Up::start(home.path(), "--servers 1 --lease 1s --import grants.csv").await;
+    let mut worker = Worker::shared(up.cache());
+    inforce("up").within(home.path()).run().await.ended(1, "running in");
+    inforce("revoke ana read ward/4 --cluster demo").within(home.path()).run().await.succeeded();
+
+    for signal in [Signal::TERM, Signal::KILL] {
+        up.end(signal).await;
+        up = Up::start(home.path(), "--import grants.csv").await;
+        assert_eq!(up.cluster.servers.len(), 1);
+        assert_eq!(worker.check(&reader("ana")).await, Deny);
+        assert_eq!(worker.check(&reader("bo")).await, Allow);
+    }
+    up.end(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn anyone_can_restart_an_emptied_member_from_its_argv() {
+    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let up = Up::start(home.path(), "--servers 1 --lease 1s").await;
+    let command = |line: &str| inforce(line).env("INFORCE_CLUSTER", home.path().join("demo")).run();
+    command("grant ana read ward/4").await.succeeded();
+    let mut successors = Vec::new();
+    for member in [&up.cluster.nodes[0], &up.cluster.servers[0]] {
+        let pid = member.pid.unwrap();
+        send(pid, Signal::KILL);
+        eventually("it is reaped", async || !Path::new(&format!("/proc/{pid}")).exists()).await;
+        fs::remove_dir_all(&member.data).unwrap();
+        successors.push(Process::new(member.argv.clone(), &member.log));
+        successors.last().unwrap().start().unwrap();
+    }
+    let url = up.cluster.nodes[0].url.as_ref().unwrap();
+    command(&format!("grant bo read ward/4 --url {url}")).await.succeeded();
+    let mut worker = Worker::shared(up.cache());
+    assert_eq!(worker.check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(worker.check_patiently(&reader("bo")).await, Allow);
+    drop(successors);
+    up.end(Signal::TERM).await;
+}
