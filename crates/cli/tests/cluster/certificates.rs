@@ -147,8 +147,14 @@ async fn a_node_of_another_wire_version_is_a_clear_error() {
     let tls = &cluster.nodes()[0].tls;
     let chain = vec![CertificateDer::from_pem_file(tls.join("cert.pem")).unwrap()];
     let key = PrivateKeyDer::from_pem_file(tls.join("key.pem")).unwrap();
-    let mut config =
-        rustls::ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key).unwrap();
+    let provider = rustls::crypto::CryptoProvider::get_default().unwrap().clone();
+    let config = rustls::ServerConfig::builder_with_provider(provider);
+    let mut config = config
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .unwrap();
     config.alpn_protocols = vec![b"inforce/999/lease".to_vec()];
     let future_node = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let doctor = format!("doctor --node node-1={}", future_node.local_addr().unwrap());
