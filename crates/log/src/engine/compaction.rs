@@ -29,15 +29,18 @@ impl Compaction {
 
     /// Asks Raft for whatever is due. Raft ignores a request for a snapshot while it builds one.
     pub(super) async fn step(&self, raft: &Raft, disk: &Disk) -> Result<(), Fatal<Types>> {
-        let (snapshot, purge) = {
+        let (snapshot, purge, covered) = {
             let log = disk.contents();
-            (self.is_snapshot_due(&log), self.purge_due(&log))
+            (self.is_snapshot_due(&log), self.purge_due(&log), log.snapshot().last.next_index())
         };
         if snapshot {
             raft.trigger().snapshot().await?;
         }
         if let Some(upto) = purge {
             raft.trigger().purge_log(upto).await?;
+            if upto + 1 == covered {
+                tracing::info!("dropped the log up to its snapshot, at position {covered}");
+            }
         }
         Ok(())
     }

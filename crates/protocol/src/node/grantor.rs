@@ -149,7 +149,7 @@ impl Grantor {
 
     /// Every cache that this life has granted a lease to, unless it has left or is long gone.
     pub fn caches(&self, now: Moment) -> impl Iterator<Item = CacheView> {
-        self.records.values().filter_map(move |record| record.view(now, &self.pace))
+        self.records.values().filter_map(move |record| record.view(now, &self.applied))
     }
 
     /// N2, at its low end, which leaves a healthy cache the most time to receive a burst.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::conduct::Conduct;
 use super::pace::Pace;
+use super::timeline::Timeline;
 use crate::{CacheName, History, LeaseLength, MAX_LEASE, Mark, Moment, Position, Withheld};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
@@ -11,6 +12,9 @@ const MAX_LEASES: usize = 32;
 
 /// How long a silent cache is still listed, and counted as fenced out.
 const REMEMBER_SILENT: Duration = Duration::from_secs(600);
+
+/// A cache is named as delaying writes once one has waited this long for it.
+const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 
 /// N1: a lease as its grantor records it.
 #[derive(Clone, Copy, Debug)]
@@ -158,9 +162,11 @@ impl Record {
         now.since(self.heard_at) > if self.is_in_fleet() { REMEMBER_SILENT } else { MAX_LEASE }
     }
 
-    pub(super) fn view(&self, now: Moment, pace: &Pace) -> Option<CacheView> {
+    /// `log` is the node's own progress. The fleet's pace will not do: when a whole rack stalls
+    /// nobody is late by it, and that is just when an operator wants to know who writes wait for.
+    pub(super) fn view(&self, now: Moment, log: &Timeline) -> Option<CacheView> {
         let client = self.client.as_ref().filter(|_| !self.left)?;
-        let late = pace.late_since(now, self.applied, client.length).is_some();
+        let late = self.applied < log.ago(now, NOTICEABLE_DELAY);
         let standing = match (self.holds_lease(now), late) {
             (true, true) => Standing::Delaying,
             _ if client.conduct.is_fenced_out(now) => Standing::FencedOut,
