@@ -45,6 +45,7 @@ const LOAD_THREADS: usize = 4;
 /// one was stale or wrong.
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
+#[group(skip)]
 pub struct Args {
     #[command(subcommand)]
     part: Option<Part>,

@@ -31,6 +31,7 @@ use tokio::runtime::{Builder, Runtime};
 /// Run a fleet under load and faults, and hold what its clients saw against each promise
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
+#[group(skip)]
 pub struct Args {
     #[command(subcommand)]
     part: Option<Part>,
