@@ -14,7 +14,7 @@ use toml::{Table, Value};
 pub(crate) const CONFIG_VARIABLE: &str = "INFORCE_CONFIG";
 
 /// Measurements and fault tests are defined by their command line alone.
-const SELF_CONTAINED: [&str; 3] = ["bench", "verify", "sim"];
+const SELF_CONTAINED: [&str; 2] = ["bench", "verify"];
 
 /// Extends `grammar` with the variables and the config file.
 pub(crate) fn apply(grammar: Command) -> Result<Command> {

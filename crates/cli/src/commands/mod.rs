@@ -41,7 +41,13 @@ pub(crate) enum Command {
     Agent(agent::Args),
     #[command(subcommand)]
     Cert(cert::Command),
+    #[command(after_help = "Examples:
+  inforce bench steady storm --servers 20
+  inforce bench burst --shape deep --out results")]
     Bench(inforce_bench::Args),
+    #[command(after_help = "Examples:
+  inforce verify
+  inforce verify --nodes 5 --layout private --duration 30m")]
     Verify(inforce_verify::Args),
     Completions(completions::Args),
 }

@@ -1,0 +1,48 @@
+//! Running other programs, from the project's root.
+
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+/// Shows a line of shell and runs it, so that whoever sees it fail can paste it.
+pub(crate) fn sh(line: &str) -> Result<()> {
+    eprintln!("$ {line}");
+    let status = shell(line).status().context("cannot start a shell")?;
+    ensure!(status.success(), "`{line}` ended with {status}");
+    Ok(())
+}
+
+/// What a line of shell prints.
+pub(crate) fn read(line: &str) -> Result<String> {
+    let output = shell(line).output().context("cannot start a shell")?;
+    ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// Runs `install` unless `probe` succeeds.
+pub(crate) fn need(probe: &str, install: &str) -> Result<()> {
+    if read(probe).is_ok() { Ok(()) } else { sh(install) }
+}
+
+/// Installs a Debian package unless `probe` succeeds.
+pub(crate) fn need_package(probe: &str, package: &str) -> Result<()> {
+    let apt = format!("apt-get update -qq && apt-get install -y -qq {package}");
+    let sudo = if read("id -u")?.trim() == "0" { "" } else { "sudo " };
+    need(probe, &format!("{sudo}sh -c '{apt}'"))
+        .with_context(|| format!("install {package}, so that `{probe}` works"))
+}
+
+fn shell(line: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", line]).stdin(Stdio::null());
+    // `cargo run` describes this package in variables. Build scripts that watch them would be run
+    // again each time that a developer goes from `cargo xtask` to plain `cargo`, or back.
+    for (name, _) in std::env::vars_os() {
+        let describes =
+            |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+        if name.to_str().is_some_and(describes) {
+            shell.env_remove(name);
+        }
+    }
+    shell
+}

@@ -1,0 +1,83 @@
+//! `cargo xtask test`: every check, cheapest first, each installing what it needs.
+//!
+//! Stages run one after another, because several hold real clusters to real leases and must not
+//! compete for the machine. A failed stage does not stop the later ones.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use crate::shell::{need, need_package, sh};
+use crate::tidy;
+
+#[derive(clap::Args)]
+#[command(after_help = format!("Stages: {}", STAGES.iter().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
+pub(crate) struct Args {
+    /// Leave out the stages that take minutes
+    #[arg(long)]
+    quick: bool,
+    /// Run only these stages
+    stages: Vec<String>,
+}
+
+struct Stage {
+    name: &'static str,
+    quick: bool,
+    run: fn() -> Result<()>,
+}
+
+const STAGES: &[Stage] = &[
+    Stage { name: "fmt", quick: true, run: fmt },
+    Stage { name: "tidy", quick: true, run: tidy::run },
+    Stage { name: "clippy", quick: true, run: clippy },
+    Stage { name: "docs", quick: false, run: docs },
+    Stage { name: "unit", quick: true, run: unit },
+    Stage { name: "cluster", quick: false, run: cluster },
+];
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    for name in &args.stages {
+        ensure!(STAGES.iter().any(|stage| stage.name == name), "no stage is called {name}");
+    }
+    let named =
+        |stage: &Stage| args.stages.is_empty() || args.stages.iter().any(|it| it == stage.name);
+    let mut outcomes = Vec::new();
+    for stage in STAGES.iter().filter(|stage| named(stage) && (stage.quick || !args.quick)) {
+        eprintln!("\n== {}", stage.name);
+        let started = Instant::now();
+        let passed = (stage.run)().inspect_err(|error| eprintln!("error: {error:#}")).is_ok();
+        outcomes.push((stage.name, passed, started.elapsed().as_secs()));
+    }
+    println!();
+    for (name, passed, seconds) in &outcomes {
+        println!("{name:10} {:6} {seconds:4} s", if *passed { "ok" } else { "FAILED" });
+    }
+    let failed = outcomes.iter().filter(|(_, passed, _)| !passed).count();
+    println!("stages: {} passed, {failed} failed", outcomes.len() - failed);
+    ensure!(failed == 0, "run a failed stage alone with `cargo xtask test STAGE`");
+    Ok(())
+}
+
+fn fmt() -> Result<()> {
+    need("cargo fmt --version", "rustup component add rustfmt")?;
+    sh("cargo fmt --all --check")
+}
+
+fn clippy() -> Result<()> {
+    need("cargo clippy --version", "rustup component add clippy")?;
+    sh("cargo clippy --quiet --workspace --all-targets -- --deny warnings")
+}
+
+fn docs() -> Result<()> {
+    sh("RUSTDOCFLAGS='--deny warnings' cargo doc --quiet --workspace --no-deps")
+}
+
+/// Every test but those of `crates/cli`, which are all tests of whole clusters.
+fn unit() -> Result<()> {
+    sh("cargo test --workspace --exclude inforce --no-fail-fast")
+}
+
+fn cluster() -> Result<()> {
+    need_package("openssl version", "openssl")?;
+    sh("cargo test --workspace --test cluster")
+}
