@@ -23,6 +23,13 @@ pub struct Delta {
     edges: BTreeMap<Edge, bool>,
 }
 
+/// Quicker than setting the edges one by one, if they come in order.
+impl FromIterator<(Edge, bool)> for Delta {
+    fn from_iter<I: IntoIterator<Item = (Edge, bool)>>(edges: I) -> Self {
+        Self { edges: edges.into_iter().collect(), ..Self::default() }
+    }
+}
+
 impl Delta {
     /// Gives `id` a name, or frees it.
     pub fn set_name(&mut self, space: Space, id: Id, name: Option<&str>) {

@@ -6,15 +6,20 @@ use std::io::Write;
 use std::iter::successors;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use inforce_protocol::Position;
 
 use crate::decide::{self, Reached};
 use crate::edge::Key;
 use crate::layout::record::Record;
 use crate::layout::state::State;
+use crate::layout::tables::Hash;
 use crate::region::Region;
 use crate::snapshot::{self, Scope};
 use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteError};
+
+/// More than this would push the first out of the processor's nearest cache again.
+const MAX_PREFETCH: usize = 96;
 
 /// For each space, a number above every id that has been used.
 pub(crate) type IdLimits = [u32; Space::ALL.len()];
@@ -87,6 +92,28 @@ impl<'a> View<'a> {
     pub fn name(self, space: Space, id: Id) -> Option<String> {
         let name = self.record(space, id)?.name;
         (name.length > 0).then(|| intact(String::from_utf8(name.to_vec())))
+    }
+
+    /// Asks for the memory that looking up these names will read. A few dozen at a time then wait
+    /// for their cache misses together.
+    pub fn prefetch_names<'n>(self, names: impl Iterator<Item = (Space, &'n str)>) {
+        let (state, region) = (self.state, self.state.region);
+        let hashed = |(space, name): (_, &str)| (space, Hash::of(region, name.as_bytes()));
+        let hashes: ArrayVec<_, MAX_PREFETCH> = names.take(MAX_PREFETCH).map(hashed).collect();
+        hashes.iter().for_each(|&(space, hash)| intact(state.names(space)).prefetch(region, hash));
+        self.prefetch_ids(hashes.iter().filter_map(|&(space, hash)| {
+            Some((space, intact(intact(state.names(space)).find(hash, |id| Ok(Some(id))))?))
+        }));
+    }
+
+    /// The same, for reading the names or the edges of these ids.
+    pub fn prefetch_ids(self, ids: impl Iterator<Item = (Space, Id)>) {
+        let region = self.state.region;
+        let heads = Space::ALL.map(|space| intact(self.state.heads(space)));
+        let ids = ids.inspect(|&(space, id)| heads[space as usize].prefetch(region, id));
+        for (space, id) in ids.take(MAX_PREFETCH).collect::<ArrayVec<_, MAX_PREFETCH>>() {
+            heads[space as usize].prefetch_record(region, id);
+        }
     }
 
     /// Whether no edge leaves the id, forward or reverse.

@@ -6,8 +6,10 @@
 use foldhash::HashMap;
 use inforce_index::{Delta, Edge, Id, Relation, Space, View};
 
+use crate::STRIDE;
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
+use crate::pin::prefetched;
 use crate::request::{Op, Triple};
 
 pub(crate) struct Batch<'a> {
@@ -47,8 +49,42 @@ impl<'a> Batch<'a> {
         Self { view, names, fresh, steps, emptied }
     }
 
-    /// Adds a change that the leader appended at `unix_ms`.
-    pub(crate) fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
+    /// Adds changes that the leader appended at `unix_ms`.
+    pub(crate) fn extend(&mut self, ops: &[Op<'a>], unix_ms: u64) {
+        for ops in ops.chunks(STRIDE) {
+            self.view.prefetch_names(ops.iter().flat_map(Op::costly_names));
+            ops.iter().for_each(|op| self.push(op, unix_ms));
+        }
+    }
+
+    pub(crate) fn remove(&mut self, edge: Edge) {
+        self.steps.push(Step { edge, outcome: Presence::Absent });
+    }
+
+    /// Settles the expiries and the ids, and returns what the index must apply.
+    pub(crate) fn finish(mut self, expiries: &mut Expiries) -> Delta {
+        let steps = self.last_steps();
+        steps.iter().for_each(|step| expiries.set(step.edge, step.outcome.expiry()));
+        let changed = self.changed_by(&steps);
+        let edges = |present| changed.iter().filter(move |it| it.1 == present).map(|it| it.0);
+        let mut delta: Delta = changed.iter().copied().collect();
+
+        // Only once every new mention is counted can a name be seen to have none left.
+        edges(true).for_each(|edge| self.names.mention_all(edge));
+        for (space, id) in edges(false).flat_map(mentioned_by) {
+            if self.names.release(space, id) {
+                delta.set_name(space, id, None);
+            }
+        }
+        for ((space, name), id) in self.fresh {
+            if !self.names.release(space, id) {
+                delta.set_name(space, id, Some(name));
+            }
+        }
+        delta
+    }
+
+    fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
         use Presence::{Absent, Present, Until};
         match *op {
             Op::Grant { grant, expires_unix_ms: None } => self.grant(grant, Present),
@@ -67,36 +103,6 @@ impl<'a> Batch<'a> {
         }
     }
 
-    pub(crate) fn remove(&mut self, edge: Edge) {
-        self.steps.push(Step { edge, outcome: Presence::Absent });
-    }
-
-    /// Settles the expiries and the ids, and returns what the index must apply.
-    pub(crate) fn finish(mut self, expiries: &mut Expiries) -> Delta {
-        let mut delta = Delta::default();
-        let mut removed = Vec::new();
-        for Step { edge, outcome } in self.last_steps() {
-            expiries.set(edge, if let Presence::Until(time) = outcome { Some(time) } else { None });
-            let present = outcome != Presence::Absent;
-            if present != self.view.contains(edge) {
-                delta.set_edge(edge, present);
-                if present { self.names.mention_all(edge) } else { removed.push(edge) }
-            }
-        }
-        // Only now that every new mention is counted can a name be seen to have none left.
-        for (space, id) in removed.into_iter().flat_map(mentioned_by) {
-            if self.names.release(space, id) {
-                delta.set_name(space, id, None);
-            }
-        }
-        for ((space, name), id) in self.fresh {
-            if !self.names.release(space, id) {
-                delta.set_name(space, id, Some(name));
-            }
-        }
-        delta
-    }
-
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
         for (place, step) in steps.iter_mut().enumerate() {
@@ -110,6 +116,14 @@ impl<'a> Batch<'a> {
         steps.sort_by_key(|step| step.edge);
         steps.dedup_by_key(|step| step.edge);
         steps
+    }
+
+    /// The edges that `steps` really add or remove, and whether each is there afterwards.
+    fn changed_by(&self, steps: &[Step]) -> Vec<(Edge, bool)> {
+        let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
+        let steps = prefetched(self.view, steps.iter(), owner);
+        let after = steps.map(|step| (step.edge, step.outcome != Presence::Absent));
+        after.filter(|&(edge, present)| present != self.view.contains(edge)).collect()
     }
 
     fn grant(&mut self, grant: Triple<'a>, outcome: Presence) {
@@ -163,6 +177,12 @@ impl<'a> Batch<'a> {
     fn id(&mut self, space: Space, name: &'a str) -> Id {
         let fresh = || *self.fresh.entry((space, name)).or_insert_with(|| self.names.take(space));
         self.view.id(space, name).unwrap_or_else(fresh)
+    }
+}
+
+impl Presence {
+    fn expiry(self) -> Option<u64> {
+        if let Self::Until(unix_ms) = self { Some(unix_ms) } else { None }
     }
 }
 

@@ -110,7 +110,7 @@ impl Ledger {
             return Ok((outcome, Delta::default()));
         }
         let mut batch = Batch::new(self.index.view(), &mut self.names);
-        request.changes.iter().for_each(|op| batch.push(op, unix_ms));
+        batch.extend(&request.changes, unix_ms);
         let delta = batch.finish(&mut self.expiries);
         Ok((outcome, self.publish(delta)?))
     }

@@ -20,3 +20,7 @@ pub use ledger::{Error, Ledger, Outcome};
 pub use pin::Pin;
 pub use questions::TooComplex;
 pub use request::{BadRequest, Condition, Op, Request, Triple};
+
+/// At full size nearly every lookup misses the processor's caches, so long runs of them are taken
+/// this many at a time, and wait for memory together.
+const STRIDE: usize = 32;

@@ -8,7 +8,7 @@ use inforce_protocol::Position;
 use crate::clock::LogClock;
 use crate::expiries::ExpiryByGrant;
 use crate::retries::Attempts;
-use crate::snapshot;
+use crate::{STRIDE, snapshot};
 
 /// The state at one position. While it lives, the ledger cannot reuse the memory that it frees.
 #[derive(Clone)]
@@ -46,7 +46,8 @@ impl Pin {
     ) -> Result<(), E> {
         let view = self.index.view();
         let mut subject = (None, String::new());
-        view.all_edges(Relation::Grants).try_for_each(|grant| {
+        let grants = view.all_edges(Relation::Grants);
+        prefetched(view, grants, |grant| (Space::Resource, grant.to)).try_for_each(|grant| {
             if subject.0 != Some(grant.from) {
                 subject = (Some(grant.from), name_of(view, Space::Subject, grant.from));
             }
@@ -54,6 +55,20 @@ impl Pin {
             visit(&subject.1, &action, &name_of(view, Space::Resource, grant.to))
         })
     }
+}
+
+/// `items`, with the records that they lead to fetched a stride at a time.
+pub(crate) fn prefetched<T>(
+    view: View<'_>,
+    mut items: impl Iterator<Item = T>,
+    record: impl Fn(&T) -> (Space, Id),
+) -> impl Iterator<Item = T> {
+    let strides = std::iter::from_fn(move || {
+        let stride: Vec<_> = items.by_ref().take(STRIDE).collect();
+        view.prefetch_ids(stride.iter().map(&record));
+        (!stride.is_empty()).then_some(stride)
+    });
+    strides.flatten()
 }
 
 /// The name of an id that an edge mentions.

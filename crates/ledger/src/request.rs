@@ -3,6 +3,7 @@
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
 use inforce_api::{Change, Must, Name, Precondition, Timestamp, WriteRequest};
+use inforce_index::Space;
 use serde::{Deserialize, Serialize};
 
 /// Changes that apply in order, all at one position or not at all.
@@ -93,6 +94,29 @@ impl<'a> Request<'a> {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("postcard encodes every list whose length is known")
+}
+
+impl<'a> Op<'a> {
+    /// Its subjects and resources, of which there are millions. Actions are few, and always at hand.
+    pub(crate) fn costly_names(&self) -> impl Iterator<Item = (Space, &'a str)> + use<'a> {
+        use Space::{Resource, Subject};
+        let names = match *self {
+            Self::Grant { grant, .. } | Self::Revoke { grant } => {
+                [Some((Subject, grant.subject)), Some((Resource, grant.resource))]
+            }
+            Self::RevokeAll { subject } | Self::Suspend { subject } | Self::Resume { subject } => {
+                [Some((Subject, subject)), None]
+            }
+            Self::Join { subject, group } | Self::Leave { subject, group } => {
+                [Some((Subject, subject)), Some((Subject, group))]
+            }
+            Self::SetParent { resource, parent } | Self::UnsetParent { resource, parent } => {
+                [Some((Resource, resource)), Some((Resource, parent))]
+            }
+            Self::DefineRole { .. } => [None, None],
+        };
+        names.into_iter().flatten()
+    }
 }
 
 impl<'a> Triple<'a> {

@@ -98,7 +98,7 @@ impl<'a> State<'a> {
     }
 
     #[inline]
-    fn names(self, space: Space) -> Result<Names<'a>, Damaged> {
+    pub(crate) fn names(self, space: Space) -> Result<Names<'a>, Damaged> {
         Names::at(self.region, Extent::load(self.header.names(space)))
     }
 

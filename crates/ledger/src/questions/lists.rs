@@ -14,6 +14,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 
 use super::TooComplex;
 use crate::Pin;
+use crate::pin::prefetched;
 
 /// The name that a list is about. Its rows are sorted by the other end of each.
 #[derive(Clone, Copy)]
@@ -78,10 +79,11 @@ impl Pin {
             NameKind::Resource => (Space::Resource, None),
         };
         let view = self.view();
-        let of_kind = |&id: &Id| must_have.is_none_or(|has| view.edges(has, id).next().is_some());
-        let ids = (0..view.id_limit(space)).map(Id).filter(of_kind);
-        let first = self.first_names(space, ids, limit.get() + 1, |_, name| {
-            name.starts_with(prefix) && after.as_deref().is_none_or(|after| name > after)
+        let of_kind = |id| must_have.is_none_or(|has| view.edges(has, id).next().is_some());
+        let ids = (0..view.id_limit(space)).map(Id);
+        let first = self.first_names(space, ids, limit.get() + 1, |id, name| {
+            let is_new = after.as_deref().is_none_or(|after| name > after);
+            name.starts_with(prefix) && is_new && of_kind(id)
         });
         let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
         let next = cut(&mut names, *limit).cloned();
@@ -109,15 +111,15 @@ impl Pin {
         Ok(grants.filter(counts).map(|grant| grant.to).collect())
     }
 
-    /// `tops` and all that is under them, each once. Unlike a check's walk, this has no bound.
-    fn below(&self, relation: Relation, mut tops: Vec<Id>) -> Vec<Id> {
+    /// A level and all that is under it, each once. Unlike a check's walk, this has no bound.
+    fn below(&self, relation: Relation, mut level: Vec<Id>) -> Vec<Id> {
         let mut seen = HashSet::default();
         let mut found = Vec::new();
-        while let Some(id) = tops.pop() {
-            if seen.insert(id) {
-                found.push(id);
-                tops.extend(self.view().edges(relation, id).map(|edge| edge.to));
-            }
+        while !level.is_empty() {
+            level.retain(|&id| seen.insert(id));
+            found.extend(&level);
+            let ids = prefetched(self.view(), level.into_iter(), |&id| (relation.space(), id));
+            level = ids.flat_map(|id| self.view().edges(relation, id)).map(|e| e.to).collect();
         }
         found
     }
@@ -131,7 +133,7 @@ impl Pin {
         wanted: impl Fn(Id, &str) -> bool,
     ) -> Vec<Id> {
         let mut first = BinaryHeap::with_capacity(count + 1);
-        for id in ids {
+        for id in prefetched(self.view(), ids.into_iter(), |&id| (space, id)) {
             let Some(name) = self.view().name(space, id) else { continue };
             let fits = first.len() < count || first.peek().is_some_and(|(last, _)| name < *last);
             if fits && wanted(id, &name) {
