@@ -12,6 +12,7 @@ mod grants_file;
 mod name;
 mod problem;
 mod question;
+mod roster;
 mod status;
 mod write;
 
@@ -25,6 +26,7 @@ pub use question::{
     Access, AccessPage, BadCursor, BadPageSize, Because, Cursor, Explanation, HeldGrant,
     HoldersQuery, NameKind, NamesPage, NamesQuery, PageSize, PermissionsQuery,
 };
+pub use roster::{Drain, Progress, RosterChange};
 pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
 pub use write::{MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, WriteReply, WriteRequest};
 

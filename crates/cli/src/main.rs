@@ -7,6 +7,7 @@ mod commands;
 mod connection;
 mod failure;
 mod https;
+mod operator;
 mod output;
 mod runtime;
 mod settings;

@@ -25,6 +25,9 @@ pub enum ChangeError {
     /// No leader answered.
     #[error(transparent)]
     Unanswered(#[from] ProposeError),
+    /// Look at the members again, and decide anew.
+    #[error("the members have changed meanwhile")]
+    Overtaken,
     /// The leader would not do it, for this reason.
     #[error("{0}")]
     Refused(String),

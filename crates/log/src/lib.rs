@@ -27,4 +27,5 @@ pub use error::{ChangeError, OperateError, ProposeError, Stopped};
 pub use log::Log;
 pub use machine::{Body, Committed, Machine, Stamp, WriteSnapshot};
 pub use operate::{excuse, init};
-pub use status::{Phase, Status};
+pub use order::Change;
+pub use status::{Members, Phase, Status};

@@ -17,8 +17,8 @@ use crate::error::Halt;
 use crate::net::Line;
 use crate::order::Router;
 use crate::repair::Report;
-use crate::types::{Raft, node_address, position};
-use crate::{Config, Machine, Phase, Status, Stopped, engine, repair};
+use crate::types::{Raft, node_address, position, settled_voters};
+use crate::{Config, Machine, Members, Phase, Status, Stopped, engine, repair};
 
 /// What the tasks of one life share.
 pub(crate) struct Life {
@@ -37,6 +37,8 @@ pub(crate) struct Life {
     pub(crate) excused: Mutex<BTreeSet<NodeName>>,
     /// Held while a leader's snapshot is fetched, so that its retries do not fetch another.
     pub(crate) installing: tokio::sync::Mutex<()>,
+    /// Held while this node, as leader, changes the members.
+    pub(crate) changing: Arc<tokio::sync::Mutex<()>>,
     phase: Mutex<Phase>,
 }
 
@@ -56,6 +58,7 @@ impl Life {
             disk: Mutex::default(),
             excused: Mutex::default(),
             installing: tokio::sync::Mutex::default(),
+            changing: Arc::default(),
             phase: Mutex::default(),
         })
     }
@@ -137,8 +140,11 @@ impl Life {
             applied: position(metrics.last_applied),
             snapshot: position(metrics.snapshot),
             compacted: position(metrics.purged),
-            nodes: metrics.membership_config.nodes().map(node_address).collect(),
-            voters: metrics.membership_config.voter_ids().collect(),
+            members: Members {
+                nodes: metrics.membership_config.nodes().map(node_address).collect(),
+                voters: settled_voters(metrics.membership_config.membership()),
+                since: position(*metrics.membership_config.log_id()),
+            },
             replicated: replicated.map(|(node, matched)| (node, position(matched))).collect(),
         }
     }

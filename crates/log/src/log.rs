@@ -1,18 +1,17 @@
 //! The handle that a node holds.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_link::{Identity, Link, NodeAddress, Purpose};
+use inforce_link::{Identity, Link, Purpose};
 use inforce_protocol::{NodeName, Position};
 use tokio::sync::watch;
 
 use crate::life::Life;
 use crate::order::{Done, Order};
 use crate::types::position;
-use crate::{ChangeError, Config, Machine, ProposeError, Status, Stopped, net};
+use crate::{Change, ChangeError, Config, Machine, ProposeError, Status, Stopped, net};
 
 /// A barrier changes nothing, so one that was lost with its leader is simply sent again.
 const BARRIER_ATTEMPTS: usize = 3;
@@ -88,25 +87,19 @@ impl Log {
         Err(ProposeError::Unknown)
     }
 
-    /// Announces `node` as a learner, or gives a member a new address (R3).
-    pub async fn add_learner(&self, node: NodeAddress) -> Result<Position, ChangeError> {
-        self.change(Order::AddLearner(node)).await
-    }
-
-    /// Makes these members the voters; the old voters stay learners (R3). Returns the position of
-    /// the entry that names the new roster. If it fails half way, calling it again completes it.
-    pub async fn set_voters(&self, voters: BTreeSet<NodeName>) -> Result<Position, ChangeError> {
-        self.change(Order::SetVoters(voters)).await
-    }
-
-    /// Forgets a learner. Until then a former voter is still asked in repairs (D1).
-    pub async fn remove_learner(&self, node: NodeName) -> Result<Position, ChangeError> {
-        self.change(Order::RemoveLearner(node)).await
+    /// Changes the members that were read as of [`basis`](crate::Members::since), unless somebody
+    /// else has since. Returns the position of the entry that completes the change.
+    pub async fn change_members(
+        &self,
+        change: Change,
+        basis: Position,
+    ) -> Result<Position, ChangeError> {
+        Ok(position(self.0.life.route(Order::Change { change, basis }).await?.id))
     }
 
     /// Returns once another node than `from` leads, moving the leadership if need be.
     pub async fn hand_over_leadership(&self, from: NodeName) -> Result<(), ChangeError> {
-        self.change(Order::HandOver(from)).await.map(drop)
+        self.0.life.route(Order::HandOver(from)).await.map(drop)
     }
 
     /// This node's view of the log. Cheap.
@@ -128,11 +121,7 @@ impl Log {
     async fn append(&self, command: Option<Bytes>) -> Result<Done, ProposeError> {
         self.0.life.route(Order::Append(command)).await.map_err(|error| match error {
             ChangeError::Unanswered(error) => error,
-            ChangeError::Refused(_) => ProposeError::NotApplied,
+            ChangeError::Refused(_) | ChangeError::Overtaken => ProposeError::NotApplied,
         })
-    }
-
-    async fn change(&self, order: Order) -> Result<Position, ChangeError> {
-        Ok(position(self.0.life.route(order).await?.id))
     }
 }

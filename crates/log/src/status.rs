@@ -23,12 +23,21 @@ pub struct Status {
     pub snapshot: Position,
     /// The last position that it has dropped from its log.
     pub compacted: Position,
-    /// Voters and learners, by the last membership in its log.
-    pub nodes: Vec<NodeAddress>,
-    /// The voters; both the old and the new ones during a change.
-    pub voters: BTreeSet<NodeName>,
+    /// The last membership in its log, committed or not.
+    pub members: Members,
     /// On the leader, how far each member's log is known to match.
     pub replicated: BTreeMap<NodeName, Position>,
+}
+
+/// Who takes part in the log.
+#[derive(Clone, Debug, Default)]
+pub struct Members {
+    /// Voters and learners.
+    pub nodes: Vec<NodeAddress>,
+    /// The voters, or none while Raft passes from one set of them to the next.
+    pub voters: Option<BTreeSet<NodeName>>,
+    /// The position of the entry that says so.
+    pub since: Position,
 }
 
 /// The steps of a start.

@@ -1,6 +1,6 @@
 //! The types that openraft is instantiated with, and their translation into the crate's words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
@@ -79,16 +79,21 @@ pub(crate) fn addresses(nodes: &[NodeAddress]) -> Addresses {
     nodes.iter().map(|node| (node.name, node.address.clone())).collect()
 }
 
+/// The voters, unless Raft is passing from one set of them to the next.
+pub(crate) fn settled_voters(members: &Membership) -> Option<BTreeSet<NodeName>> {
+    match members.get_joint_config().as_slice() {
+        [voters] => Some(voters.clone()),
+        _ => None,
+    }
+}
+
 pub(crate) fn committed(entry: Entry) -> Committed {
     let body = match entry.payload {
         EntryPayload::Blank => Body::Blank,
         EntryPayload::Normal(Proposal { stamp, command }) => Body::Proposed { stamp, command },
         EntryPayload::Membership(members) => Body::Members {
             nodes: members.nodes().map(node_address).collect(),
-            voters: match members.get_joint_config().as_slice() {
-                [voters] => Some(voters.clone()),
-                _ => None,
-            },
+            voters: settled_voters(&members),
         },
     };
     Committed { position: position(Some(entry.log_id)), term: entry.log_id.leader_id.term, body }

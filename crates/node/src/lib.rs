@@ -13,6 +13,7 @@ mod leases;
 mod listen;
 mod machine;
 mod node;
+mod roster;
 mod status;
 mod write;
 

@@ -59,6 +59,9 @@ pub enum WriteError {
     /// Nothing was applied.
     #[error("more changes are on their way than the servers can take")]
     Overloaded,
+    /// Nothing was applied. A node that is leaving would never learn that the write is in force.
+    #[error("this node is joining the cluster or has left it; use another")]
+    OffTheRoster,
     /// The error says whether anything may have been applied.
     #[error(transparent)]
     Log(#[from] ProposeError),
@@ -80,6 +83,9 @@ impl Node {
     /// Commits a request and waits until it is in force. A retry, and a request that changes
     /// nothing, are decided at a position of their own and wait in the same way.
     pub async fn write(&self, proposal: Proposal) -> Result<Written, WriteError> {
+        if self.is_off_the_roster() {
+            return Err(WriteError::OffTheRoster);
+        }
         let room = timeout(ADMISSION_WAIT, self.admission.0.acquire_many(proposal.weight)).await;
         let _room = room.map_err(|_| WriteError::Overloaded)?;
         let (position, reply) = self.log.propose(proposal.command).await?;

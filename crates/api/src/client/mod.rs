@@ -7,6 +7,7 @@
 mod error;
 mod questions;
 mod reads;
+mod roster;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -1,13 +1,12 @@
 //! `inforce init`: creates a cluster, which nothing else ever does (D3).
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use inforce_link::{Credentials, Dialer, NodeAddress};
 use inforce_log::OperateError;
 use serde_json::json;
 
+use crate::operator::Operator;
 use crate::output::Output;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -21,31 +20,24 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
   inforce init --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
-    /// An operator's credentials, or a node's.
-    #[arg(long, value_name = "DIR")]
-    tls: PathBuf,
-    /// Every node, at the address that the other nodes and the caches reach it at.
-    #[arg(long = "peer", value_name = "NAME=ADDR", value_delimiter = ',', required = true)]
-    peers: Vec<NodeAddress>,
-    /// Dial a node at another address than its own.
-    #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
-    routes: Vec<NodeAddress>,
+    #[command(flatten)]
+    operator: Operator,
     /// How long to wait for nodes that are still starting.
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let dialer = Dialer::new(Credentials::load(&args.tls)?, args.routes);
+    let dialer = args.operator.dialer()?;
     let started = Instant::now();
     loop {
-        match inforce_log::init(&dialer, &args.peers).await {
+        match inforce_log::init(&dialer, &args.operator.peers).await {
             Err(OperateError::Unreachable { .. }) if started.elapsed() < args.timeout => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
             outcome => break outcome?,
         }
     }
-    let names: Vec<&str> = args.peers.iter().map(|peer| peer.name.as_str()).collect();
+    let names: Vec<&str> = args.operator.peers.iter().map(|peer| peer.name.as_str()).collect();
     output.show(&json!({"nodes": names}), format!("created a cluster of {}", names.join(", ")))
 }

@@ -8,11 +8,13 @@ mod change;
 mod check;
 mod completions;
 mod doctor;
+mod excuse;
 mod export;
 mod import;
 mod init;
 mod node;
 mod probe;
+mod roster;
 mod status;
 mod up;
 
@@ -40,6 +42,10 @@ pub(crate) enum Command {
     Node(node::Args),
     Agent(agent::Args),
     #[command(subcommand)]
+    Roster(roster::Command),
+    Drain(roster::DrainArgs),
+    Excuse(excuse::Args),
+    #[command(subcommand)]
     Cert(cert::Command),
     #[command(after_help = "Examples:
   inforce bench steady storm --servers 20
@@ -66,6 +72,9 @@ impl Command {
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
             Self::Init(args) => block_on(init::run(args, output))?,
+            Self::Roster(command) => block_on(roster::run(command, output))?,
+            Self::Drain(args) => block_on(roster::drain(args, output))?,
+            Self::Excuse(args) => block_on(excuse::run(args, output))?,
             Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,

@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Credentials, NodeAddress};
 use inforce_node::http::{self, Access};
 use inforce_node::{Config, Node};
+use tokio::time::timeout;
 
 use crate::https::Https;
 use crate::output::Output;
@@ -66,6 +68,9 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
 /// For HTTP and the log. Leases and feeds have threads of their own.
 const MAX_THREADS: usize = 4;
 
+/// A stopping leader spares the writers an election, unless that takes as long as one.
+const HAND_OVER_PATIENCE: Duration = Duration::from_millis(500);
+
 async fn serve(args: Args) -> Result<()> {
     let Args { tls, data, listen, peers, routes, snapshot_every, http, https, token_file } = args;
     let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
@@ -75,7 +80,11 @@ async fn serve(args: Args) -> Result<()> {
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
     tokio::spawn(listener.serve(http::router(node.clone(), access)));
     tokio::select! {
-        () = stop => Ok(()),
-        error = node.log().stopped() => Err(error.into()),
+        () = stop => {}
+        error = node.log().stopped() => return Err(error.into()),
     }
+    if node.log().status().leader == Some(node.name()) {
+        _ = timeout(HAND_OVER_PATIENCE, node.log().hand_over_leadership(node.name())).await;
+    }
+    Ok(())
 }

@@ -80,6 +80,7 @@ pub(crate) async fn tend(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infall
                 // Raft's metrics stay healthy after its task has panicked; a question does not.
                 raft.is_initialized().await.map_err(failed)?;
                 compaction.step(raft, disk).await.map_err(failed)?;
+                life.finish_abandoned_change(raft);
             }
         }
         life.router.follow(leader(raft));

@@ -147,7 +147,7 @@ mod tests {
         let requests = [
             Request::Append(append),
             Request::Vote(VoteRequest::new(vote, log.last())),
-            Request::Order(Order::SetVoters([1.into()].into())),
+            Request::Order(Order::HandOver(1.into())),
             Request::Found(members),
         ];
         let replies = [

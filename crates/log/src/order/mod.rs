@@ -1,5 +1,6 @@
 //! Orders: what only the leader can do, asked of any node.
 
+mod members;
 mod obey;
 mod route;
 
@@ -7,20 +8,32 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use inforce_link::NodeAddress;
-use inforce_protocol::NodeName;
+use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::route::{Leader, Router};
 use crate::types::LogId;
+
+/// One step in changing the members (R3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Announces a node as a learner, or gives a member a new address.
+    AddLearner(NodeAddress),
+    /// Makes these members the voters. The former voters stay learners.
+    SetVoters(BTreeSet<NodeName>),
+    /// Forgets a learner. Until then a former voter is still asked in repairs (D1).
+    RemoveLearner(NodeName),
+}
 
 /// A job for the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
     /// Commit a command, or a barrier.
     Append(Option<Bytes>),
-    AddLearner(NodeAddress),
-    SetVoters(BTreeSet<NodeName>),
-    RemoveLearner(NodeName),
+    Change {
+        change: Change,
+        basis: Position,
+    },
     /// Let another node than this one lead.
     HandOver(NodeName),
 }

@@ -1,8 +1,15 @@
 //! Creating a cluster (D3), changing its members, and moving its leadership.
 
-use inforce_log::{ChangeError, OperateError, Phase, init};
+use inforce_log::{Change, ChangeError, Log, OperateError, Phase, init};
+use inforce_protocol::Position;
 
 use crate::harness::{Cluster, name, until};
+
+async fn change(log: &Log, change: Change) -> Result<Position, ChangeError> {
+    let barrier = log.barrier().await?;
+    until("the barrier", || log.status().applied >= barrier).await;
+    log.change_members(change, log.status().members.since).await
+}
 
 #[tokio::test]
 async fn only_init_creates_a_cluster_and_only_once() {
@@ -42,12 +49,15 @@ async fn a_node_is_replaced_and_then_no_longer_waited_for() {
     until("compaction", || (0..3).all(|node| cluster.log(node).status().compacted > copied)).await;
 
     let log = cluster.log(1);
-    log.add_learner(cluster.address(3)).await.unwrap();
+    change(&log, Change::AddLearner(cluster.address(3))).await.unwrap();
     cluster.agree(0..4).await;
     log.hand_over_leadership(name(0)).await.unwrap();
-    log.set_voters([1, 2, 3].map(name).into()).await.unwrap();
-    assert!(matches!(log.remove_learner(name(2)).await, Err(ChangeError::Refused(_))));
-    log.remove_learner(name(0)).await.unwrap();
+    change(&log, Change::SetVoters([1, 2, 3].map(name).into())).await.unwrap();
+    let a_voter = change(&log, Change::RemoveLearner(name(2))).await;
+    assert!(matches!(a_voter, Err(ChangeError::Refused(_))));
+    let outdated = log.change_members(Change::RemoveLearner(name(0)), Position(1)).await;
+    assert_eq!(outdated, Err(ChangeError::Overtaken));
+    change(&log, Change::RemoveLearner(name(0))).await.unwrap();
     cluster.agree(1..4).await;
 
     for node in 0..4 {
@@ -61,7 +71,7 @@ async fn a_node_is_replaced_and_then_no_longer_waited_for() {
 async fn a_former_voter_is_waited_for_until_it_is_forgotten() {
     let cluster = Cluster::start(4, None).await;
     cluster.log(0).hand_over_leadership(name(3)).await.unwrap();
-    cluster.log(0).set_voters([0, 1, 2].map(name).into()).await.unwrap();
+    change(&cluster.log(0), Change::SetVoters([0, 1, 2].map(name).into())).await.unwrap();
     cluster.agree(0..4).await;
     for node in 0..4 {
         cluster.stop(node).await;

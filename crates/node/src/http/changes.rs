@@ -59,7 +59,9 @@ impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {
         match error {
             WriteError::Overloaded => Self::new(ProblemKind::Overloaded, error),
-            WriteError::Log(ProposeError::NotApplied) => Self::new(ProblemKind::Unavailable, error),
+            WriteError::OffTheRoster | WriteError::Log(ProposeError::NotApplied) => {
+                Self::new(ProblemKind::Unavailable, error)
+            }
             WriteError::Log(ProposeError::Unknown) | WriteError::NotInForce(_) => {
                 Self::unknown(ProblemKind::Unavailable, error)
             }

@@ -42,6 +42,7 @@ pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
         Status { state: NodeState::Repairing, .. } => {
             Err(unavailable("the node is repairing its disk, or waiting for `inforce init`"))
         }
+        _ if api.node.is_off_the_roster() => Err(unavailable("the node is not on the roster")),
         Status { leader: None, .. } => Err(unavailable("the node knows no leader")),
         Status { state: NodeState::Serving, .. } => Ok("ready\n"),
         _ => Err(unavailable("the node is starting")),

@@ -5,6 +5,7 @@ mod changes;
 mod export;
 mod health;
 mod metrics;
+mod roster;
 
 use std::sync::Arc;
 
@@ -64,6 +65,8 @@ pub fn router(node: Node, access: Access) -> Router {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(changes::write))
         .routes(routes!(export::export))
+        .routes(routes!(roster::change))
+        .routes(routes!(roster::drain))
         .routes(routes!(health::status))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))

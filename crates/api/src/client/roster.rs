@@ -1,0 +1,16 @@
+//! The calls that operate the nodes.
+
+use super::{Client, Error};
+use crate::{Drain, Progress, RosterChange};
+
+impl Client {
+    /// Takes the change as far as is safe by now. Call again while it waits for something.
+    pub async fn change_roster(&self, change: &RosterChange) -> Result<Progress, Error> {
+        self.post("/v1/roster", change).await
+    }
+
+    /// Once this waits for nothing, the node may be stopped. Call again until then.
+    pub async fn drain(&self, drain: &Drain) -> Result<Progress, Error> {
+        self.post("/v1/drain", drain).await
+    }
+}

@@ -1,0 +1,135 @@
+//! `inforce roster` and `inforce drain`: changing and stopping nodes while the cluster works.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use inforce_api::client;
+use inforce_api::{Drain, Progress, RosterChange};
+use inforce_protocol::{NodeAddress, NodeName};
+
+use crate::connection::Connection;
+use crate::output::Output;
+
+/// Add, remove or replace a node, with no check refused
+///
+/// Each command returns once its change is complete. If it is interrupted, run it again.
+#[derive(clap::Subcommand)]
+#[command(after_help = "Example:
+  inforce roster replace node-2 node-4=10.0.0.4:7400 --cluster demo")]
+pub(crate) enum Command {
+    /// Add a node, or change a member's address
+    ///
+    /// Start it first, with a certificate of its own, an empty folder, and members as --peer. It
+    /// counts once it has caught up and the caches hold its leases.
+    #[command(after_help = "Example:\n  inforce roster add node-4=10.0.0.4:7400 --cluster demo")]
+    Add {
+        /// The node, at the address that the other nodes and the caches reach it at.
+        #[arg(value_name = "NAME=ADDR")]
+        node: NodeAddress,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Remove a node, running or not
+    ///
+    /// Afterwards stop it, and revoke its certificate.
+    #[command(after_help = "Example:\n  inforce roster remove node-2 --cluster demo")]
+    Remove {
+        /// The node.
+        node: NodeName,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Add one node and remove another, in a single step
+    ///
+    /// A node that has only lost its disk needs no replacing: start it again, and it repairs itself.
+    #[command(after_help = "Example:
+  inforce roster replace node-2 node-4=10.0.0.4:7400 --cluster demo")]
+    Replace {
+        /// The node that goes, running or not.
+        old: NodeName,
+        /// The node that comes, already started.
+        #[arg(value_name = "NAME=ADDR")]
+        new: NodeAddress,
+        #[command(flatten)]
+        options: Options,
+    },
+}
+
+/// Wait until a node may be stopped, and move the leadership away from it
+///
+/// It returns once every other node grants leases and vouches. So in a rolling restart, draining
+/// the next node waits until the last one is back. Drain one node at a time.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  for node in node-1 node-2 node-3; do
+    inforce drain $node --cluster demo && ssh $node systemctl restart inforce-node
+  done")]
+pub(crate) struct DrainArgs {
+    /// The node.
+    node: NodeName,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub(crate) struct Options {
+    /// Settle for a bare majority of nodes, even if some caches lack their leases and will refuse.
+    #[arg(long)]
+    force: bool,
+    /// How long to wait for nodes and caches to be ready.
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    wait_up_to: Duration,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
+    let (add, remove, options) = match command {
+        Command::Add { node, options } => (Some(node), None, options),
+        Command::Remove { node, options } => (None, Some(node), options),
+        Command::Replace { old, new, options } => (Some(new), Some(old), options),
+    };
+    let client = options.connection.client()?;
+    if let Some(name) = remove {
+        // Nodes take a removal that is already done as a success, and so would a misspelt one.
+        let members = client.status().await?.nodes;
+        ensure!(members.iter().any(|node| node.name == name), "{name} is not a member");
+    }
+    let change = RosterChange { add, remove, force: options.force };
+    let done = pursue(&options, output, async || client.change_roster(&change).await).await?;
+    let names: Vec<&str> = done.roster.iter().map(NodeName::as_str).collect();
+    let mut text = format!("The roster is {}.", names.join(", "));
+    if let Some(name) = remove {
+        text += &format!(" Stop {name}, and revoke its certificate.");
+    }
+    if names.len().is_multiple_of(2) {
+        text += "\nAn even number of nodes survives no more failures than one node fewer.";
+    }
+    output.show(&done, text)
+}
+
+pub(crate) async fn drain(DrainArgs { node, options }: DrainArgs, output: Output) -> Result<()> {
+    let (client, drain) = (options.connection.client()?, Drain { node, force: options.force });
+    let done = pursue(&options, output, async || client.drain(&drain).await).await?;
+    output.show(&done, format!("{node} may be stopped now."))
+}
+
+async fn pursue(
+    options: &Options,
+    output: Output,
+    step: impl AsyncFn() -> Result<Progress, client::Error>,
+) -> Result<Progress> {
+    let (started, mut told) = (Instant::now(), String::new());
+    loop {
+        let progress = step().await?;
+        let Some(lack) = progress.waiting_for else { return Ok(progress) };
+        if started.elapsed() >= options.wait_up_to {
+            bail!("gave up waiting for {lack}; run the command again to go on");
+        }
+        if output == Output::Text && told != lack {
+            eprintln!("waiting for {lack}");
+        }
+        told = lack;
+    }
+}

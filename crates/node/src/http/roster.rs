@@ -1,0 +1,66 @@
+//! `POST /v1/roster` and `POST /v1/drain`.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use inforce_api::{Drain, Problem, ProblemKind, Progress, RosterChange};
+use inforce_http::Failures;
+use inforce_protocol::NodeAddress;
+
+use super::Shared;
+use super::admission::Caller;
+use crate::roster::RosterError;
+
+/// Add, remove or replace a node
+///
+/// No check is refused on the way. Repeat the request, on any node, until `waiting_for` is null.
+#[utoipa::path(
+    post,
+    path = "/v1/roster",
+    request_body = RosterChange,
+    responses((status = OK, description = "How far it has come.", body = Progress), Failures)
+)]
+pub(super) async fn change(
+    State(api): Shared,
+    _: Caller,
+    body: Body,
+) -> Result<Json<Progress>, Problem> {
+    let (change, _memory) = api.bodies.json_into(body, well_formed).await?;
+    Ok(Json(api.node.change_roster(&change).await?))
+}
+
+/// Prepare a node to be stopped
+///
+/// Waits until every other node serves, and moves the leadership away. Repeat the request until
+/// `waiting_for` is null; then stop the node.
+#[utoipa::path(
+    post,
+    path = "/v1/drain",
+    request_body = Drain,
+    responses((status = OK, description = "How far it has come.", body = Progress), Failures)
+)]
+pub(super) async fn drain(
+    State(api): Shared,
+    _: Caller,
+    body: Body,
+) -> Result<Json<Progress>, Problem> {
+    let (drain, _memory) = api.bodies.json_into(body, Ok::<Drain, _>).await?;
+    Ok(Json(api.node.drain(&drain).await?))
+}
+
+fn well_formed(change: RosterChange) -> Result<RosterChange, Problem> {
+    let address = change.add.as_ref().map(|node| node.to_string().parse::<NodeAddress>());
+    address.transpose().map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
+    Ok(change)
+}
+
+impl From<RosterError> for Problem {
+    fn from(error: RosterError) -> Self {
+        match error {
+            RosterError::Refused(_) => Self::new(ProblemKind::BadRequest, error),
+            RosterError::Log(_) | RosterError::Unavailable(_) => {
+                Self::unknown(ProblemKind::Unavailable, error)
+            }
+        }
+    }
+}

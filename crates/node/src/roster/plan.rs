@@ -1,0 +1,207 @@
+//! Decides the next step of a roster change or a drain, from a view of the cluster (R3).
+//!
+//! Nothing is remembered between steps, so any node can take over at any point. None of this bears
+//! on a right answer, which R1 and R2 see to. It is what keeps checks from being refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use inforce_api::{Drain, RosterChange};
+use inforce_log::Change;
+use inforce_protocol::{NodeAddress, NodeName, Roster};
+
+use crate::leases::Service;
+
+/// A lone voter could not tell that its disk had been rolled back.
+const MIN_VOTERS: usize = 2;
+
+/// The cluster at one moment.
+pub(super) struct View {
+    pub(super) leader: Option<NodeName>,
+    pub(super) members: Vec<NodeAddress>,
+    pub(super) roster: Roster,
+    /// Whether the last roster change is in force, and recorded as such (R1).
+    pub(super) is_settled: bool,
+    /// The members that are heard from. One whose vouches lag counts as not vouching.
+    pub(super) services: BTreeMap<NodeName, Service>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Step {
+    Change(Change),
+    HandOver(NodeName),
+    Wait(String),
+    Done,
+}
+
+/// A request that no amount of waiting would make sensible.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("name a node to add, another to remove, or both")]
+    NoChange,
+    #[error("that would leave fewer than {MIN_VOTERS} nodes; add one first")]
+    TooFew,
+    #[error("{0} is not a member")]
+    Stranger(NodeName),
+    #[error("{0} is the address of {1}")]
+    AddressTaken(String, NodeName),
+}
+
+impl View {
+    pub(super) fn step_towards(&self, change: &RosterChange) -> Result<Step, Refusal> {
+        let goal = self.goal(change)?;
+        if let Some(joining) = change.add.as_ref().filter(|node| !self.members.contains(node)) {
+            return Ok(Step::Change(Change::AddLearner(joining.clone())));
+        }
+        if !self.is_settled {
+            return Ok(Step::Wait("the roster change to be in force".into()));
+        }
+        let leaving = change.remove.filter(|name| self.is_member(name));
+        if goal != self.roster.0 {
+            let joining = goal.difference(&self.roster.0);
+            let lack = joining.filter_map(|node| self.lack(node, change.force)).next();
+            if let Some(lack) = lack.or_else(|| self.lack_of_majority(&goal, None, change.force)) {
+                return Ok(Step::Wait(lack));
+            }
+        }
+        Ok(match leaving {
+            Some(name) if self.leader == Some(name) => Step::HandOver(name),
+            _ if goal != self.roster.0 => Step::Change(Change::SetVoters(goal)),
+            Some(name) => Step::Change(Change::RemoveLearner(name)),
+            None => Step::Done,
+        })
+    }
+
+    pub(super) fn step_to_drain(&self, &Drain { node, force }: &Drain) -> Result<Step, Refusal> {
+        if !self.is_member(&node) {
+            return Err(Refusal::Stranger(node));
+        }
+        let mut others = self.roster.0.iter().filter(|other| **other != node && !force);
+        let lack = others.find_map(|other| self.lack(other, false));
+        Ok(match lack.or_else(|| self.lack_of_majority(&self.roster.0, Some(node), force)) {
+            Some(lack) => Step::Wait(lack),
+            None if !self.is_settled => Step::Wait("a roster change to be in force".into()),
+            None if self.leader == Some(node) => Step::HandOver(node),
+            None => Step::Done,
+        })
+    }
+
+    fn goal(&self, change: &RosterChange) -> Result<BTreeSet<NodeName>, Refusal> {
+        let joining = change.add.as_ref().map(|node| node.name);
+        if joining == change.remove {
+            return Err(Refusal::NoChange);
+        }
+        if let Some(new) = &change.add
+            && let Some(old) = self.members.iter().find(|old| old.address == new.address)
+            && ![joining, change.remove].contains(&Some(old.name))
+        {
+            return Err(Refusal::AddressTaken(old.address.clone(), old.name));
+        }
+        let staying = self.roster.0.iter().copied().filter(|name| Some(*name) != change.remove);
+        let goal: BTreeSet<_> = staying.chain(joining).collect();
+        let shrinks_too_far = goal.len() < MIN_VOTERS.min(self.roster.0.len());
+        if shrinks_too_far { Err(Refusal::TooFew) } else { Ok(goal) }
+    }
+
+    fn is_member(&self, name: &NodeName) -> bool {
+        self.members.iter().any(|member| member.name == *name)
+    }
+
+    /// What `voters` still wait for, before a majority of them can serve without `absent`.
+    fn lack_of_majority(
+        &self,
+        voters: &BTreeSet<NodeName>,
+        absent: Option<NodeName>,
+        force: bool,
+    ) -> Option<String> {
+        let present = voters.iter().filter(|voter| Some(**voter) != absent);
+        let lacks: Vec<_> = present.map(|voter| self.lack(voter, force)).collect();
+        let is_majority = lacks.iter().filter(|lack| lack.is_none()).count() > voters.len() / 2;
+        let first = lacks.into_iter().flatten().next();
+        (!is_majority).then(|| first.unwrap_or("more nodes: the others are no majority".into()))
+    }
+
+    /// What `node` still has to do before the fleet can rely on it.
+    fn lack(&self, node: &NodeName, ignore_caches: bool) -> Option<String> {
+        let holders = |node: &NodeName| self.services.get(node).map_or(0, |it| it.leaseholders);
+        let fleet = self.roster.reached_by_majority(holders);
+        match self.services.get(node) {
+            None => Some(format!("{node} to answer")),
+            Some(service) if !service.granting => Some(format!("{node} to catch up with the log")),
+            Some(service) if !service.vouching => Some(format!("{node} to vouch")),
+            Some(service) if service.leaseholders < fleet && !ignore_caches => {
+                Some(format!("all {fleet} caches to hold leases from {node}"))
+            }
+            Some(_) => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIT: Service = Service { granting: true, vouching: true, leaseholders: 8 };
+
+    fn node(number: u64) -> NodeAddress {
+        NodeAddress { name: number.into(), address: format!("host-{number}:1") }
+    }
+
+    fn view(size: u64) -> View {
+        View {
+            leader: Some(1.into()),
+            members: (1..=size).map(node).collect(),
+            roster: Roster((1..=size).map(Into::into).collect()),
+            is_settled: true,
+            services: (1..=size).map(|number| (number.into(), FIT)).collect(),
+        }
+    }
+
+    fn waits_for(step: Result<Step, Refusal>, what: &str) {
+        assert!(matches!(&step, Ok(Step::Wait(lack)) if lack.contains(what)), "{step:?}");
+    }
+
+    #[test]
+    fn the_leader_is_replaced_in_the_order_of_r3() {
+        let change = RosterChange { add: Some(node(4)), remove: Some(1.into()), force: false };
+        let mut view = view(3);
+        assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::AddLearner(node(4)))));
+        view.members.push(node(4));
+        waits_for(view.step_towards(&change), "node-4 to answer");
+        view.services.insert(4.into(), Service { vouching: false, ..FIT });
+        waits_for(view.step_towards(&change), "node-4 to vouch");
+        view.services.insert(4.into(), Service { leaseholders: 7, ..FIT });
+        waits_for(view.step_towards(&change), "8 caches");
+        view.services.insert(4.into(), FIT);
+        assert_eq!(view.step_towards(&change), Ok(Step::HandOver(1.into())));
+        view.leader = Some(2.into());
+        let goal: BTreeSet<_> = [2, 3, 4].map(Into::into).into();
+        assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::SetVoters(goal.clone()))));
+        (view.roster, view.is_settled) = (Roster(goal), false);
+        waits_for(view.step_towards(&change), "in force");
+        view.is_settled = true;
+        assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::RemoveLearner(1.into()))));
+        view.members.remove(0);
+        assert_eq!(view.step_towards(&change), Ok(Step::Done));
+    }
+
+    #[test]
+    fn with_one_node_dead_that_one_can_be_removed_and_no_other() {
+        let mut view = view(3);
+        view.services.remove(&3.into());
+        let remove = |n: u64| RosterChange { add: None, remove: Some(n.into()), force: true };
+        waits_for(view.step_towards(&remove(2)), "node-3");
+        assert!(matches!(view.step_towards(&remove(3)), Ok(Step::Change(Change::SetVoters(_)))));
+    }
+
+    #[test]
+    fn a_drain_waits_for_every_other_node_or_by_force_for_a_majority() {
+        let drain = |force| Drain { node: 2.into(), force };
+        for (size, forced) in [(5, Step::Done), (3, Step::Wait("node-3 to answer".into()))] {
+            let mut view = view(size);
+            assert_eq!(view.step_to_drain(&drain(false)), Ok(Step::Done));
+            view.services.remove(&3.into());
+            waits_for(view.step_to_drain(&drain(false)), "node-3");
+            assert_eq!(view.step_to_drain(&drain(true)), Ok(forced));
+        }
+    }
+}
