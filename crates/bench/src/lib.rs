@@ -55,6 +55,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Part {
+    Index(inforce_index_bench::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
     Servers(remote::servers::Args),
     /// Send the changes, in a benchmark that spans machines
@@ -103,12 +104,24 @@ pub fn run(args: &Args, format: Format) -> Result<ExitCode> {
         None => return local::run(&args.local, format),
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
         Some(Part::Openfga(args)) => return openfga::run(args, format),
+        Some(Part::Index(args)) => measure_index(args, format)?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,
         Some(Part::Echo { sender }) => floor::echo(*sender)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn measure_index(args: &inforce_index_bench::Args, format: Format) -> Result<()> {
+    match format {
+        Format::Text => drop(inforce_index_bench::run(args, |row| println!("{row}"))?),
+        Format::Json => {
+            let rows = inforce_index_bench::run(args, |_| {})?;
+            println!("{}", serde_json::to_string_pretty(&rows)?);
+        }
+    }
+    Ok(())
 }
 
 fn runtime() -> std::io::Result<Runtime> {
