@@ -18,6 +18,9 @@ const SHUN: Duration = Duration::from_secs(5);
 /// just be pacing its ranges; after this many, the feed link itself must be broken.
 const QUIET_ROUNDS: u32 = 4;
 
+/// A long lease makes the rounds long, but is no reason to bear a broken link for longer than this.
+const LONGEST_QUIET: Duration = Duration::from_millis(500);
+
 /// For each node, how far it has applied the log, or `None` if it is not answering.
 pub(super) type Progress = BTreeMap<NodeName, Option<Position>>;
 
@@ -50,6 +53,11 @@ impl Feeders {
         self.current
     }
 
+    /// Whether a node that has got as far as `latest` is fit to follow.
+    pub(super) fn is_well(&self, latest: Option<Position>) -> bool {
+        latest >= Some(self.target)
+    }
+
     /// Data has arrived, or the cache is too busy applying it to read more.
     pub(super) fn stir(&mut self) {
         self.stirred = true;
@@ -63,10 +71,11 @@ impl Feeders {
         }
     }
 
-    /// Judges the feeder, once a round, and returns a better one if there is one.
+    /// Judges the feeder, once a `round`, and returns a better one if there is one.
     pub(super) fn review(
         &mut self,
         now: Moment,
+        round: Duration,
         applied: Position,
         nodes: &Progress,
     ) -> Option<NodeName> {
@@ -78,7 +87,8 @@ impl Feeders {
         let feeder = self.current.and_then(|node| *nodes.get(&node)?);
         let silent = feeder.is_none() && highest.is_some() && !stirred;
         let lagging = feeder.is_some_and(|latest| latest.max(applied) < self.target);
-        if silent || lagging || self.quiet_rounds >= QUIET_ROUNDS {
+        let quiet = self.quiet_rounds >= QUIET_ROUNDS || round * self.quiet_rounds >= LONGEST_QUIET;
+        if silent || lagging || quiet {
             self.shun(now);
         }
         let better = self.choose(now, nodes);
@@ -90,7 +100,7 @@ impl Feeders {
     pub(super) fn choose(&mut self, now: Moment, nodes: &Progress) -> Option<NodeName> {
         self.shunned_until.retain(|_, until| now < *until);
         let merit = |(node, latest): &(&NodeName, &Option<Position>)| {
-            let well = self.current == Some(**node) || **latest >= Some(self.target);
+            let well = self.current == Some(**node) || self.is_well(**latest);
             let shunned_until = self.shunned_until.get(*node).copied();
             let rank = xxh3_64_with_seed(node.as_str().as_bytes(), self.seed);
             // Among shunned nodes the one shunned longest ago wins, so failures go round them all.

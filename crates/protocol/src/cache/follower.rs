@@ -92,11 +92,13 @@ impl Follower {
         if self.left || now < self.next_round {
             return;
         }
-        self.next_round = now + self.length.get() / ROUNDS_PER_LEASE;
+        let round = self.length.get() / ROUNDS_PER_LEASE;
+        self.next_round = now + round;
         if self.applying.is_some() {
             self.feeders.stir();
         }
-        let better = self.feeders.review(now, self.head.history.position(), &self.progress());
+        let better =
+            self.feeders.review(now, round, self.head.history.position(), &self.progress());
         self.follow(better);
         for (&node, leases) in &mut self.nodes {
             leases.start_round();
@@ -178,11 +180,11 @@ impl Follower {
     }
 
     /// `node` no longer has the log that the cache needs. Another still may: one that has just
-    /// restarted keeps less than the rest.
+    /// restarted keeps less than the rest. One that lags is not waited for, since it is not asked.
     pub fn compacted(&mut self, now: Moment, node: NodeName) {
         self.compacted.insert(node);
-        let mut answering = self.nodes.iter().filter(|(_, leases)| leases.latest().is_some());
-        if answering.all(|(node, _)| self.compacted.contains(node)) {
+        let mut well = self.nodes.iter().filter(|(_, it)| self.feeders.is_well(it.latest()));
+        if well.all(|(node, _)| self.compacted.contains(node)) {
             self.reload(Reload::Compacted);
         } else {
             self.feed_lost(now);

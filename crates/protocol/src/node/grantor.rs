@@ -1,9 +1,10 @@
 //! Granting leases and vouching (N1 to N4).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::FixedState;
 
+use super::conduct::Conduct;
 use super::pace::Pace;
 use super::record::{CacheView, Record};
 use super::timeline::Timeline;
@@ -27,6 +28,9 @@ pub struct Grantor {
     records: HashMap<Incarnation, Record, FixedState>,
     /// The incarnation that held the last vouch back. While it still does, no scan is needed.
     laggard: Option<Incarnation>,
+    /// The conduct of those that left while fenced out. It passes to the next incarnation on their
+    /// server, or a cache so slow that it has to reload would be let in again each time.
+    bequests: BTreeMap<CacheName, Conduct>,
     leaseholders: u32,
     vouch: Vouch,
 }
@@ -42,6 +46,7 @@ impl Grantor {
             pace: Pace::default(),
             records: HashMap::default(),
             laggard: None,
+            bequests: BTreeMap::new(),
             leaseholders: 0,
             vouch: Vouch::default(),
         }
@@ -76,6 +81,7 @@ impl Grantor {
         self.report(now, Report::Applied(incarnation, applied));
         let floor = self.floor(now, length).and_then(|floor| {
             let record = self.records.entry(incarnation).or_default();
+            record.inherit(name, length, || self.bequests.remove(&name));
             record.admit(now, length, &self.pace)?;
             record.grant(now, name, floor.position, length);
             Ok(floor)
@@ -89,7 +95,7 @@ impl Grantor {
         let record = self.records.entry(incarnation).or_default();
         match report {
             Report::Applied(_, mark) => record.report(now, mark, &self.history, &self.pace),
-            Report::Left(_) => record.leave(now),
+            Report::Left(_) => self.bequests.extend(record.leave(now)),
         }
     }
 
@@ -131,6 +137,7 @@ impl Grantor {
     /// Measures the fleet's pace and forgets what no longer matters. Call it every few milliseconds.
     pub fn survey(&mut self, now: Moment) {
         self.records.retain(|_, record| !record.can_be_forgotten(now));
+        self.bequests.retain(|_, conduct| conduct.is_fenced_out(now));
         let mut reported = Vec::with_capacity(self.records.len());
         for record in self.records.values_mut() {
             record.match_report(&self.history);

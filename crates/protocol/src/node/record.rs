@@ -23,7 +23,7 @@ struct Granted {
     expiry: Moment,
 }
 
-/// An incarnation that has been granted a lease at some time.
+/// An incarnation that has been granted a lease at some time, and has not left.
 #[derive(Debug)]
 struct Client {
     name: CacheName,
@@ -80,7 +80,7 @@ impl Record {
 
     /// Whether it has held a lease and not left, which is what makes it one of the fleet.
     pub(super) fn is_in_fleet(&self) -> bool {
-        self.client.is_some() && !self.left
+        self.client.is_some()
     }
 
     pub(super) fn holds_lease(&self, now: Moment) -> bool {
@@ -107,10 +107,25 @@ impl Record {
         }
     }
 
-    pub(super) fn leave(&mut self, now: Moment) {
+    /// Returns its server and its conduct, if it leaves while fenced out.
+    pub(super) fn leave(&mut self, now: Moment) -> Option<(CacheName, Conduct)> {
         self.left = true;
         self.leases.clear();
         self.heard_at = now;
+        let client = self.client.take().filter(|client| client.conduct.is_fenced_out(now))?;
+        Some((client.name, client.conduct))
+    }
+
+    /// A newcomer takes over the conduct that a predecessor left behind, if one did.
+    pub(super) fn inherit(
+        &mut self,
+        name: CacheName,
+        length: LeaseLength,
+        bequest: impl FnOnce() -> Option<Conduct>,
+    ) {
+        if self.client.is_none() && !self.left {
+            self.client = bequest().map(|conduct| Box::new(Client { name, length, conduct }));
+        }
     }
 
     /// Whether it may have another lease.
@@ -165,7 +180,7 @@ impl Record {
     /// `log` is the node's own progress. The fleet's pace will not do: when a whole rack stalls
     /// nobody is late by it, and that is just when an operator wants to know who writes wait for.
     pub(super) fn view(&self, now: Moment, log: &Timeline) -> Option<CacheView> {
-        let client = self.client.as_ref().filter(|_| !self.left)?;
+        let client = self.client.as_ref()?;
         let late = self.applied < log.ago(now, NOTICEABLE_DELAY);
         let standing = match (self.holds_lease(now), late) {
             (true, true) => Standing::Delaying,

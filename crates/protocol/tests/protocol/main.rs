@@ -1,0 +1,7 @@
+//! The protocol through its public interface. The simulation, in `crates/sim`, does the rest.
+
+mod garbage;
+mod races;
+mod recoveries;
+mod stage;
+mod twins;

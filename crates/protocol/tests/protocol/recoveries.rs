@@ -1,0 +1,77 @@
+//! Ways in which the simulation once found a cache stuck, or a slow one let in again.
+
+use inforce_protocol::cache::{Effect, Reload};
+use inforce_protocol::{Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
+
+use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, server};
+
+/// No range would tell it: the new log has not got as far as the cache's position.
+#[test]
+fn a_cache_from_another_history_reloads_although_it_is_called_behind() {
+    let mut stage = Stage::with_cache(log_of(50, 8).remove(50), LeaseLength::DEFAULT);
+    set_the_pace(&mut stage, 1);
+    stage.wait(ROUND);
+
+    let replies = stage.grant();
+    assert!(replies.iter().all(|(_, reply)| reply.floor == Err(Withheld::Behind)));
+    stage.deliver(replies);
+    assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Foreign)));
+}
+
+/// A node that was removed and left running answers for ever, and is never worth following.
+#[test]
+fn a_cache_does_not_wait_for_a_lagging_node_to_say_that_the_log_is_compacted() {
+    let mut stage = Stage::new();
+    stage.commit_on(&[0, 1]);
+    for _ in 0..2 {
+        stage.renew();
+        stage.wait(ROUND);
+    }
+    (0..2).for_each(|it| stage.tell_cache(|cache, now| cache.compacted(now, node(it))));
+    assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Compacted)));
+}
+
+#[test]
+fn a_cache_with_the_longest_lease_leaves_a_dead_feed_within_a_second() {
+    let mut stage = Stage::with_cache(log_of(1, 7).remove(1), MAX_LEASE.try_into().unwrap());
+    stage.commit();
+    stage.renew();
+    let first = stage.cache.feeder();
+    for _ in 0..2 {
+        stage.wait(MAX_LEASE / 4);
+        stage.renew();
+    }
+    assert_ne!(stage.cache.feeder(), first);
+}
+
+#[test]
+fn a_fenced_out_cache_is_not_let_in_again_by_reloading() {
+    let mut stage = Stage::new();
+    stage.renew();
+    let position = stage.commit().0 as usize;
+    set_the_pace(&mut stage, position);
+    for _ in 0..2 {
+        stage.wait(2 * LEASE);
+        stage.renew();
+    }
+
+    let (now, mark) = (stage.now, stage.log[position].history.mark());
+    let grantor = &mut stage.nodes[0];
+    grantor.report(now, Report::Left(Incarnation([0; 16])));
+    let mut ask = |now, name, incarnation| {
+        grantor.request(now, server(name), request(incarnation, mark, LeaseLength::DEFAULT)).floor
+    };
+    assert!(ask(now, "theatre", 2).is_ok(), "another server");
+    assert_eq!(ask(now, "ward", 3), Err(Withheld::FencedOut));
+    assert!(ask(now, "ward", 4).is_ok(), "another worker's private cache");
+    assert!(ask(now + 2 * MAX_LEASE, "ward", 3).is_ok(), "after its probation");
+}
+
+/// A healthy cache on another server has applied `position`.
+fn set_the_pace(stage: &mut Stage, position: usize) {
+    let request = request(1, stage.log[position].history.mark(), LeaseLength::DEFAULT);
+    for grantor in &mut stage.nodes {
+        grantor.request(stage.now, server("pharmacy"), request).floor.unwrap();
+        grantor.survey(stage.now);
+    }
+}

@@ -1,0 +1,174 @@
+//! Three nodes and one cache, between which nothing moves unless a script moves it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_protocol::cache::{Effect, Follower};
+use inforce_protocol::node::{Collector, Grantor};
+use inforce_protocol::{
+    Author, CacheName, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
+    Membership, Moment, NodeAddress, NodeName, Position, Range, RequestId, Roster, Rosters,
+    ToGrantor,
+};
+
+pub(crate) const LEASE: Duration = LeaseLength::DEFAULT.get();
+pub(crate) const ROUND: Duration = LEASE.checked_div(4).unwrap();
+
+pub(crate) fn node(number: usize) -> NodeName {
+    NodeName::from(number as u64)
+}
+
+pub(crate) fn roster(numbers: impl IntoIterator<Item = usize>) -> Roster {
+    Roster(numbers.into_iter().map(node).collect())
+}
+
+pub(crate) fn server(name: &str) -> CacheName {
+    name.parse().unwrap()
+}
+
+/// The heads of a log of `length` entries by one leader, from position zero on.
+pub(crate) fn log_of(length: usize, life: u64) -> Vec<Head> {
+    let nodes = (0..3).map(|number| NodeAddress { name: node(number), address: String::new() });
+    let membership = Arc::new(Membership { nodes: nodes.collect(), roster: roster(0..3) });
+    let mut head = Head { membership, ..Head::default() };
+    let mut log = vec![head.clone()];
+    for _ in 0..length {
+        head.history.append(Author::Leader { term: 1, life });
+        log.push(head.clone());
+    }
+    log
+}
+
+pub(crate) fn request(incarnation: u8, applied: Mark, length: LeaseLength) -> LeaseRequest {
+    LeaseRequest { incarnation: Incarnation([incarnation; 16]), id: RequestId(1), length, applied }
+}
+
+pub(crate) struct Stage {
+    pub(crate) now: Moment,
+    pub(crate) log: Vec<Head>,
+    pub(crate) nodes: [Grantor; 3],
+    collector: Collector,
+    committed: usize,
+    pub(crate) cache: Follower,
+    deadline: Moment,
+    /// The requests that the cache has sent, and that are still on their way.
+    requests: Vec<(usize, LeaseRequest)>,
+    /// All that the cache has done.
+    pub(crate) effects: Vec<Effect>,
+}
+
+impl Stage {
+    /// The nodes and the cache are at position 1, and the cache has just asked for leases.
+    pub(crate) fn new() -> Self {
+        Self::with_cache(log_of(1, 7).remove(1), LeaseLength::DEFAULT)
+    }
+
+    pub(crate) fn with_cache(head: Head, lease: LeaseLength) -> Self {
+        let now = Moment::ZERO + MAX_LEASE;
+        let mut stage = Self {
+            now,
+            log: log_of(100, 7),
+            nodes: [(); 3].map(|()| Grantor::new(Moment::ZERO)),
+            collector: Collector::default(),
+            committed: 0,
+            cache: Follower::new(now, Incarnation([0; 16]), lease, head),
+            deadline: Moment::ZERO,
+            requests: Vec::new(),
+            effects: Vec::new(),
+        };
+        let read_index = stage.commit();
+        for (number, grantor) in stage.nodes.iter_mut().enumerate() {
+            grantor.confirm_read_index(read_index);
+            stage.cache.connected(now, node(number));
+        }
+        stage.carry_out_effects();
+        stage
+    }
+
+    /// Every node applies one more entry.
+    pub(crate) fn commit(&mut self) -> Position {
+        self.commit_on(&[0, 1, 2])
+    }
+
+    pub(crate) fn commit_on(&mut self, nodes: &[usize]) -> Position {
+        self.committed += 1;
+        let history = &self.log[self.committed].history;
+        nodes.iter().for_each(|&number| self.nodes[number].advance(self.now, history.clone()));
+        history.position()
+    }
+
+    /// Collects the nodes' vouches.
+    pub(crate) fn in_force(&mut self) -> Position {
+        for (number, grantor) in self.nodes.iter_mut().enumerate() {
+            grantor
+                .vouch(self.now)
+                .into_iter()
+                .for_each(|it| self.collector.hear(node(number), it));
+        }
+        let mut rosters = Rosters::default();
+        rosters.change(Position(1), roster(0..3));
+        self.collector.in_force(&self.log[self.committed].history, &rosters).position
+    }
+
+    /// Time passes, while the cache does nothing.
+    pub(crate) fn wait(&mut self, span: Duration) {
+        self.now = self.now + span;
+    }
+
+    /// The cache's requests reach the nodes. Their replies are the script's to deliver.
+    pub(crate) fn grant(&mut self) -> Vec<(usize, LeaseReply)> {
+        let answer = |(number, request): (usize, _)| {
+            (number, self.nodes[number].request(self.now, server("ward"), request))
+        };
+        self.requests.drain(..).map(answer).collect()
+    }
+
+    pub(crate) fn deliver(&mut self, replies: Vec<(usize, LeaseReply)>) {
+        for (number, reply) in replies {
+            self.tell_cache(|cache, now| cache.lease_reply(now, node(number), reply));
+        }
+    }
+
+    /// A round of the cache's begins, and its requests are answered at once.
+    pub(crate) fn renew(&mut self) {
+        self.tell_cache(Follower::tick);
+        while !self.requests.is_empty() {
+            let replies = self.grant();
+            self.deliver(replies);
+        }
+    }
+
+    pub(crate) fn range(&self, after: usize, upto: usize) -> Range {
+        self.log[upto].range_since(&self.log[after], Bytes::new())
+    }
+
+    pub(crate) fn feed(&mut self, range: Range) {
+        self.tell_cache(|cache, now| cache.range(now, range));
+    }
+
+    pub(crate) fn tell_cache(&mut self, tell: impl FnOnce(&mut Follower, Moment)) {
+        tell(&mut self.cache, self.now);
+        self.carry_out_effects();
+    }
+
+    /// The position that a check is answered from, or `None` if it is refused.
+    pub(crate) fn check(&self) -> Option<Position> {
+        (self.now < self.deadline).then(|| self.cache.head().history.position())
+    }
+
+    fn carry_out_effects(&mut self) {
+        while let Some(effect) = self.cache.next_effect() {
+            match effect {
+                Effect::Apply { .. } => self.cache.published(),
+                Effect::SetDeadline(deadline) => self.deadline = deadline,
+                Effect::Close => self.deadline = Moment::ZERO,
+                Effect::Tell(name, ToGrantor::Request(request)) => {
+                    self.requests.extend((0..3).find(|&it| node(it) == name).zip(Some(request)));
+                }
+                _ => {}
+            }
+            self.effects.push(effect);
+        }
+    }
+}
