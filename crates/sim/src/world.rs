@@ -135,7 +135,7 @@ impl<M: Model> World<M> {
             Event::Server(server, event) => self.servers[server.0].handle(&mut self.env, event)?,
             Event::Worker(server) => self.servers[server.0].run_worker(&mut self.env)?,
             Event::Commit(proposal) => self.commit(proposal),
-            Event::Write => self.write(),
+            Event::Write => self.keep_writing(),
         }
         let Env { now, judge, .. } = &self.env;
         self.servers.iter().try_for_each(|it| it.host.check_fresh(*now, &judge.acknowledged))

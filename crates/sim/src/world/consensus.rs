@@ -15,18 +15,22 @@ use crate::tally::Count;
 const READ_INDEX_RETRY: Duration = ms(200);
 
 impl<M: Model> World<M> {
-    pub(super) fn write(&mut self) {
+    pub(super) fn keep_writing(&mut self) {
         if self.writing {
-            let mut model = self.writes.last().map(|last| last.model.clone()).unwrap_or_default();
-            let command = model.write(&mut self.env.dice, self.env.now);
-            self.env.log.write(command, model.answers());
-            let position = self.env.log.last().position();
-            self.writes.push(Write { position, committed_at: self.env.now, model });
-            self.env.tally.count(Count::Writes);
-            self.replicate();
+            self.write();
         }
         let gap = self.env.dice.up_to(self.env.weather.write_gap);
         self.env.after(gap, Event::Write);
+    }
+
+    pub(super) fn write(&mut self) {
+        let mut model = self.writes.last().map(|last| last.model.clone()).unwrap_or_default();
+        let command = model.write(&mut self.env.dice, self.env.now);
+        self.env.log.write(command, model.answers());
+        let position = self.env.log.last().position();
+        self.writes.push(Write { position, committed_at: self.env.now, model });
+        self.env.tally.count(Count::Writes);
+        self.replicate();
     }
 
     pub(super) fn commit(&mut self, proposal: Proposal) {

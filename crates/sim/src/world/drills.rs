@@ -85,6 +85,7 @@ impl<M: Model> World<M> {
         let feeder = self.servers[cache.0].feeder().expect("a cache that is well has a feeder");
         let limit = lease + ms(100);
         self.nodes[feeder.0].stalled_until = self.env.now + limit;
+        self.write();
         let left = self.run_until(limit, |it| it.servers[cache.0].feeder() != Some(feeder))?;
         require!(left, Stuck, "{cache} still follows {feeder}, which has lagged for {limit:?}");
         Ok(Count::LaggingFeedersLeft)
