@@ -9,12 +9,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use inforce_api::{CacheState, Status};
 use inforce_checker::history::{self, Event, Fault, Reach};
 use inforce_fleet::{Config, Fleet, Process, Server, ServerConfig};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use tokio::{net::TcpListener, task::JoinSet, time::sleep};
+use tokio::{
+    net::TcpListener,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use crate::{
     administrator::Administrator,
@@ -99,7 +104,9 @@ impl Stage {
         let began = self.clock.now();
         let hosts = 0..self.hosts.len();
         hosts.clone().flat_map(|host| self.processes(host)).try_for_each(Process::start)?;
-        self.fleet.wait_for_servers(&self.fleet.servers()).await?;
+        timeout(self.fleet.config().patience, self.all_current())
+            .await
+            .context("the caches did not all start")?;
         let (span, reach) = (self.clock.until_now(began), Reach::Hampered(hosts.collect()));
         let start =
             Fault { kind: "start every server".into(), reach, span, held: span, fired: true };
@@ -113,6 +120,17 @@ impl Stage {
             }
         }
         Ok(())
+    }
+
+    async fn all_current(&self) {
+        let expected: usize = (0..self.hosts.len()).map(|host| self.caches(host).len()).sum();
+        let client = self.fleet.client();
+        let current = |status: Status| {
+            status.caches.iter().filter(|cache| cache.state == CacheState::Current).count()
+        };
+        while client.status().await.map_or(0, current) < expected {
+            sleep(ROLL_CALL_EVERY).await;
+        }
     }
 
     /// The processes of a server that hold its leases.

@@ -37,8 +37,8 @@ pub(crate) struct Args {
     pub(crate) checks: u64,
     #[command(flatten)]
     pub(crate) load: Load,
-    /// How long to go on with faults. Every kind comes up within about three minutes
-    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    /// How long to go on with faults. Every kind comes up within about four minutes
+    #[arg(long, default_value = "4m", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Inject only the faults whose names contain this
     #[arg(long, default_value = "")]

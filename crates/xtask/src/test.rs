@@ -33,6 +33,7 @@ const STAGES: &[Stage] = &[
     Stage { name: "docs", quick: false, run: docs },
     Stage { name: "unit", quick: true, run: unit },
     Stage { name: "cluster", quick: false, run: cluster },
+    Stage { name: "verify", quick: false, run: verify },
 ];
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -80,4 +81,11 @@ fn unit() -> Result<()> {
 fn cluster() -> Result<()> {
     need_package("openssl version", "openssl")?;
     sh("cargo test --workspace --test cluster")
+}
+
+/// Long enough for every kind of fault in the first run; the second has the other layout and size.
+fn verify() -> Result<()> {
+    let small = "cargo run --quiet -- verify --servers 4 --checks 8000 --writes 100";
+    sh(&format!("{small} --duration 4m"))?;
+    sh(&format!("{small} --duration 90s --nodes 5 --layout private"))
 }

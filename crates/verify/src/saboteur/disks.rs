@@ -3,11 +3,13 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::Result;
 use inforce_fleet::Process;
 use rand::{RngExt, rngs::StdRng};
+use tokio::time::sleep;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Damage {
@@ -41,6 +43,16 @@ pub(super) fn back_up(process: &Process, data: &Path) -> Result<()> {
     let files = read(data);
     process.thaw();
     Ok(write(&backup(data), &files?)?)
+}
+
+/// Gives a member a few seconds to put anything on its disk.
+pub(super) async fn something_on(data: &Path) {
+    for _ in 0..50 {
+        if fs::read_dir(data).is_ok_and(|mut entries| entries.next().is_some()) {
+            return;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 fn backup(data: &Path) -> PathBuf {

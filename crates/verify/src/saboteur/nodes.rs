@@ -1,5 +1,7 @@
 //! Faults on the log nodes. Each begins only when all nodes have recovered from the last.
 
+mod roster;
+
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
@@ -9,6 +11,7 @@ use inforce_fleet::{Node, Process};
 use rand::{RngExt, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
+use self::roster::Operation;
 use super::{
     Card, Lane,
     disks::{self, Damage},
@@ -45,6 +48,7 @@ enum Harm {
     Link(Trouble, Beyond),
     Reset,
     Trap(Damage),
+    Roster(Operation),
 }
 
 use {Beyond::*, Whom::*};
@@ -75,6 +79,10 @@ const DECK: &[Card<(Whom, Harm)>] = &[
     ),
     ("tempt a wiped node to vote", (Leader, Harm::Trap(Damage::Wipe))),
     ("tempt a rolled-back node to vote", (Leader, Harm::Trap(Damage::RollBack))),
+    ("replace the leader on the roster", (Leader, Harm::Roster(Operation::Replace))),
+    ("replace a dead node on the roster", (Anyone, Harm::Roster(Operation::ReplaceDead))),
+    ("add a node to the roster and remove one", (Anyone, Harm::Roster(Operation::AddThenRemove))),
+    ("drain the leader and restart it", (Leader, Harm::Roster(Operation::Drain))),
 ];
 
 pub(super) async fn lane(lane: Lane<'_>) -> Result<()> {
@@ -122,6 +130,7 @@ impl<'a> NodeLane<'a> {
         let begin = || Injury::begin(stage, kind, reach, &names(&victims).join(", "));
         let injury = match harm {
             Harm::Trap(damage) => self.trap(kind, damage).await?,
+            Harm::Roster(operation) => self.operate(kind, operation).await?,
             Harm::Process(blow, damage) => {
                 let (mut injury, unlucky) = (begin(), &victims[..count.min(all / 2)]);
                 self.prepare(damage, unlucky).await?;

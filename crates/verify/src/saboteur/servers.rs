@@ -6,7 +6,6 @@ use anyhow::Result;
 use inforce_checker::history::Reach;
 use inforce_fleet::Process;
 use rand::{RngExt, seq::IteratorRandom};
-use tokio::time::sleep;
 
 use super::{
     Card, Lane,
@@ -174,16 +173,24 @@ impl Lane<'_> {
         }
     }
 
-    /// The agent is first given time to catch up and then stopped, so that it has a checkpoint.
     async fn damage_checkpoint(
         &mut self,
         injury: &mut Injury<'_>,
         host: usize,
         damage: Damage,
     ) -> Result<()> {
-        let server = &self.stage.hosts[host].server;
-        disks::back_up(server, &server.data)?;
-        sleep(Duration::from_secs(1)).await;
+        let (fleet, server) = (&self.stage.fleet, &self.stage.hosts[host].server);
+        // An agent that has only just started may have no checkpoint to damage yet.
+        disks::something_on(&server.data).await;
+        if damage == Damage::RollBack {
+            // An agent seldom writes a checkpoint, unless it has none.
+            disks::back_up(server, &server.data)?;
+            server.kill();
+            server.wipe()?;
+            server.start()?;
+            fleet.wait_for_servers(std::slice::from_ref(server)).await?;
+            disks::something_on(&server.data).await;
+        }
         let fired =
             Blow::Stop.deal(&[server]).await && damage.inflict(&server.data, &mut self.random)?;
         injury.hold(fired, self.pause(OUTAGE)).await;
