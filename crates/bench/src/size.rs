@@ -51,6 +51,9 @@ pub(crate) struct Wishes {
     /// Checks a second in the whole fleet [default: 2 million for each 9,600 workers]
     #[arg(long)]
     checks: Option<u64>,
+    /// A worker's checks fall due in batches, this often: waking costs more than checking does
+    #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+    tick: Duration,
     /// The length of a cache's leases
     #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
     lease: Duration,
@@ -70,6 +73,7 @@ pub(crate) struct Size {
     pub workers: usize,
     pub grants: u64,
     pub checks_per_second: u64,
+    pub tick: Duration,
     pub lease: Duration,
     /// Of each scenario.
     pub length: Duration,
@@ -81,7 +85,7 @@ impl Wishes {
         let (servers, grants) = self.what_fits()?;
         let servers = self.servers.unwrap_or(servers);
         ensure!(servers > 0 && self.workers != Some(0), "a fleet needs a server and a worker");
-        ensure!(self.seconds > 0, "a scenario must last at least a second");
+        ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
         let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
         let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -91,6 +95,7 @@ impl Wishes {
             workers,
             grants: Data::new(seed, self.grants.unwrap_or(grants)).grants(),
             checks_per_second: self.checks.unwrap_or(checks),
+            tick: self.tick,
             lease: self.lease,
             length: Duration::from_secs(self.seconds),
             seed,
@@ -143,6 +148,7 @@ impl Size {
             workers: WORKERS_PER_SERVER,
             grants: FULL_GRANTS,
             checks_per_second: FULL_CHECKS_PER_SECOND,
+            tick: Duration::from_millis(100),
             lease: Duration::from_millis(500),
             length: Duration::from_secs(60),
             seed: 1,

@@ -1,8 +1,10 @@
 //! The processor time and memory that each role uses, as the kernel accounts for them.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use nix::time::{ClockId, clock_getcpuclockid};
+use nix::unistd::Pid;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
@@ -32,31 +34,31 @@ pub(crate) struct Usage {
 
 pub(crate) struct Meter {
     started: Instant,
-    ticks: HashMap<u32, u64>,
+    used_before: HashMap<u32, Duration>,
 }
 
 impl Meter {
     pub(crate) fn start(cast: &Cast) -> Self {
-        let started = Instant::now();
-        Self { started, ticks: cast.values().flatten().map(|&pid| (pid, ticks(pid))).collect() }
+        let used_before = cast.values().flatten().map(|&pid| (pid, processor_time(pid))).collect();
+        Self { started: Instant::now(), used_before }
     }
 
     /// Misses the time of processes that have ended since the start.
     pub(crate) fn read(&self, cast: &Cast) -> BTreeMap<Role, Usage> {
-        let ticks_of_a_core =
-            self.started.elapsed().as_secs_f64() * procfs::ticks_per_second() as f64;
-        let used = |pid: &u32| ticks(*pid).saturating_sub(*self.ticks.get(pid).unwrap_or(&0));
+        let before = |pid| self.used_before.get(&pid).copied().unwrap_or_default();
+        let used = |&pid: &u32| processor_time(pid).saturating_sub(before(pid));
         let usage = |pids: &[u32]| Usage {
-            cores: pids.iter().map(used).sum::<u64>() as f64 / ticks_of_a_core,
+            cores: pids.iter().map(used).sum::<Duration>().div_duration_f64(self.started.elapsed()),
             memory_bytes: memory(pids),
         };
         cast.iter().map(|(&role, pids)| (role, usage(pids))).collect()
     }
 }
 
-fn ticks(pid: u32) -> u64 {
-    let stat = Process::new(pid.cast_signed()).and_then(|process| process.stat());
-    stat.map_or(0, |stat| stat.utime + stat.stime)
+/// Not from /proc, which counts in steps of 10 ms: a worker uses less than that in a short run.
+fn processor_time(pid: u32) -> Duration {
+    let clock = clock_getcpuclockid(Pid::from_raw(pid.cast_signed()));
+    clock.and_then(ClockId::now).map(Duration::from).unwrap_or_default()
 }
 
 fn memory(pids: &[u32]) -> u64 {

@@ -20,9 +20,6 @@ use crate::clock;
 use crate::data::{Data, Names};
 use crate::probe::{Probe, Reply};
 
-/// Checks fall due in batches. Waking for each one would cost several times what it does.
-pub(crate) const TICK: Duration = Duration::from_millis(50);
-
 /// Steps of the golden ratio spread the ticks of any run of workers evenly.
 const SPREAD: f64 = 0.618_033_988_749_895;
 
@@ -42,6 +39,9 @@ pub(crate) struct Args {
     /// Checks a second
     #[arg(long)]
     rate: f64,
+    /// The time between batches of checks
+    #[arg(long, value_parser = humantime::parse_duration)]
+    tick: Duration,
     /// The agent's region. Without it the worker runs a cache of its own, by the flags below
     #[arg(long, required_unless_present = "tls")]
     cache: Option<PathBuf>,
@@ -72,19 +72,19 @@ fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
     let board = Board::open(&args.board)?;
     let mut probe = Probe::new(Data::new(args.seed, args.grants), &board, args.tally);
 
-    let phase = TICK.mul_f64((args.tally as f64 * SPREAD).fract());
+    let phase = args.tick.mul_f64((args.tally as f64 * SPREAD).fract());
     let now = clock::now();
-    let mut due = Moment(now.0 - now.0 % TICK.as_nanos() as u64) + TICK + phase;
+    let mut due = Moment(now.0 - now.0 % args.tick.as_nanos() as u64) + args.tick + phase;
     let mut owed = 0.0;
     while !stop.load(Ordering::Relaxed) {
         thread::sleep(due.since(clock::now()));
-        owed += args.rate * TICK.as_secs_f64();
+        owed += args.rate * args.tick.as_secs_f64();
         while owed >= 1.0 {
             probe.check(due, |names| ask(cache, names));
             owed -= 1.0;
         }
         probe.judge();
-        due = due + TICK;
+        due = due + args.tick;
     }
     Ok(())
 }

@@ -17,7 +17,6 @@ use crate::load::Writes;
 use crate::scenario::Scenario;
 use crate::servers::Checks;
 use crate::size::Size;
-use crate::worker::TICK;
 
 /// How the report is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +51,7 @@ impl Report {
             fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
         let title = format!("{} caches, leases of {:?}", size.caches(), size.lease);
-        let heading = format!("{size}; a worker's checks fall due together every {TICK:?}");
+        let heading = format!("{size}; a worker's checks fall due together every {:?}", size.tick);
         Ok(Self { output, format, size, title, heading, scenarios: Vec::new() })
     }
 

@@ -85,6 +85,7 @@ fn worker(site: &Site, size: &Size, tally: usize, cache: &[String]) -> Process {
         "worker".to_owned(),
         format!("--board={}", site.memory.display()),
         format!("--tally={tally}"),
+        format!("--tick={}", humantime::format_duration(size.tick)),
         format!("--seed={}", size.seed),
         format!("--grants={}", size.grants),
         format!("--rate={}", size.checks_per_second as f64 / size.all_workers() as f64),
