@@ -10,6 +10,8 @@ use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Credentials, NodeAddress};
 use inforce_node::http::{self, Access};
 use inforce_node::{Config, Node};
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::https::Https;
@@ -73,6 +75,8 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_millis(500);
 
 async fn serve(args: Args) -> Result<()> {
     let Args { tls, data, listen, peers, routes, snapshot_every, http, https, token_file } = args;
+    // Unless it is caught, this signal turns a limit on the size of files into a silent death.
+    let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
     let access = Access { root: Secret::load(&token_file)? };
     let listener = Listener::bind(&http, https.files())?;

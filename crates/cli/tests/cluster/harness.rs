@@ -1,6 +1,7 @@
 //! A cluster for one test, and the ways in which its users talk to it.
 
 mod command;
+mod load;
 mod worker;
 
 use std::num::NonZero;

@@ -1,0 +1,151 @@
+//! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D4).
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use inforce_api::WriteRequest;
+use inforce_fleet::Node;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::harness::{Cluster, LEASE, eventually, reader};
+
+async fn start() -> Cluster {
+    Cluster::start_with(|config| {
+        (config.servers, config.node_args) = (2, vec!["--snapshot-every=200".to_owned()]);
+    })
+    .await
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn damage(node: &Node) {
+    for file in files(&node.data) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.iter_mut().skip(20).step_by(101).for_each(|byte| *byte ^= 0x10);
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+async fn waits_for(cluster: &Cluster, node: usize, member: &str) {
+    let client = cluster.client.only(node);
+    eventually("the node says whom it waits for", async || {
+        client.status().await.unwrap().waiting_for.iter().map(|name| name.as_str()).eq([member])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn empty_old_and_damaged_disks_are_repaired_under_load_with_no_check_refused() {
+    let cluster = start().await;
+    let (nodes, old) = (cluster.nodes(), cluster.dir().join("old-disk"));
+    let refused = cluster.under_load(async |load| {
+        let restart = async |index: usize, fault: &dyn Fn(&Node)| {
+            nodes[index].kill();
+            fault(&nodes[index]);
+            nodes[index].start().unwrap();
+            cluster.wait_for_node(index).await.unwrap();
+            load.goes_on().await;
+        };
+        restart(1, &|node| copy(&node.data, &old)).await;
+        restart(0, &|node| node.wipe().unwrap()).await;
+        restart(1, &|node| node.wipe().map(|()| copy(&old, &node.data)).unwrap()).await;
+        restart(2, &damage).await;
+    });
+    assert_eq!(refused.await, 0);
+    assert!(fs::read_to_string(nodes[2].log()).unwrap().contains("set aside"));
+}
+
+/// Under plain Raft the wiped node would elect the one that never had the revocation.
+#[tokio::test]
+async fn a_revocation_that_only_one_good_disk_holds_is_not_lost() {
+    let cluster = start().await;
+    let nodes = cluster.nodes();
+    cluster.write([reader("ana").grant(), reader("bo").grant()]).await;
+    nodes[2].kill();
+    cluster.write([reader("ana").revoke()]).await;
+
+    nodes[..2].iter().for_each(|node| node.kill());
+    nodes[1].wipe().unwrap();
+    nodes[1..].iter().for_each(|node| node.start().unwrap());
+    waits_for(&cluster, 1, "node-1").await;
+    waits_for(&cluster, 2, "node-1").await;
+    nodes[0].start().unwrap();
+    assert_eq!(cluster.export().await, ["bo,read,ward/4"]);
+}
+
+#[tokio::test]
+async fn the_whole_cluster_comes_back_by_itself_even_with_one_disk_lost() {
+    let cluster = start().await;
+    let nodes = cluster.nodes();
+    let cuts = cluster.under_load(async |load| {
+        for lose_the_leaders_disk in [false, true] {
+            let leader = cluster.leader().await.unwrap();
+            nodes.iter().for_each(|node| node.freeze());
+            nodes.iter().for_each(|node| node.kill());
+            if lose_the_leaders_disk {
+                leader.wipe().unwrap();
+            }
+            tokio::time::sleep(LEASE).await;
+            nodes.iter().for_each(|node| node.start().unwrap());
+            load.goes_on().await;
+            for index in 0..nodes.len() {
+                cluster.wait_for_node(index).await.unwrap();
+            }
+        }
+    });
+    assert!(cuts.await > 0, "with no node alive, checks are refused");
+}
+
+#[tokio::test]
+async fn a_member_that_is_gone_for_good_is_waited_for_until_an_operator_excuses_it() {
+    let cluster = start().await;
+    cluster.write([reader("ana").grant()]).await;
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let line = format!("excuse node-3 --peer {} --tls", peers.join(","));
+    let excuse = |tls: &Path| cluster.inforce(&line).arg(tls).run();
+    excuse(cluster.operator_tls()).await.ended(1, "no node is waiting for node-3");
+
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes()[..2].iter().for_each(|node| node.start().unwrap());
+    waits_for(&cluster, 0, "node-3").await;
+    waits_for(&cluster, 1, "node-3").await;
+    excuse(&cluster.server(0).tls).await.ended(1, "does not answer");
+    excuse(cluster.operator_tls()).await.ended(0, "node-1 and node-2 will go on");
+    assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
+}
+
+/// A limit on the size of files stands in for a full disk, and needs no root.
+#[tokio::test]
+async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there_is_room() {
+    const ROOM: u64 = 100_000;
+    for full_node_leads in [true, false] {
+        let cluster = Cluster::start(1).await;
+        cluster.write((0..20_000).map(|subject| reader(subject).grant())).await;
+        let leader = cluster.leader().await.unwrap();
+        let mut followers = cluster.nodes().iter().filter(|node| node.name != leader.name);
+        let (down, follower) = (followers.next().unwrap(), followers.next().unwrap());
+        down.kill();
+        cluster.write([reader(0).revoke()]).await;
+
+        let full = if full_node_leads { &leader } else { follower };
+        let limit = Rlimit { current: Some(ROOM), maximum: Some(ROOM) };
+        prlimit(Pid::from_raw(full.pid().unwrap().cast_signed()), Resource::Fsize, limit).unwrap();
+        let request = WriteRequest::new(vec![reader(1).revoke()]);
+        assert!(cluster.client.clone().with_patience(3 * LEASE).write(&request).await.is_err());
+        eventually("the node stops", async || !full.is_running()).await;
+        assert_eq!(full.exit_status().unwrap().code(), Some(1));
+        assert!(full.last_words().contains("make room"), "{}", full.last_words());
+
+        [full, down].iter().for_each(|node| node.start().unwrap());
+        cluster.client.write(&request).await.unwrap();
+        assert_eq!(cluster.export().await.len(), 19_998);
+    }
+}

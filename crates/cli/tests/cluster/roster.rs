@@ -1,0 +1,126 @@
+//! Nodes come, go and restart under load, and no check is refused (R3).
+
+use inforce_fleet::Flow;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, LEASE, eventually, reply};
+
+async fn start(nodes: usize, spare_nodes: usize) -> Cluster {
+    Cluster::start_with(|config| {
+        (config.nodes, config.spare_nodes, config.servers) = (nodes, spare_nodes, 2);
+        config.node_args = vec!["--snapshot-every=200".to_owned()];
+    })
+    .await
+}
+
+async fn roster(cluster: &Cluster, change: &str) -> Value {
+    cluster.inforce(&format!("roster {change} --json")).run().await.json()["roster"].take()
+}
+
+#[tokio::test]
+async fn a_cluster_grows_to_five_and_shrinks_to_three() {
+    let cluster = start(3, 2).await;
+    let refused = cluster.under_load(async |load| {
+        for node in &cluster.nodes()[3..] {
+            node.start().unwrap();
+            roster(&cluster, &format!("add {}", node.address)).await;
+            load.goes_on().await;
+        }
+        assert_eq!(roster(&cluster, "remove node-1").await.as_array().unwrap().len(), 4);
+        cluster.nodes()[0].kill();
+        assert_eq!(roster(&cluster, "remove node-2").await, json!(["node-3", "node-4", "node-5"]));
+        // Only the two newcomers are left, so everything now rests on their leases and vouches.
+        cluster.nodes()[1..3].iter().for_each(|node| node.kill());
+        sleep(2 * LEASE).await;
+    });
+    assert_eq!(refused.await, 0);
+}
+
+#[tokio::test]
+async fn every_node_is_replaced_whether_it_leads_or_is_dead() {
+    let cluster = start(3, 3).await;
+    let (founders, spares) = cluster.nodes().split_at(3);
+    let refused = cluster.under_load(async |load| {
+        let leader = cluster.leader().await.unwrap();
+        let mut leaving: Vec<_> = founders.iter().collect();
+        leaving.sort_by_key(|node| node.name != leader.name);
+        for (turn, (old, new)) in leaving.into_iter().zip(spares).enumerate() {
+            if turn == 1 {
+                old.kill();
+            }
+            new.start().unwrap();
+            roster(&cluster, &format!("replace {} {}", old.name, new.address)).await;
+            // A removed node that nobody stops must do no harm either.
+            load.goes_on().await;
+        }
+        founders.iter().for_each(|node| node.kill());
+        sleep(2 * LEASE).await;
+    });
+    assert_eq!(refused.await, 0);
+
+    // Nobody waits for the founders any more.
+    spares.iter().for_each(|node| node.restart().unwrap());
+    cluster.wait_for_node(3).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_rolling_restart_of_five_refuses_no_check_and_fails_no_write() {
+    let cluster = start(5, 0).await;
+    let refused = cluster.under_load(async |_| {
+        for node in cluster.nodes() {
+            cluster.inforce(&format!("drain {}", node.name)).run().await.ended(0, "may be stopped");
+            let status = cluster.client.status().await.unwrap();
+            assert_ne!(status.leader, Some(node.address.name));
+            assert!(node.stop().await.unwrap().success());
+            node.start().unwrap();
+        }
+    });
+    assert_eq!(refused.await, 0);
+}
+
+#[tokio::test]
+async fn nothing_that_would_leave_the_caches_without_a_majority_goes_ahead() {
+    let cluster = start(3, 1).await;
+    let briefly = |line: &str| cluster.inforce(&format!("{line} --wait-up-to 1s")).run();
+    let refused = cluster.under_load(async |_| {
+        cluster.nodes()[2].kill();
+        briefly("drain node-1").await.ended(1, "waiting for node-3");
+        briefly("drain node-1 --force").await.ended(1, "waiting for node-3");
+        briefly("roster remove node-2").await.ended(1, "waiting for node-3");
+        let absent = &cluster.nodes()[3].address;
+        briefly(&format!("roster add {absent}")).await.ended(1, "waiting for node-4");
+        assert_eq!(roster(&cluster, "remove node-4").await, json!(["node-1", "node-2", "node-3"]));
+
+        briefly("roster remove node-9").await.ended(1, "not a member");
+        assert_eq!(roster(&cluster, "remove node-3").await, json!(["node-1", "node-2"]));
+        briefly("roster remove node-2").await.ended(2, "fewer than 2");
+    });
+    assert_eq!(refused.await, 0);
+
+    for body in [json!({}), json!({"add": {"name": "node-4", "address": "nowhere"}})] {
+        let request = cluster.http(0, Method::POST, "/v1/roster").json(&body);
+        assert_eq!(reply(request).await.0, 400, "{body}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
+    let cluster = Cluster::start_with(|config| {
+        (config.spare_nodes, config.servers, config.server.proxied) = (1, 2, true);
+    })
+    .await;
+    let new = &cluster.nodes()[3];
+    cluster.network().set("server-1", "node-4", Flow::Cut);
+    new.start().unwrap();
+    let add = format!("roster add {} --wait-up-to 1s", new.address);
+    eventually("only a cache is missing", async || {
+        let ran = cluster.inforce(&add).run().await;
+        assert_eq!(ran.code, Some(1), "{ran:?}");
+        ran.stderr.contains("gave up waiting for all 2 caches")
+    })
+    .await;
+    cluster.network().heal();
+    assert_eq!(roster(&cluster, &format!("add {}", new.address)).await[3], "node-4");
+}
