@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{BadText, Name, bounded};
 
@@ -10,8 +10,11 @@ use crate::{BadText, Name, bounded};
 pub const MAX_ROLE_ACTIONS: usize = 10_000;
 
 /// Who may do what to which resource: a row of a grants file, or what a check asks.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema, IntoParams,
+)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Grant {
     /// A person, a service or a group.
     pub subject: Name,

@@ -1,7 +1,6 @@
 //! The state itself, and the three things that an entry of the log can do to it.
 
 use std::io::{self, Read};
-use std::time::Duration;
 
 use inforce_api::MAX_CHANGES;
 use inforce_index::{Delta, Edge, Space, View, WriteError, Writer};
@@ -118,11 +117,6 @@ impl Ledger {
     /// The Unix time, in milliseconds, of the first expiry that has not been applied.
     pub fn next_expiry(&self) -> Option<u64> {
         self.expiries.next()
-    }
-
-    /// For how long a grant has been due to expire, if any is.
-    pub fn due(&self, unix_ms: u64) -> Option<Duration> {
-        unix_ms.checked_sub(self.next_expiry()?).map(Duration::from_millis)
     }
 
     /// Revokes the grants that are due at `unix_ms`, but no more than one request could.

@@ -6,6 +6,7 @@
 
 mod clock;
 mod command;
+mod expiry;
 mod feed;
 pub mod http;
 mod lanes;

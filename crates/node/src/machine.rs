@@ -11,6 +11,7 @@ use inforce_protocol::{Author, Head, Membership, Position, Roster, Rosters};
 use parking_lot::Mutex;
 
 use crate::command::Command;
+use crate::expiry::NextExpiry;
 use crate::feed::Cutter;
 use crate::leases::Leases;
 
@@ -29,6 +30,7 @@ pub(crate) struct Machine {
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
     pub(crate) cutter: Cutter,
+    pub(crate) next_expiry: NextExpiry,
 }
 
 impl inforce_log::Machine for Machine {
@@ -40,6 +42,7 @@ impl inforce_log::Machine for Machine {
             .map(|entry| state.apply(entry, &mut delta))
             .collect::<io::Result<_>>()?;
         self.leases.advance(&state.head, &state.rosters);
+        self.next_expiry.follow(&state.ledger);
         self.cutter.add(state.head.clone(), delta);
         Ok(replies)
     }
@@ -63,6 +66,7 @@ impl inforce_log::Machine for Machine {
         let mut state = self.state.lock();
         *state = State { ledger, head, rosters };
         self.leases.advance(&state.head, &state.rosters);
+        self.next_expiry.follow(&state.ledger);
         self.cutter.restart(state.head.clone());
         Ok(())
     }

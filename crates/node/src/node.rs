@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::WriteError;
 use crate::command::Command;
+use crate::expiry::NextExpiry;
 use crate::feed::{Feed, Snapshots};
 use crate::lanes::Lanes;
 use crate::leases::{self, Leases};
@@ -80,6 +81,7 @@ pub struct Parts {
     pub(crate) feed: Arc<Feed>,
     pub(crate) snapshots: Snapshots,
     pub(crate) admission: Admission,
+    pub(crate) next_expiry: NextExpiry,
 }
 
 impl Deref for Node {
@@ -104,18 +106,34 @@ impl Node {
         let state = Arc::new(Mutex::new(State::empty()?));
         let leases = leases::start(name, dialer.clone(), &lanes.leases);
         let (feed, cutter) = Feed::start()?;
-        let machine = Machine { state: state.clone(), leases: leases.clone(), cutter };
+        let next_expiry = NextExpiry::none();
+        let machine = Machine {
+            state: state.clone(),
+            leases: leases.clone(),
+            next_expiry: next_expiry.clone(),
+            cutter,
+        };
         let log = Log::start(
             inforce_log::Config { data, dialer, seeds: peers, snapshot_every },
             machine,
         )?;
 
         let (snapshots, admission) = (Snapshots::new(state.clone()), Admission::default());
-        let node =
-            Self(Arc::new(Parts { name, lanes, log, state, leases, feed, snapshots, admission }));
+        let node = Self(Arc::new(Parts {
+            name,
+            lanes,
+            log,
+            state,
+            leases,
+            feed,
+            snapshots,
+            admission,
+            next_expiry,
+        }));
         node.lanes.arrivals.spawn(listen(node.clone(), listener, Acceptor::new(credentials)));
         tokio::spawn(node.clone().confirm_read_index());
         tokio::spawn(node.clone().settle_roster_changes());
+        tokio::spawn(node.clone().expire_grants());
         Ok(node)
     }
 

@@ -69,11 +69,11 @@ pub(crate) enum Command {
 #[derive(clap::Args)]
 pub(crate) struct Names {
     /// A person, a service or a group.
-    subject: Name,
+    pub(super) subject: Name,
     /// An action or a role.
-    action: Name,
+    pub(super) action: Name,
     /// The thing acted on.
-    resource: Name,
+    pub(super) resource: Name,
 }
 
 #[derive(clap::Args)]

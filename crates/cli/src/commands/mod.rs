@@ -2,6 +2,7 @@
 
 mod agent;
 mod apply;
+mod ask;
 mod bench;
 mod cert;
 mod change;
@@ -35,6 +36,8 @@ pub(crate) enum Command {
     Import(import::Args),
     Export(export::Args),
     Check(check::Args),
+    #[command(flatten)]
+    Ask(ask::Command),
     Status(status::Args),
     Doctor(doctor::Args),
     Probe(probe::Args),
@@ -67,6 +70,7 @@ impl Command {
             Self::Apply(args) => block_on(apply::run(args, output))?,
             Self::Import(args) => block_on(import::run(args, output))?,
             Self::Export(args) => block_on(export::run(args, output))?,
+            Self::Ask(command) => block_on(ask::run(command, output))?,
             Self::Status(args) => block_on(status::run(args, output))?,
             Self::Check(args) => return check::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,

@@ -1,7 +1,5 @@
 //! What random histories over a few names never reach: hours, bounds, many names, damage.
 
-use std::time::Duration;
-
 use inforce_api::{Grant, HoldersQuery, PermissionsQuery};
 use inforce_index::{Delta, MAX_GROUPS, Space};
 use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
@@ -47,8 +45,7 @@ fn a_renewed_grant_outlives_its_old_expiry() {
     let mut ledger = Ledger::new().unwrap();
     let until = |unix_ms| vec![Op::Grant { grant: ANA, expires_unix_ms: Some(unix_ms) }];
     send(&mut ledger, NOON, "grant", until(NOON + 10));
-    assert_eq!(ledger.due(NOON + 9), None);
-    assert_eq!(ledger.due(NOON + 15), Some(Duration::from_millis(5)));
+    assert_eq!(ledger.next_expiry(), Some(NOON + 10));
 
     // The leader saw the expiry fall due, but a renewal reached the log first.
     send(&mut ledger, NOON + 15, "renew", until(NOON + 20));

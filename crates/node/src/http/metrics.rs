@@ -63,6 +63,12 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
+    let overdue = api.node.next_expiry.overdue().unwrap_or_default();
+    scrape.seconds(
+        "expiry_overdue_seconds",
+        "How long an expired grant has gone unrevoked",
+        overdue,
+    );
     add_status(&mut scrape, &api.node.status());
     scrape
 }

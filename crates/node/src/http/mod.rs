@@ -5,6 +5,7 @@ mod changes;
 mod export;
 mod health;
 mod metrics;
+mod questions;
 mod roster;
 
 use std::sync::Arc;
@@ -38,6 +39,7 @@ struct Api {
     access: Access,
     bodies: Bodies,
     exports: Arc<Semaphore>,
+    questions: Arc<Semaphore>,
     metrics: Metrics,
 }
 
@@ -60,6 +62,7 @@ pub fn router(node: Node, access: Access) -> Router {
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
         exports: Arc::new(Semaphore::new(EXPORTS)),
+        questions: Arc::new(Semaphore::new(questions::AT_ONCE)),
         metrics: Metrics::new(),
     });
     let routes = OpenApiRouter::with_openapi(Document::openapi())
@@ -67,6 +70,10 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(export::export))
         .routes(routes!(roster::change))
         .routes(routes!(roster::drain))
+        .routes(routes!(questions::permissions))
+        .routes(routes!(questions::holders))
+        .routes(routes!(questions::explain))
+        .routes(routes!(questions::names))
         .routes(routes!(health::status))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))

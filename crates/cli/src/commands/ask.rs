@@ -1,0 +1,165 @@
+//! `inforce permissions`, `holders`, `explain` and `names`: questions that change nothing.
+
+use anyhow::Result;
+use inforce_api::{
+    Access, AccessPage, Because, Cursor, Explanation, Grant, HeldGrant, HoldersQuery, Name,
+    NameKind, NamesQuery, PageSize, PermissionsQuery,
+};
+
+use super::change::Names;
+use crate::connection::Connection;
+use crate::output::{Output, table};
+
+/// The commands that ask the nodes a question.
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// List what a subject can do, through its groups and roles as well
+    #[command(after_help = "Example:\n  inforce permissions ana --action read --cluster demo")]
+    Permissions {
+        /// A person, a service or a group.
+        subject: Name,
+        #[command(flatten)]
+        list: List,
+    },
+    /// List who can reach a resource, through groups, roles and parents as well
+    #[command(after_help = "Example:\n  inforce holders chart/17 --cluster demo")]
+    Holders {
+        /// The thing acted on.
+        resource: Name,
+        #[command(flatten)]
+        list: List,
+    },
+    /// Say why a check is allowed or denied
+    #[command(after_help = "Example:\n  inforce explain ana read chart/17 --cluster demo")]
+    Explain {
+        #[command(flatten)]
+        check: Names,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the names in use that start with a prefix
+    #[command(after_help = "Example:\n  inforce names resource ward/ --cluster demo")]
+    Names {
+        /// One of subject, group, action, role and resource.
+        #[arg(value_parser = kind)]
+        kind: NameKind,
+        /// Without one, every name is listed.
+        prefix: Option<String>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+// The flags of both lists of access.
+#[derive(clap::Args)]
+pub(crate) struct List {
+    /// List only this action.
+    #[arg(long)]
+    action: Option<Name>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Prints whole lists. With `--json`, each page is a line.
+pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
+    let limit = PageSize::MAX;
+    match command {
+        Command::Permissions { subject, list: List { action, connection } } => {
+            let client = connection.client()?;
+            let query = PermissionsQuery { subject, action, after: None, limit };
+            let page = async |after| {
+                Ok(client.permissions(&PermissionsQuery { after, ..query.clone() }).await?)
+            };
+            show_access(page, output).await
+        }
+        Command::Holders { resource, list: List { action, connection } } => {
+            let client = connection.client()?;
+            let query = HoldersQuery { resource, action, after: None, limit };
+            let page =
+                async |after| Ok(client.holders(&HoldersQuery { after, ..query.clone() }).await?);
+            show_access(page, output).await
+        }
+        Command::Explain { check: Names { subject, action, resource }, connection } => {
+            let check = Grant { subject, action, resource };
+            let explanation = connection.client()?.explain(&check).await?;
+            output.show(&explanation, explain(&check, &explanation))
+        }
+        Command::Names { kind, prefix, connection } => {
+            let query = NamesQuery { kind, prefix: prefix.unwrap_or_default(), after: None, limit };
+            show_names(query, &connection, output).await
+        }
+    }
+}
+
+async fn show_access(
+    page_after: impl AsyncFn(Option<Cursor>) -> Result<AccessPage>,
+    output: Output,
+) -> Result<()> {
+    let mut after = None;
+    loop {
+        let page = page_after(after).await?;
+        output.show(&page, describe(&page))?;
+        after = page.next;
+        if after.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+async fn show_names(mut query: NamesQuery, connection: &Connection, output: Output) -> Result<()> {
+    let client = connection.client()?;
+    loop {
+        let page = client.names(&query).await?;
+        if output == Output::Json || !page.names.is_empty() {
+            output.show(&page, page.names.join("\n"))?;
+        }
+        query.after = page.next;
+        if query.after.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+fn describe(page: &AccessPage) -> String {
+    let row = |Access { subject, action, resource, grant }: &Access| {
+        [subject.to_string(), action.to_string(), resource.to_string(), spell(grant)]
+    };
+    match &page.suspended {
+        Some(suspended) => format!("no access: {suspended} is suspended"),
+        None if page.access.is_empty() => "no access".to_owned(),
+        None => table(["SUBJECT", "ACTION", "RESOURCE", "BY GRANT"], page.access.iter().map(row)),
+    }
+}
+
+fn explain(check: &Grant, Explanation { position, because, .. }: &Explanation) -> String {
+    let (verdict, lists) = match because {
+        Because::Granted { grant, groups, roles, parents } => (
+            format!("allowed at position {position} by the grant {}", spell(grant)),
+            vec![groups, roles, parents],
+        ),
+        Because::Suspended { suspended, groups } => {
+            (format!("denied at position {position}: {suspended} is suspended"), vec![groups])
+        }
+        Because::NotGranted { groups, roles, parents } => (
+            format!("denied at position {position}: no grant reaches it"),
+            vec![groups, roles, parents],
+        ),
+    };
+    let starts =
+        [(&check.subject, "is in"), (&check.action, "is part of"), (&check.resource, "is under")];
+    let lines = starts.into_iter().zip(lists).filter(|(_, names)| !names.is_empty());
+    lines.fold(verdict, |text, ((start, verb), names)| {
+        let is_chain = !matches!(because, Because::NotGranted { .. });
+        let joint = if is_chain { format!(", which {verb} ") } else { ", ".to_owned() };
+        format!("{text}\n  {start} {verb} {}", names.join(&joint))
+    })
+}
+
+fn spell(HeldGrant { subject, action, resource, expires_at }: &HeldGrant) -> String {
+    let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
+    format!("{subject} {action} {resource}{until}")
+}
+
+fn kind(text: &str) -> serde_json::Result<NameKind> {
+    serde_json::from_value(text.into())
+}

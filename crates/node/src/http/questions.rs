@@ -1,0 +1,96 @@
+//! An administrator's questions: each is answered by a thread from a pin, while writes go on.
+
+use axum::Json;
+use axum::extract::State;
+use inforce_api::{
+    AccessPage, Explanation, Grant, HoldersQuery, NamesPage, NamesQuery, PermissionsQuery, Problem,
+    ProblemKind,
+};
+use inforce_http::{Failures, Query};
+use inforce_ledger::{Pin, TooComplex};
+use tokio::task::spawn_blocking;
+use tokio::time::{Duration, timeout};
+
+use super::admission::Caller;
+use super::changes::unavailable;
+use super::{Api, Shared};
+
+/// A long list keeps a core busy for a good part of a second, so only so many run at once.
+pub(super) const AT_ONCE: usize = 2;
+
+/// A question that has waited this long for its turn is turned away.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// List what a subject can do
+#[utoipa::path(
+    get,
+    path = "/v1/permissions",
+    params(PermissionsQuery),
+    responses((status = OK, description = "One page.", body = AccessPage), Failures)
+)]
+pub(super) async fn permissions(
+    State(api): Shared,
+    _: Caller,
+    Query(query): Query<PermissionsQuery>,
+) -> Result<Json<AccessPage>, Problem> {
+    answer(&api, move |pin| pin.permissions(&query)).await
+}
+
+/// List who can reach a resource
+#[utoipa::path(
+    get,
+    path = "/v1/holders",
+    params(HoldersQuery),
+    responses((status = OK, description = "One page.", body = AccessPage), Failures)
+)]
+pub(super) async fn holders(
+    State(api): Shared,
+    _: Caller,
+    Query(query): Query<HoldersQuery>,
+) -> Result<Json<AccessPage>, Problem> {
+    answer(&api, move |pin| pin.holders(&query)).await
+}
+
+/// Say why a check is allowed or denied
+#[utoipa::path(
+    get,
+    path = "/v1/explain",
+    params(Grant),
+    responses((status = OK, description = "The decision, and why.", body = Explanation), Failures)
+)]
+pub(super) async fn explain(
+    State(api): Shared,
+    _: Caller,
+    Query(check): Query<Grant>,
+) -> Result<Json<Explanation>, Problem> {
+    answer(&api, move |pin| pin.explain(&check)).await
+}
+
+/// List the names that start with a prefix
+#[utoipa::path(
+    get,
+    path = "/v1/names",
+    params(NamesQuery),
+    responses((status = OK, description = "One page.", body = NamesPage), Failures)
+)]
+pub(super) async fn names(
+    State(api): Shared,
+    _: Caller,
+    Query(query): Query<NamesQuery>,
+) -> Result<Json<NamesPage>, Problem> {
+    answer(&api, move |pin| Ok(pin.names(&query))).await
+}
+
+async fn answer<T: Send + 'static>(
+    api: &Api,
+    ask: impl FnOnce(&Pin) -> Result<T, TooComplex> + Send + 'static,
+) -> Result<Json<T>, Problem> {
+    let pin = api.node.pin().await.map_err(unavailable)?;
+    let turn = timeout(PATIENCE, api.questions.clone().acquire_owned()).await;
+    let turn =
+        turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;
+    // The thread keeps the turn, since it works on even if the client hangs up.
+    let answer = spawn_blocking(move || (ask(&pin), turn).0).await;
+    let answer = answer.map_err(|error| Problem::new(ProblemKind::Internal, error))?;
+    answer.map(Json).map_err(|error| Problem::new(ProblemKind::TooComplex, error))
+}
