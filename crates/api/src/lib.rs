@@ -1,8 +1,10 @@
 //! The types of the HTTP API and, with the feature `client`, an administrator's client for it.
 //!
 //! A value of one of these types has been validated: nothing behind the API checks a name again.
-//! They are shaped for JSON. The log and the links between processes have formats of their own.
+//! They are shaped for JSON. Only those about rights and audit entries are also stored, by the
+//! order of their fields and variants, which therefore must not change.
 
+mod audit;
 mod bounded;
 mod change;
 mod check;
@@ -12,10 +14,16 @@ mod grants_file;
 mod name;
 mod problem;
 mod question;
+mod rights;
 mod roster;
 mod status;
+mod time;
 mod write;
 
+pub use audit::{
+    Administration, AuditEntry, AuditOutcome, AuditPage, AuditQuery, Effect, FactKind, PastQuery,
+    TrimRequest, Verification, VerifyQuery, WatchQuery,
+};
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
@@ -26,9 +34,14 @@ pub use question::{
     Access, AccessPage, BadCursor, BadPageSize, Because, Cursor, Explanation, HeldGrant,
     HoldersQuery, NameKind, NamesPage, NamesQuery, PageSize, PermissionsQuery,
 };
+pub use rights::{
+    Administrator, Administrators, ApiToken, MAX_SCOPES, Rights, RightsChange, RightsRequest,
+    TokenReply, TokenRequest,
+};
 pub use roster::{Drain, Progress, RosterChange};
 pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
+pub use time::{time, unix_ms};
 pub use write::{MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, WriteReply, WriteRequest};
 
-/// The header that carries the position of an export.
+/// The header that carries the position of an export, or the one that a watch starts after.
 pub const POSITION_HEADER: &str = "inforce-position";

@@ -67,7 +67,9 @@ enum Part {
     #[command(hide = true)]
     Worker(worker::Args),
     #[command(hide = true)]
-    Echo { sender: SocketAddr },
+    Echo {
+        sender: SocketAddr,
+    },
 }
 
 /// What is to be measured.

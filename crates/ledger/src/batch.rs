@@ -6,11 +6,11 @@
 use foldhash::HashMap;
 use inforce_index::{Delta, Edge, Id, Relation, Space, View};
 
-use crate::STRIDE;
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple};
+use crate::{Effects, STRIDE};
 
 pub(crate) struct Batch<'a> {
     /// The state before the batch.
@@ -21,12 +21,16 @@ pub(crate) struct Batch<'a> {
     steps: Vec<Step>,
     /// For each owner of edges, how many steps came before it was last emptied.
     emptied: HashMap<Owner, usize>,
+    /// How many changes have been pushed.
+    changes: u32,
 }
 
 #[derive(Clone, Copy)]
 struct Step {
     edge: Edge,
     outcome: Presence,
+    /// The change that asks for just this, if one does.
+    spelled_by: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +50,7 @@ enum Owner {
 impl<'a> Batch<'a> {
     pub(crate) fn new(view: View<'a>, names: &'a mut Names) -> Self {
         let (fresh, steps, emptied) = Default::default();
-        Self { view, names, fresh, steps, emptied }
+        Self { view, names, fresh, steps, emptied, changes: 0 }
     }
 
     /// Adds changes that the leader appended at `unix_ms`.
@@ -58,14 +62,15 @@ impl<'a> Batch<'a> {
     }
 
     pub(crate) fn remove(&mut self, edge: Edge) {
-        self.steps.push(Step { edge, outcome: Presence::Absent });
+        self.step(edge, Presence::Absent);
     }
 
-    /// Settles the expiries and the ids, and returns what the index must apply.
-    pub(crate) fn finish(mut self, expiries: &mut Expiries) -> Delta {
+    /// Settles the expiries and the ids, and returns what the index must apply and what that does.
+    pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
         let steps = self.last_steps();
         steps.iter().for_each(|step| expiries.set(step.edge, step.outcome.expiry()));
         let changed = self.changed_by(&steps);
+        let effects = effects(self.changes, &steps, &changed);
         let edges = |present| changed.iter().filter(move |it| it.1 == present).map(|it| it.0);
         let mut delta: Delta = changed.iter().copied().collect();
 
@@ -81,7 +86,7 @@ impl<'a> Batch<'a> {
                 delta.set_name(space, id, Some(name));
             }
         }
-        delta
+        (delta, effects)
     }
 
     fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
@@ -101,6 +106,10 @@ impl<'a> Batch<'a> {
             Op::SetParent { resource, parent } => self.parent(resource, parent, Present),
             Op::UnsetParent { resource, parent } => self.parent(resource, parent, Absent),
         }
+        if let (Some((_, adds)), Some(step)) = (op.fact(), self.steps.last_mut()) {
+            step.spelled_by = (adds == (step.outcome != Absent)).then_some(self.changes);
+        }
+        self.changes += 1;
     }
 
     fn last_steps(&mut self) -> Vec<Step> {
@@ -108,7 +117,7 @@ impl<'a> Batch<'a> {
         for (place, step) in steps.iter_mut().enumerate() {
             let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
             if emptied.is_some_and(|&emptied| place < emptied) {
-                step.outcome = Presence::Absent;
+                (step.outcome, step.spelled_by) = (Presence::Absent, None);
             }
         }
         // The sort is stable, and `dedup` keeps the first of a run.
@@ -130,22 +139,22 @@ impl<'a> Batch<'a> {
         let subject = self.id(Space::Subject, grant.subject);
         let action = self.id(Space::Action, grant.action);
         let resource = self.id(Space::Resource, grant.resource);
-        self.steps.push(Step { edge: Edge::grant(subject, action, resource), outcome });
+        self.step(Edge::grant(subject, action, resource), outcome);
     }
 
     fn suspension(&mut self, subject: &'a str, outcome: Presence) {
         let edge = Edge::suspension(self.id(Space::Subject, subject));
-        self.steps.push(Step { edge, outcome });
+        self.step(edge, outcome);
     }
 
     fn membership(&mut self, subject: &'a str, group: &'a str, outcome: Presence) {
         let [subject, group] = [subject, group].map(|name| self.id(Space::Subject, name));
-        self.steps.push(Step { edge: Edge::link(Relation::Groups, subject, group), outcome });
+        self.step(Edge::link(Relation::Groups, subject, group), outcome);
     }
 
     fn parent(&mut self, resource: &'a str, parent: &'a str, outcome: Presence) {
         let [resource, parent] = [resource, parent].map(|name| self.id(Space::Resource, name));
-        self.steps.push(Step { edge: Edge::link(Relation::Parents, resource, parent), outcome });
+        self.step(Edge::link(Relation::Parents, resource, parent), outcome);
     }
 
     fn revoke_all(&mut self, subject: &'a str) {
@@ -161,8 +170,12 @@ impl<'a> Batch<'a> {
         self.empty(Owner::Role(role), included);
         for action in actions {
             let edge = includes(self.id(Space::Action, action));
-            self.steps.push(Step { edge, outcome: Presence::Present });
+            self.step(edge, Presence::Present);
         }
+    }
+
+    fn step(&mut self, edge: Edge, outcome: Presence) {
+        self.steps.push(Step { edge, outcome, spelled_by: None });
     }
 
     /// Removes what `owner` had before the batch, and cancels what the batch has given it so far.
@@ -184,6 +197,19 @@ impl Presence {
     fn expiry(self) -> Option<u64> {
         if let Self::Until(unix_ms) = self { Some(unix_ms) } else { None }
     }
+}
+
+/// Sorts the edges that `changed`, which are in the order of their `steps`, by who asked for them.
+fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
+    let mut effects = Effects { effective: vec![false; changes as usize], ..Effects::default() };
+    let mut steps = steps.iter();
+    for &(edge, present) in changed {
+        match steps.find(|step| step.edge == edge).and_then(|step| step.spelled_by) {
+            Some(change) => effects.effective[change as usize] = true,
+            None => effects.implied.push((edge, present)),
+        }
+    }
+    effects
 }
 
 impl Owner {

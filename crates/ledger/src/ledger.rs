@@ -2,8 +2,8 @@
 
 use std::io::{self, Read};
 
-use inforce_api::MAX_CHANGES;
-use inforce_index::{Delta, Edge, Space, View, WriteError, Writer};
+use inforce_api::{MAX_CHANGES, Name};
+use inforce_index::{Delta, Edge, Relation, Space, View, WriteError, Writer};
 use inforce_protocol::{Incarnation, Origin, Position};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::expiries::Expiries;
 use crate::names::Names;
 use crate::request::{Condition, Request, Triple};
 use crate::retries::{Attempt, Key, Retries};
-use crate::{Pin, snapshot};
+use crate::{Effects, Pin, snapshot};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -23,6 +23,7 @@ pub struct Ledger {
     expiries: Expiries,
     clock: LogClock,
     retries: Retries,
+    effects: Effects,
 }
 
 /// What became of a request.
@@ -66,6 +67,7 @@ impl Ledger {
             expiries: Expiries::default(),
             clock: LogClock::default(),
             retries: Retries::new(),
+            effects: Effects::default(),
         })
     }
 
@@ -94,6 +96,7 @@ impl Ledger {
     pub fn pass(&mut self, position: Position) {
         assert!(position > self.position, "{position} does not come after {}", self.position);
         self.position = position;
+        self.effects = Effects::default();
     }
 
     /// Applies a request that the leader appended when its wall clock read `unix_ms`.
@@ -110,8 +113,8 @@ impl Ledger {
         }
         let mut batch = Batch::new(self.index.view(), &mut self.names);
         batch.extend(&request.changes, unix_ms);
-        let delta = batch.finish(&mut self.expiries);
-        Ok((outcome, self.publish(delta)?))
+        let finished = batch.finish(&mut self.expiries);
+        Ok((outcome, self.publish(finished)?))
     }
 
     /// The Unix time, in milliseconds, of the first expiry that has not been applied.
@@ -124,8 +127,25 @@ impl Ledger {
         self.pass(position);
         let mut batch = Batch::new(self.index.view(), &mut self.names);
         self.expiries.due(unix_ms).take(MAX_CHANGES).for_each(|grant| batch.remove(grant));
-        let delta = batch.finish(&mut self.expiries);
-        self.publish(delta)
+        let finished = batch.finish(&mut self.expiries);
+        self.publish(finished)
+    }
+
+    /// What the last position added and removed. It can be taken once.
+    pub fn take_effects(&mut self) -> Effects {
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Whether `resource` is one of `ancestors` or lies under one, by a walk within the bounds.
+    pub fn is_under(&self, resource: &str, ancestors: &[Name]) -> bool {
+        let view = self.index.view();
+        let id = |name: &str| view.id(Space::Resource, name);
+        let above = id(resource).and_then(|id| view.reach(Relation::Parents, id).ok());
+        let is_above =
+            |name| id(name).zip(above.as_ref()).is_some_and(|(id, all)| all.contains(&id));
+        ancestors
+            .iter()
+            .any(|ancestor| ancestor.as_str() == resource || is_above(ancestor.as_str()))
     }
 
     /// The state at this position, for as long as the pin lives. Taking one copies nothing.
@@ -160,10 +180,13 @@ impl Ledger {
         failed.map_or(otherwise, |index| Outcome::PreconditionFailed { index: index.into() })
     }
 
-    fn publish(&mut self, delta: Delta) -> Result<Delta, Error> {
+    fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
+        let before = (!effects.implied.is_empty()).then(|| self.index.pin());
         if !delta.is_empty() {
             self.index.apply_with_reverse(&delta, self.position)?;
         }
+        let states = before.map(|before| [before, self.index.pin()]);
+        self.effects = Effects { states, ..effects };
         Ok(delta)
     }
 }

@@ -7,6 +7,7 @@
 
 mod batch;
 mod clock;
+mod effects;
 mod expiries;
 mod ledger;
 mod names;
@@ -16,6 +17,7 @@ mod request;
 mod retries;
 mod snapshot;
 
+pub use effects::{Effects, Fact};
 pub use ledger::{Error, Ledger, Outcome};
 pub use pin::Pin;
 pub use questions::TooComplex;

@@ -2,7 +2,7 @@
 //!
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
-use inforce_api::{Change, Must, Name, Precondition, Timestamp, WriteRequest};
+use inforce_api::{Change, Must, Name, Precondition, WriteRequest, unix_ms};
 use inforce_index::Space;
 use serde::{Deserialize, Serialize};
 
@@ -153,9 +153,4 @@ impl<'a> From<&'a Change> for Op<'a> {
             Change::UnsetParent { resource, parent } => Self::UnsetParent { resource, parent },
         }
     }
-}
-
-/// Any time before 1970 is as much in the past as 1970 is.
-fn unix_ms(time: Timestamp) -> u64 {
-    time.as_millisecond().try_into().unwrap_or(0)
 }

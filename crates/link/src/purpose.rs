@@ -29,16 +29,19 @@ pub enum Purpose {
     Lease,
     /// Snapshots and log ranges, for a cache.
     Feed,
+    /// Volumes of the audit trail, between nodes.
+    Audit,
 }
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 5] = [Self::Raft, Self::Operate, Self::Vouch, Self::Lease, Self::Feed];
+    pub const ALL: [Self; 6] =
+        [Self::Raft, Self::Operate, Self::Vouch, Self::Lease, Self::Feed, Self::Audit];
 
     /// Whether `dialer` may open a link for this purpose.
     pub fn admits(self, dialer: &Identity) -> bool {
         match self {
-            Self::Raft | Self::Vouch => matches!(dialer, Identity::Node(_)),
+            Self::Raft | Self::Vouch | Self::Audit => matches!(dialer, Identity::Node(_)),
             Self::Operate => matches!(dialer, Identity::Node(_) | Identity::Operator(_)),
             Self::Lease | Self::Feed => matches!(dialer, Identity::Cache(_)),
         }
@@ -49,7 +52,7 @@ impl Purpose {
         match (self, sender) {
             (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
-            (Self::Operate | Self::Vouch | Self::Lease, _) => MAX_CONTROL_FRAME_BYTES,
+            (Self::Operate | Self::Vouch | Self::Lease | Self::Audit, _) => MAX_CONTROL_FRAME_BYTES,
         }
     }
 
@@ -67,6 +70,7 @@ impl fmt::Display for Purpose {
             Self::Vouch => "vouch",
             Self::Lease => "lease",
             Self::Feed => "feed",
+            Self::Audit => "audit",
         })
     }
 }

@@ -97,11 +97,11 @@ async fn a_cache_may_not_send_a_large_frame() {
 
 #[tokio::test]
 async fn each_role_gets_only_its_own_purposes() {
-    use Purpose::{Feed, Lease, Operate, Raft, Vouch};
+    use Purpose::{Audit, Feed, Lease, Operate, Raft, Vouch};
     let world = World::new();
     let node = world.member(NODE);
     let roles: [(&str, &[Purpose]); 3] = [
-        ("b.node.inforce", &[Raft, Operate, Vouch]),
+        ("b.node.inforce", &[Raft, Operate, Vouch, Audit]),
         (CACHE, &[Lease, Feed]),
         ("ana.operator.inforce", &[Operate]),
     ];

@@ -1,22 +1,30 @@
 //! What a log entry can say. The order of the variants is part of the disk format.
 
 use bytes::Bytes;
-use inforce_ledger::Request;
+use inforce_audit::Sighting;
 use inforce_protocol::Position;
+use inforce_rights::{Act, Credential};
 use serde::{Deserialize, Serialize};
 
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Command<'a> {
-    /// An administrator's changes.
-    Write(#[serde(borrow)] Request<'a>),
+pub(crate) enum Command {
+    /// An administrator's changes, which follow this as an encoded [`inforce_ledger::Request`].
+    Write {
+        /// How the request's actor proved their name.
+        credential: Credential,
+        /// For the audit trail.
+        sighting: Sighting,
+    },
     /// Revokes the grants that have expired by the leader's clock.
     Expire,
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
+    /// A request about the service itself.
+    Act(Box<Act>, Sighting),
 }
 
-impl Command<'_> {
+impl Command {
     pub(crate) fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("commands suit postcard").into()
     }

@@ -4,8 +4,10 @@
 //! delta goes out through the [`feed`]; caches report back to the [`leases`], which vouch; and the
 //! write returns once a majority of the nodes has.
 
+mod audit;
 mod clock;
 mod command;
+mod execute;
 mod expiry;
 mod feed;
 pub mod http;

@@ -42,6 +42,7 @@ async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), 
     let lanes = node.lanes.clone();
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
+        (Purpose::Audit, _) => node.lend(link).await?,
         (Purpose::Vouch, _) => {
             hand_over(&lanes.leases, link, move |link| {
                 leases::tell_peer(node.leases.clone(), link)

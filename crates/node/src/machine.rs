@@ -4,13 +4,14 @@ use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use inforce_audit::{Event, Scribe, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin};
-use inforce_log::{Body, Committed, Stamp, WriteSnapshot};
+use inforce_log::{Body, Committed, WriteSnapshot};
 use inforce_protocol::{Author, Head, Membership, Position, Roster, Rosters};
-use parking_lot::Mutex;
+use inforce_rights::Register;
+use parking_lot::{Mutex, RwLock};
 
-use crate::command::Command;
 use crate::expiry::NextExpiry;
 use crate::feed::Cutter;
 use crate::leases::Leases;
@@ -20,38 +21,60 @@ pub(crate) struct State {
     pub(crate) ledger: Ledger,
     pub(crate) head: Head,
     pub(crate) rosters: Rosters,
+    pub(crate) register: Arc<Register>,
 }
+
+/// What a batch of entries means for others.
+#[derive(Default)]
+pub(crate) struct Consequences {
+    /// For the caches.
+    pub(crate) delta: Delta,
+    /// For the audit trail.
+    pub(crate) events: Vec<Event>,
+}
+
+/// The register at the last position applied, where requests need not wait for the state to read it.
+pub(crate) type SharedRegister = Arc<RwLock<(Position, Arc<Register>)>>;
 
 /// Held for as long as a batch takes to apply, so never lock it on an async thread.
 pub(crate) type SharedState = Arc<Mutex<State>>;
 
-/// Applies the log to the state, and tells the leases and the feed.
+/// Applies the log to the state, and tells the leases, the feed and the audit trail.
 pub(crate) struct Machine {
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
     pub(crate) cutter: Cutter,
     pub(crate) next_expiry: NextExpiry,
+    pub(crate) register: SharedRegister,
+    pub(crate) scribe: Scribe,
 }
 
 impl inforce_log::Machine for Machine {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
         let mut state = self.state.lock();
-        let mut delta = Delta::default();
+        let mut consequences = Consequences::default();
         let replies = entries
             .iter()
-            .map(|entry| state.apply(entry, &mut delta))
+            .map(|entry| state.apply(entry, &mut consequences))
             .collect::<io::Result<_>>()?;
+        let position = state.ledger.position();
+        // First, so that a change of rights counts here by the time that it is in force here.
+        *self.register.write() = (position, state.register.clone());
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
-        self.cutter.add(state.head.clone(), delta);
+        self.cutter.add(state.head.clone(), consequences.delta);
+        drop(state);
+        self.scribe.record(consequences.events, position);
         Ok(replies)
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {
         let state = self.state.lock();
-        let (ledger, rest) = (state.ledger.pin(), (state.head.clone(), state.rosters.clone()));
+        let (ledger, trail) = (state.ledger.pin(), self.scribe.copy());
+        let rest = (state.head.clone(), state.rosters.clone(), state.register.clone());
         Box::new(move |out| {
             ledger.write_snapshot(&mut *out)?;
+            trail()?.write(&mut *out)?;
             postcard::to_io(&rest, out).map(drop).map_err(io::Error::other)
         })
     }
@@ -59,12 +82,15 @@ impl inforce_log::Machine for Machine {
     fn restore(&mut self, from: &mut dyn Read) -> io::Result<()> {
         let mut from = BufReader::new(from);
         let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
+        let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let (head, rosters) = postcard::from_bytes(&rest).map_err(io::Error::other)?;
+        let (head, rosters, register) = postcard::from_bytes(&rest).map_err(io::Error::other)?;
 
         let mut state = self.state.lock();
-        *state = State { ledger, head, rosters };
+        *state = State { ledger, head, rosters, register };
+        *self.register.write() = (state.ledger.position(), state.register.clone());
+        self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
         self.cutter.restart(state.head.clone());
@@ -74,7 +100,8 @@ impl inforce_log::Machine for Machine {
 
 impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
-        Ok(Self { ledger: Ledger::new()?, head: Head::default(), rosters: Rosters::default() })
+        let (head, rosters, register) = Default::default();
+        Ok(Self { ledger: Ledger::new()?, head, rosters, register })
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.
@@ -82,8 +109,8 @@ impl State {
         (self.head.clone(), self.ledger.pin())
     }
 
-    /// Applies one entry, adds its effect on the caches to `delta`, and returns the reply.
-    fn apply(&mut self, entry: &Committed, delta: &mut Delta) -> io::Result<Bytes> {
+    /// Applies one entry, adds to the `consequences`, and returns the reply.
+    fn apply(&mut self, entry: &Committed, consequences: &mut Consequences) -> io::Result<Bytes> {
         let Committed { position, term, ref body } = *entry;
         let mut reply = Bytes::new();
         match body {
@@ -100,7 +127,7 @@ impl State {
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, life: stamp.life });
                 if let Some(command) = command {
-                    reply = self.execute(position, stamp, command, delta)?;
+                    reply = self.execute(position, stamp.unix_ms, command, consequences)?;
                 }
             }
         }
@@ -109,34 +136,5 @@ impl State {
             self.ledger.pass(position);
         }
         Ok(reply)
-    }
-
-    fn execute(
-        &mut self,
-        position: Position,
-        stamp: &Stamp,
-        command: &[u8],
-        delta: &mut Delta,
-    ) -> io::Result<Bytes> {
-        let command = postcard::from_bytes(command).map_err(|error| {
-            io::Error::other(format!(
-                "cannot read the entry at {position}, perhaps a newer release's: {error}"
-            ))
-        })?;
-        match command {
-            Command::Write(request) => {
-                let (outcome, effect) = self
-                    .ledger
-                    .apply(position, stamp.unix_ms, &request)
-                    .map_err(io::Error::other)?;
-                delta.merge(effect);
-                return postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other);
-            }
-            Command::Expire => {
-                delta.merge(self.ledger.expire(position, stamp.unix_ms).map_err(io::Error::other)?)
-            }
-            Command::Settle(change) => self.rosters.settle(change),
-        }
-        Ok(Bytes::new())
     }
 }

@@ -8,10 +8,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use inforce_audit::Scribe;
 use inforce_ledger::Pin;
 use inforce_link::{Acceptor, Credentials, Dialer, Identity};
 use inforce_log::Log;
 use inforce_protocol::{NodeAddress, NodeName, Position};
+use inforce_rights::Register;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
@@ -19,17 +21,20 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::WriteError;
+use crate::audit::Audit;
 use crate::command::Command;
 use crate::expiry::NextExpiry;
 use crate::feed::{Feed, Snapshots};
 use crate::lanes::Lanes;
 use crate::leases::{self, Leases};
 use crate::listen::listen;
-use crate::machine::{Machine, SharedState, State};
+use crate::machine::{Machine, SharedRegister, SharedState, State};
 use crate::write::Admission;
 
 /// A whole fleet dials at once when a node comes back.
 const BACKLOG: u32 = 4096;
+
+const AUDIT_FOLDER: &str = "audit";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -38,7 +43,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Config {
     /// Its certificate names the node.
     pub credentials: Credentials,
-    /// The folder for its log and snapshots.
+    /// The folder for its log, snapshots and audit trail.
     pub data: PathBuf,
     /// Where other nodes, caches and operators reach it.
     pub listen: SocketAddr,
@@ -62,7 +67,7 @@ pub enum StartError {
     /// No memory for the state.
     #[error(transparent)]
     Ledger(#[from] inforce_ledger::Error),
-    /// No threads.
+    /// No threads, or no folder for the audit trail.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -82,6 +87,8 @@ pub struct Parts {
     pub(crate) snapshots: Snapshots,
     pub(crate) admission: Admission,
     pub(crate) next_expiry: NextExpiry,
+    pub(crate) audit: Audit,
+    register: SharedRegister,
 }
 
 impl Deref for Node {
@@ -106,15 +113,19 @@ impl Node {
         let state = Arc::new(Mutex::new(State::empty()?));
         let leases = leases::start(name, dialer.clone(), &lanes.leases);
         let (feed, cutter) = Feed::start()?;
+        let (scribe, archive) = Scribe::start(&data.join(AUDIT_FOLDER))?;
+        let (register, audit) = (SharedRegister::default(), Audit::new(archive));
         let next_expiry = NextExpiry::none();
         let machine = Machine {
+            next_expiry: next_expiry.clone(),
             state: state.clone(),
             leases: leases.clone(),
-            next_expiry: next_expiry.clone(),
             cutter,
+            register: register.clone(),
+            scribe,
         };
         let log = Log::start(
-            inforce_log::Config { data, dialer, seeds: peers, snapshot_every },
+            inforce_log::Config { data, dialer: dialer.clone(), seeds: peers, snapshot_every },
             machine,
         )?;
 
@@ -129,11 +140,15 @@ impl Node {
             snapshots,
             admission,
             next_expiry,
+            audit,
+            register,
         }));
         node.lanes.arrivals.spawn(listen(node.clone(), listener, Acceptor::new(credentials)));
         tokio::spawn(node.clone().confirm_read_index());
         tokio::spawn(node.clone().settle_roster_changes());
         tokio::spawn(node.clone().expire_grants());
+        tokio::spawn(node.clone().note_sightings());
+        tokio::spawn(node.clone().mend_shelf(dialer));
         Ok(node)
     }
 
@@ -142,9 +157,22 @@ impl Node {
         self.name
     }
 
-    /// The consensus log, for changes of membership and to learn of a fatal error.
+    /// The consensus log, for changes of membership.
     pub fn log(&self) -> &Log {
         &self.log
+    }
+
+    /// Returns if the node cannot go on, as when its disk is full.
+    pub async fn stopped(&self) -> io::Error {
+        tokio::select! {
+            error = self.log.stopped() => io::Error::other(error),
+            error = self.audit.archive.stopped() => error,
+        }
+    }
+
+    /// The administrators as this node has applied them so far, and the position that is.
+    pub(crate) fn register(&self) -> (Position, Arc<Register>) {
+        self.register.read().clone()
     }
 
     /// Follows the highest position that is in force.

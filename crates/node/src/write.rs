@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::MAX_CHANGES;
+use inforce_api::{MAX_CHANGES, WriteRequest};
 use inforce_ledger::{Outcome, Request};
 use inforce_log::ProposeError;
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, Position, Token};
+use inforce_rights::{Act, Actor, Refusal};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -36,17 +37,25 @@ pub struct Proposal {
 
 impl Proposal {
     /// Encodes `request`. For a large one that takes too long for an async thread.
-    pub fn new(request: Request<'_>) -> Self {
+    pub fn write(node: &Node, actor: &Actor, request: &WriteRequest) -> Self {
         let weight = (REQUEST_WEIGHT + request.changes.len()).min(CHANGES_IN_FLIGHT) as u32;
-        Self { command: Command::Write(request).encode(), weight }
+        let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
+        let command = postcard::to_stdvec(&(command, Request::new(request, &actor.name)));
+        Self { command: command.expect("commands suit postcard").into(), weight }
+    }
+
+    /// Encodes a request about the service itself.
+    pub fn act(node: &Node, act: Act) -> Self {
+        let command = Command::Act(Box::new(act), node.sighting()).encode();
+        Self { command, weight: REQUEST_WEIGHT as u32 }
     }
 }
 
 /// What became of a request, once that was in force.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Written {
-    /// Whether it applied.
-    pub outcome: Outcome,
+    /// Whether it applied, if its actor had the right.
+    pub outcome: Result<Outcome, Refusal>,
     /// Its position; for a retry, that of the first attempt.
     pub token: Token,
     /// The caches that have applied it, and those that were fenced out instead.
@@ -91,7 +100,7 @@ impl Node {
         let (position, reply) = self.log.propose(proposal.command).await?;
         let outcome = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
         let InForce { census, .. } = self.wait_until_in_force(position).await?;
-        let position = if let Outcome::Repeated { first } = outcome { first } else { position };
+        let position = if let Ok(Outcome::Repeated { first }) = outcome { first } else { position };
         Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })
     }
 

@@ -69,10 +69,10 @@ pub enum BadConfig {
     #[error("give the URL of at least one node")]
     NoNodes,
     /// A node's address is not a URL.
-    #[error("{0:?} is not a node's URL, such as https://node-1.example:7400")]
+    #[error("{0:?} is not a URL such as https://node-1.example:7400")]
     Url(String),
     /// The token would cross the network in the clear.
-    #[error("{0} would send the token unencrypted: use https, except on loopback")]
+    #[error("{0} is not encrypted: use https, except on loopback")]
     Unencrypted(String),
     /// The token cannot be sent in a header.
     #[error("the token holds characters that no token has")]

@@ -4,31 +4,31 @@
 //! write may rightly wait for a whole lease, so a late reply says nothing about its node. An
 //! unanswered ping does: that is how the client leaves a frozen node within a second.
 
+mod audit;
 mod error;
 mod questions;
 mod reads;
+mod rights;
 mod roster;
+mod transport;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use self::audit::Watch;
 pub use self::error::{BadConfig, Error};
 pub use self::reads::Export;
+use self::transport::to_nodes;
+pub use self::transport::{secure_url, trusting};
 use crate::{Outcome, WriteReply, WriteRequest};
-
-/// A node that has sent nothing for this long, while a request waits, is pinged.
-const PING_AFTER: Duration = Duration::from_millis(200);
-
-/// A node that takes longer than this to answer a ping, or to accept a connection, is given up.
-const SILENCE: Duration = Duration::from_millis(600);
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -57,14 +57,11 @@ impl Client {
         pem: Option<&[u8]>,
     ) -> Result<Self, BadConfig> {
         let nodes: Arc<[Url]> =
-            urls.into_iter().map(|url| node_url(url.as_ref())).collect::<Result<_, _>>()?;
+            urls.into_iter().map(|url| secure_url(url.as_ref())).collect::<Result<_, _>>()?;
         if nodes.is_empty() {
             return Err(BadConfig::NoNodes);
         }
-        let mut http = transport(token)?;
-        if pem.is_some() || nodes.iter().all(|url| url.scheme() == "http") {
-            http = http.tls_certs_only(Certificate::from_pem_bundle(pem.unwrap_or_default())?);
-        }
+        let http = to_nodes(trusting(&nodes, pem)?, token)?;
         let preferred = Arc::default();
         Ok(Self { http: http.build()?, nodes, preferred, patience: DEFAULT_PATIENCE })
     }
@@ -124,7 +121,7 @@ impl Client {
         let deadline = Instant::now() + self.patience;
         let (mut pause, mut in_doubt, mut failures) = (FIRST_PAUSE, false, 0);
         loop {
-            let node = self.preferred.load(Ordering::Relaxed);
+            let node = self.preferred();
             let error = match within(deadline, attempt(node)).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
@@ -133,13 +130,21 @@ impl Client {
             if !error.is_retryable() || Instant::now() + pause >= deadline {
                 return Err(if in_doubt { error.after_doubt() } else { error });
             }
-            self.preferred.fetch_max(node + 1, Ordering::Relaxed);
+            self.pass_over(node);
             failures += 1;
             if failures >= self.nodes.len() {
                 sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
                 pause = LONGEST_PAUSE.min(pause * 2);
             }
         }
+    }
+
+    fn preferred(&self) -> usize {
+        self.preferred.load(Ordering::Relaxed)
+    }
+
+    fn pass_over(&self, node: usize) {
+        self.preferred.fetch_max(node + 1, Ordering::Relaxed);
     }
 
     fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
@@ -150,36 +155,6 @@ impl Client {
 
     fn node(&self, node: usize) -> &Url {
         &self.nodes[node % self.nodes.len()]
-    }
-}
-
-fn transport(token: &str) -> Result<reqwest::ClientBuilder, BadConfig> {
-    // This fails only if the process has chosen a provider already, which serves as well.
-    #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let mut bearer =
-        HeaderValue::try_from(format!("Bearer {}", token.trim())).or(Err(BadConfig::Token))?;
-    bearer.set_sensitive(true);
-    Ok(reqwest::Client::builder()
-        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
-        .http2_prior_knowledge()
-        .http2_keep_alive_interval(PING_AFTER)
-        .http2_keep_alive_timeout(SILENCE)
-        .connect_timeout(SILENCE))
-}
-
-fn node_url(text: &str) -> Result<Url, BadConfig> {
-    let url = Url::parse(text).map_err(|_| BadConfig::Url(text.to_owned()))?;
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let loopback =
-        host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
-    match url.scheme() {
-        "https" => Ok(url),
-        "http" if loopback => Ok(url),
-        "http" => Err(BadConfig::Unencrypted(text.to_owned())),
-        _ => Err(BadConfig::Url(text.to_owned())),
     }
 }
 

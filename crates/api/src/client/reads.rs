@@ -31,14 +31,23 @@ impl Client {
 
     /// Starts to download every grant.
     pub async fn export(&self) -> Result<Export, Error> {
-        let body = self.retry(|node| send(self.request(node, Method::GET, "/v1/export"))).await?;
+        let (position, body) = self.stream("/v1/export", &()).await?;
+        Ok(Export { position, body })
+    }
+
+    /// Starts a reply whose header names a position.
+    pub(super) async fn stream(
+        &self,
+        path: &str,
+        query: &(impl Serialize + Sync),
+    ) -> Result<(Position, Response), Error> {
+        let body =
+            self.retry(|node| send(self.request(node, Method::GET, path).query(query))).await?;
         let header = body.headers().get(POSITION_HEADER);
         let position = header.and_then(|value| value.to_str().ok()?.parse().ok());
-        let missing = || Problem::new(ProblemKind::Internal, "the export names no position");
-        Ok(Export {
-            position: Position(position.ok_or_else(missing).map_err(Error::Problem)?),
-            body,
-        })
+        let missing =
+            || Error::Problem(Problem::new(ProblemKind::Internal, "no position was named"));
+        Ok((Position(position.ok_or_else(missing)?), body))
     }
 
     pub(super) async fn get<T: DeserializeOwned>(

@@ -1,7 +1,7 @@
 //! `inforce node`: one member of the log.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Credentials, NodeAddress};
 use inforce_node::http::{self, Access};
 use inforce_node::{Config, Node};
+use inforce_rights::{Provider, ProviderConfig};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
@@ -31,7 +32,7 @@ pub(crate) struct Args {
     /// The node's credentials, which name it.
     #[arg(long, value_name = "DIR")]
     tls: PathBuf,
-    /// The folder for its log and snapshots.
+    /// The folder for its log, snapshots and audit trail.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where other nodes and the caches reach it.
@@ -51,9 +52,39 @@ pub(crate) struct Args {
     http: Endpoint,
     #[command(flatten)]
     https: Https,
+    #[command(flatten)]
+    admission: Admission,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Who may administer", about = None, long_about = None)]
+struct Admission {
     /// A file that holds the root token, which has every right.
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// Also accept tokens from this OpenID Connect provider, for names that `inforce admin` appointed.
+    #[arg(long, value_name = "URL", requires = "oidc_audience")]
+    oidc_issuer: Option<String>,
+    /// The audience that its tokens must be for.
+    #[arg(long, value_name = "TEXT", requires = "oidc_issuer")]
+    oidc_audience: Option<String>,
+    /// The claim that names the administrator. Choose one that users cannot set for themselves.
+    #[arg(long, value_name = "CLAIM", default_value = "sub")]
+    oidc_name_claim: String,
+    /// The requests that each administrator but root may send a second, or ten times that at once.
+    #[arg(long, value_name = "N", default_value = "5000")]
+    requests_per_second: NonZeroU32,
+}
+
+impl Admission {
+    fn load(self) -> Result<Access> {
+        let Self { oidc_name_claim: name_claim, requests_per_second, .. } = self;
+        let provider = self.oidc_issuer.zip(self.oidc_audience).map(|(issuer, audience)| {
+            Provider::new(ProviderConfig { issuer, audience, name_claim })
+        });
+        let root = Secret::load(&self.token_file)?;
+        Ok(Access { root, provider: provider.transpose()?, requests_per_second })
+    }
 }
 
 pub(crate) fn run(args: Args, output: Output) -> Result<()> {
@@ -74,18 +105,18 @@ const MAX_THREADS: usize = 4;
 const HAND_OVER_PATIENCE: Duration = Duration::from_millis(500);
 
 async fn serve(args: Args) -> Result<()> {
-    let Args { tls, data, listen, peers, routes, snapshot_every, http, https, token_file } = args;
+    let Args { tls, data, listen, peers, routes, snapshot_every, http, https, admission } = args;
     // Unless it is caught, this signal turns a limit on the size of files into a silent death.
     let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
-    let access = Access { root: Secret::load(&token_file)? };
+    let access = admission.load()?;
     let listener = Listener::bind(&http, https.files())?;
     let node = Node::start(Config { credentials, data, listen, peers, routes, snapshot_every })?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
     tokio::spawn(listener.serve(http::router(node.clone(), access)));
     tokio::select! {
         () = stop => {}
-        error = node.log().stopped() => return Err(error.into()),
+        error = node.stopped() => return Err(error.into()),
     }
     if node.log().status().leader == Some(node.name()) {
         _ = timeout(HAND_OVER_PATIENCE, node.log().hand_over_leadership(node.name())).await;

@@ -1,23 +1,132 @@
-//! Who is calling. It is settled before a byte of the body is read.
+//! Who is calling, and whether they may. It is settled before a byte of the body is read.
+//!
+//! This node's register may lag, so nothing here is the last word on a change: that is judged again
+//! at its own position. A read is judged after a barrier, so no dismissal is ever missed.
 
+use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use inforce_api::{Problem, ProblemKind};
+use inforce_api::{Name, Problem, ProblemKind, Rights, Timestamp, unix_ms};
+use inforce_http::Secret;
+use inforce_ledger::Pin;
+use inforce_rights::{Actor, Credential, Need, Presented, Provider, Refusal};
+use parking_lot::Mutex;
 
 use super::Api;
+use super::changes::unavailable;
 
-/// An administrator who has proved their name. A handler that takes none is open to all.
-pub(super) struct Caller;
+/// An administrator may send this much of their allowance at once.
+const BURST: Duration = Duration::from_secs(10);
+
+/// Past this many names, those whose allowance is whole again are forgotten.
+const NAMES_PACED: usize = 10_000;
+
+/// Who may use the API.
+pub struct Access {
+    /// The token that has every right.
+    pub root: Secret,
+    /// The identity provider whose tokens name administrators, if there is one.
+    pub provider: Option<Provider>,
+    /// The requests that each administrator but root may send this node in a second.
+    pub requests_per_second: NonZeroU32,
+}
+
+/// Someone who has proved their name. That gives them nothing until they have been
+/// [admitted](Api::admit), or [given the state to read](Api::read).
+pub(super) struct Caller(pub(super) Actor);
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        let known = api.access.root.matches(inforce_http::bearer(&request.headers)?);
-        known
-            .then_some(Self)
-            .ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, "the token is wrong"))
+        let token = inforce_http::bearer(&request.headers)?;
+        if api.access.root.matches(token) {
+            return Ok(Self(Actor::root()));
+        }
+        let actor = match (Presented::parse(token), &api.access.provider) {
+            (Some(token), _) => api.identify(&token)?,
+            (None, Some(provider)) => provider.identify(token).await?,
+            (None, None) => return Err(Refusal::BadToken.into()),
+        };
+        api.pace
+            .charge(&actor.name, Duration::from_secs(1) / api.access.requests_per_second.get())?;
+        Ok(Self(actor))
+    }
+}
+
+/// An administrator who still had the right `operate` when their request arrived.
+pub(super) struct Operator(pub(super) Actor);
+
+impl FromRequestParts<Arc<Api>> for Operator {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(request, api).await?;
+        // Root cannot have been dismissed, and may be needed when there is no majority.
+        if caller.0.credential != Credential::Root {
+            api.admit_afresh(&caller, Need::Operate).await?;
+        }
+        Ok(Self(caller.0))
+    }
+}
+
+impl Api {
+    /// The caller's rights, if they meet `need`. This takes no majority unless they seem not to.
+    pub(super) async fn admit(&self, caller: &Caller, need: Need) -> Result<Rights, Problem> {
+        match self.judge(caller, need) {
+            // They may have been appointed a moment ago, through another node.
+            Err(Refusal::Stranger(_) | Refusal::Lacks(_)) => self.admit_afresh(caller, need).await,
+            judged => Ok(judged?),
+        }
+    }
+
+    /// The same, by a register that holds every change acknowledged before the call.
+    async fn admit_afresh(&self, caller: &Caller, need: Need) -> Result<Rights, Problem> {
+        self.node.pin().await.map_err(unavailable)?;
+        Ok(self.judge(caller, need)?)
+    }
+
+    /// The state with every change acknowledged before the call, for a caller who may read it.
+    pub(super) async fn read(&self, caller: &Caller) -> Result<Pin, Problem> {
+        let pin = self.node.pin().await.map_err(unavailable)?;
+        self.judge(caller, Need::Read)?;
+        Ok(pin)
+    }
+
+    /// Judges by the register as this node has applied it so far.
+    pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
+        let (_, register) = self.node.register();
+        register.admit(actor, need, unix_ms(Timestamp::now())).cloned()
+    }
+
+    fn identify(&self, token: &Presented) -> Result<Actor, Problem> {
+        let (applied, register) = self.node.register();
+        if applied < token.id {
+            return Err(unavailable("the token is newer than this node's log"));
+        }
+        Ok(register.identify(token)?)
+    }
+}
+
+/// For each administrator, the time at which their requests so far will have been paid for.
+#[derive(Default)]
+pub(super) struct Pace(Mutex<HashMap<Name, Instant>>);
+
+impl Pace {
+    fn charge(&self, name: &Name, cost: Duration) -> Result<(), Problem> {
+        let (mut paid_by, now) = (self.0.lock(), Instant::now());
+        if paid_by.len() > NAMES_PACED {
+            paid_by.retain(|_, paid| *paid > now);
+        }
+        let paid = paid_by.entry(name.clone()).or_insert(now);
+        if *paid >= now + BURST {
+            return Err(Problem::new(ProblemKind::Overloaded, "you are sending requests too fast"));
+        }
+        *paid = now.max(*paid) + cost;
+        Ok(())
     }
 }

@@ -7,11 +7,13 @@ use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{Problem, ProblemKind, WriteReply, WriteRequest};
 use inforce_http::Failures;
-use inforce_ledger::{Outcome, Request};
+use inforce_ledger::Outcome;
 use inforce_log::ProposeError;
+use inforce_protocol::Census;
+use inforce_rights::Need;
 
-use super::Shared;
 use super::admission::Caller;
+use super::{Api, Shared};
 use crate::{Proposal, WriteError, Written};
 
 /// Make changes, all at one position or not at all
@@ -26,33 +28,41 @@ use crate::{Proposal, WriteError, Written};
 )]
 pub(super) async fn write(
     State(api): Shared,
-    _: Caller,
+    caller: Caller,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let arrived = Instant::now();
-    let encode = |request: WriteRequest| Ok(Proposal::new(Request::new(&request, "root")));
+    api.admit(&caller, Need::Change).await?;
+    let node = api.node.clone();
+    let encode = move |request: WriteRequest| Ok(Proposal::write(&node, &caller.0, &request));
     let (proposal, _memory) = api.bodies.json_into(body, encode).await?;
-    let Written { outcome, token, census } = api.node.write(proposal).await?;
-    match outcome {
-        Outcome::Applied | Outcome::Repeated { .. } => {}
-        Outcome::IdConflict => {
-            let detail = "this id was used before, for other changes or preconditions";
-            return Err(Problem::new(ProblemKind::IdReused, detail));
+    api.commit(proposal, arrived).await.map(Json)
+}
+
+impl Api {
+    /// Returns once the proposal has applied and is in force.
+    pub(super) async fn commit(
+        &self,
+        proposal: Proposal,
+        arrived: Instant,
+    ) -> Result<WriteReply, Problem> {
+        let Written { outcome, token, census } = self.node.write(proposal).await?;
+        match outcome? {
+            Outcome::Applied | Outcome::Repeated { .. } => {}
+            Outcome::IdConflict => {
+                let detail = "this id was used before, for other changes or preconditions";
+                return Err(Problem::new(ProblemKind::IdReused, detail));
+            }
+            Outcome::PreconditionFailed { index } => {
+                let detail = format!("precondition {index} does not hold");
+                return Err(Problem::new(ProblemKind::PreconditionFailed, detail));
+            }
         }
-        Outcome::PreconditionFailed { index } => {
-            let detail = format!("precondition {index} does not hold");
-            return Err(Problem::new(ProblemKind::PreconditionFailed, detail));
-        }
+        let waited = arrived.elapsed();
+        self.metrics.written(waited, census);
+        let (Census { caches, fenced }, waited_ms) = (census, waited.as_millis() as u64);
+        Ok(WriteReply { position: token.position, token, waited_ms, caches, fenced })
     }
-    let waited = arrived.elapsed();
-    api.metrics.written(waited, census);
-    Ok(Json(WriteReply {
-        position: token.position,
-        token,
-        waited_ms: waited.as_millis() as u64,
-        caches: census.caches,
-        fenced: census.fenced,
-    }))
 }
 
 impl From<WriteError> for Problem {

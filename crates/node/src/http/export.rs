@@ -15,7 +15,6 @@ use tokio::sync::mpsc;
 
 use super::Shared;
 use super::admission::Caller;
-use super::changes::unavailable;
 
 const CHUNKS_AHEAD: usize = 4;
 
@@ -23,6 +22,8 @@ const CHUNKS_AHEAD: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Download every grant at one position
+///
+/// Needs the right `read`.
 #[utoipa::path(
     get,
     path = "/v1/export",
@@ -37,10 +38,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
         Failures
     )
 )]
-pub(super) async fn export(State(api): Shared, _: Caller) -> Result<impl IntoResponse, Problem> {
+pub(super) async fn export(
+    State(api): Shared,
+    caller: Caller,
+) -> Result<impl IntoResponse, Problem> {
+    let pin = api.read(&caller).await?;
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many exports are in progress");
     let place = api.exports.clone().try_acquire_owned().map_err(busy)?;
-    let pin = api.node.pin().await.map_err(unavailable)?;
     let position = [(POSITION_HEADER, pin.position().0)];
     let (chunks, receiver) = mpsc::channel(CHUNKS_AHEAD);
     tokio::task::spawn_blocking(move || (write_grants(&pin, Pipe(chunks)), place).0);

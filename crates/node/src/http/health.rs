@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use inforce_api::{NodeState, Problem, Status};
 use inforce_http::Failures;
+use inforce_rights::Need;
 
 use super::Shared;
 use super::admission::Caller;
@@ -15,8 +16,9 @@ use super::changes::unavailable;
     path = "/v1/status",
     responses((status = OK, description = "As this node sees it.", body = Status), Failures)
 )]
-pub(super) async fn status(State(api): Shared, _: Caller) -> Json<Status> {
-    Json(api.node.status())
+pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<Status>, Problem> {
+    api.admit(&caller, Need::Nothing).await?;
+    Ok(Json(api.node.status()))
 }
 
 /// Ask whether the process is alive

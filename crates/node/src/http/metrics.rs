@@ -1,5 +1,6 @@
 //! `GET /metrics`. It is open to all, so it holds numbers and never a name.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -69,6 +70,8 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "How long an expired grant has gone unrevoked",
         overdue,
     );
+    let missing = api.node.audit.missing.load(Ordering::Relaxed);
+    scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
     add_status(&mut scrape, &api.node.status());
     scrape
 }

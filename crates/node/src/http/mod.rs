@@ -1,23 +1,28 @@
 //! The administrators' HTTP API. Its OpenAPI document is made from the routes listed here.
 
 mod admission;
+mod audit;
 mod changes;
 mod export;
 mod health;
 mod metrics;
 mod questions;
+mod rights;
 mod roster;
+mod watch;
 
 use std::sync::Arc;
 
 use axum::{Router, middleware};
 use inforce_api::MAX_REQUEST_BYTES;
-use inforce_http::{Bodies, Secret};
+use inforce_http::Bodies;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::admission::Access;
+use self::admission::Pace;
 use self::metrics::Metrics;
 use crate::Node;
 
@@ -27,19 +32,22 @@ const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// Each export holds a thread, and keeps the index from reusing memory.
 const EXPORTS: usize = 4;
 
-/// Who may use the API.
-pub struct Access {
-    /// The token that has every right.
-    pub root: Secret,
-}
+/// Each search of the audit trail takes a core.
+const SEARCHES: usize = 2;
+
+/// Each watcher can hold a page of the trail in memory.
+const WATCHERS: usize = 64;
 
 /// What the handlers share.
 struct Api {
     node: Node,
     access: Access,
     bodies: Bodies,
+    pace: Pace,
     exports: Arc<Semaphore>,
     questions: Arc<Semaphore>,
+    searches: Arc<Semaphore>,
+    watchers: Arc<Semaphore>,
     metrics: Metrics,
 }
 
@@ -61,8 +69,11 @@ pub fn router(node: Node, access: Access) -> Router {
         node,
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
+        pace: Pace::default(),
         exports: Arc::new(Semaphore::new(EXPORTS)),
         questions: Arc::new(Semaphore::new(questions::AT_ONCE)),
+        searches: Arc::new(Semaphore::new(SEARCHES)),
+        watchers: Arc::new(Semaphore::new(WATCHERS)),
         metrics: Metrics::new(),
     });
     let routes = OpenApiRouter::with_openapi(Document::openapi())
@@ -74,6 +85,14 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(questions::holders))
         .routes(routes!(questions::explain))
         .routes(routes!(questions::names))
+        .routes(routes!(watch::watch))
+        .routes(routes!(audit::search))
+        .routes(routes!(audit::explain_past))
+        .routes(routes!(audit::verify))
+        .routes(routes!(audit::trim))
+        .routes(routes!(rights::whoami))
+        .routes(routes!(rights::list, rights::change_rights))
+        .routes(routes!(rights::issue_token))
         .routes(routes!(health::status))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))

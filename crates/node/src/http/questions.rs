@@ -12,7 +12,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Duration, timeout};
 
 use super::admission::Caller;
-use super::changes::unavailable;
 use super::{Api, Shared};
 
 /// A long list keeps a core busy for a good part of a second, so only so many run at once.
@@ -30,10 +29,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 )]
 pub(super) async fn permissions(
     State(api): Shared,
-    _: Caller,
+    caller: Caller,
     Query(query): Query<PermissionsQuery>,
 ) -> Result<Json<AccessPage>, Problem> {
-    answer(&api, move |pin| pin.permissions(&query)).await
+    answer(&api, &caller, move |pin| pin.permissions(&query)).await
 }
 
 /// List who can reach a resource
@@ -45,10 +44,10 @@ pub(super) async fn permissions(
 )]
 pub(super) async fn holders(
     State(api): Shared,
-    _: Caller,
+    caller: Caller,
     Query(query): Query<HoldersQuery>,
 ) -> Result<Json<AccessPage>, Problem> {
-    answer(&api, move |pin| pin.holders(&query)).await
+    answer(&api, &caller, move |pin| pin.holders(&query)).await
 }
 
 /// Say why a check is allowed or denied
@@ -60,10 +59,10 @@ pub(super) async fn holders(
 )]
 pub(super) async fn explain(
     State(api): Shared,
-    _: Caller,
+    caller: Caller,
     Query(check): Query<Grant>,
 ) -> Result<Json<Explanation>, Problem> {
-    answer(&api, move |pin| pin.explain(&check)).await
+    answer(&api, &caller, move |pin| pin.explain(&check)).await
 }
 
 /// List the names that start with a prefix
@@ -75,17 +74,18 @@ pub(super) async fn explain(
 )]
 pub(super) async fn names(
     State(api): Shared,
-    _: Caller,
+    caller: Caller,
     Query(query): Query<NamesQuery>,
 ) -> Result<Json<NamesPage>, Problem> {
-    answer(&api, move |pin| Ok(pin.names(&query))).await
+    answer(&api, &caller, move |pin| Ok(pin.names(&query))).await
 }
 
 async fn answer<T: Send + 'static>(
     api: &Api,
+    caller: &Caller,
     ask: impl FnOnce(&Pin) -> Result<T, TooComplex> + Send + 'static,
 ) -> Result<Json<T>, Problem> {
-    let pin = api.node.pin().await.map_err(unavailable)?;
+    let pin = api.read(caller).await?;
     let turn = timeout(PATIENCE, api.questions.clone().acquire_owned()).await;
     let turn =
         turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;

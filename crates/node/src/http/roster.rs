@@ -8,7 +8,7 @@ use inforce_http::Failures;
 use inforce_protocol::NodeAddress;
 
 use super::Shared;
-use super::admission::Caller;
+use super::admission::Operator;
 use crate::roster::RosterError;
 
 /// Add, remove or replace a node
@@ -22,7 +22,7 @@ use crate::roster::RosterError;
 )]
 pub(super) async fn change(
     State(api): Shared,
-    _: Caller,
+    _: Operator,
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (change, _memory) = api.bodies.json_into(body, well_formed).await?;
@@ -41,7 +41,7 @@ pub(super) async fn change(
 )]
 pub(super) async fn drain(
     State(api): Shared,
-    _: Caller,
+    _: Operator,
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (drain, _memory) = api.bodies.json_into(body, Ok::<Drain, _>).await?;

@@ -1,0 +1,222 @@
+//! The audit trail: who changed what, when and why, and who could do what at a time gone by.
+
+use inforce_protocol::Position;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Change, Name, PageSize, Reason, RequestId, RightsChange};
+
+/// One request that reached the log, or one round of expiries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    /// Its place in the log.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// When the leader put it there, by the leader's clock.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    /// A time when a node had seen it in force. It is absent until one has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub in_force_by: Option<Timestamp>,
+    /// The administrator; `root` for the root token, and `inforce` for expiries.
+    pub actor: Name,
+    /// The request's id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<RequestId>,
+    /// The administrator's reason.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    /// Whether it applied.
+    pub outcome: AuditOutcome,
+    /// The changes asked for: those that match the query, up to its `changes_each`.
+    pub changes: Vec<Change>,
+    /// How many changes were asked for, shown or not.
+    pub change_count: usize,
+    /// What they really added and removed, such as each grant that a `revoke_all` took.
+    /// A grant that was there already, and only got a new expiry, is not among them.
+    /// Absent if that is exactly what was asked for. Shown like `changes`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub effects: Option<Vec<Effect>>,
+    /// What was asked for instead, if it was not a change to grants.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub administration: Option<Administration>,
+    /// Covers this entry and every one before it, as 64 hexadecimal digits.
+    pub hash: String,
+}
+
+/// What became of a request at its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditOutcome {
+    /// It applied.
+    Applied,
+    /// Its actor lacked the right by then.
+    Forbidden,
+    /// A precondition failed, its id was used before, or what it named was not there.
+    Rejected,
+}
+
+/// A fact that became true, or stopped being so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Effect {
+    /// Whether the fact was added, rather than removed.
+    pub added: bool,
+    /// What kind of fact it is.
+    pub fact: FactKind,
+    /// The names in it, in the order that [`FactKind`] gives.
+    pub names: Vec<Name>,
+}
+
+/// The kinds of fact that the state is made of.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum FactKind {
+    /// Subject, action, resource.
+    Grant,
+    /// Subject, group.
+    Membership,
+    /// Subject.
+    Suspension,
+    /// Action, role.
+    Role,
+    /// Resource, parent.
+    Parent,
+}
+
+/// A request that is about the service itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum Administration {
+    /// A change to who may administer.
+    Rights(RightsChange),
+    /// A token for `name`. Its id is the entry's position.
+    IssueToken {
+        name: Name,
+        #[schema(value_type = String, format = DateTime)]
+        expires_at: Timestamp,
+    },
+    /// The removal of the trail's volumes that end `before` this time.
+    Trim {
+        #[schema(value_type = String, format = DateTime)]
+        before: Timestamp,
+    },
+}
+
+/// `GET /v1/audit`: the entries that match every filter given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AuditQuery {
+    /// A change or an effect names this subject or group, or the entry is about this administrator.
+    pub subject: Option<Name>,
+    /// That same change or effect names this resource or parent.
+    pub resource: Option<Name>,
+    /// This administrator asked for it.
+    pub actor: Option<Name>,
+    /// At this time or later.
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
+    /// Before this time.
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub until: Option<Timestamp>,
+    /// The `next` of the page before: only entries past this position, in the order asked for.
+    #[param(value_type = Option<u64>)]
+    pub after: Option<Position>,
+    /// Lists the oldest first, instead of the newest.
+    pub oldest_first: bool,
+    /// The most entries on the page: 1 to 10,000.
+    #[param(value_type = Option<u32>, default = 100)]
+    pub limit: PageSize,
+    /// The most changes, and effects, to show of each entry. All of them, unless given.
+    pub changes_each: Option<usize>,
+}
+
+/// Entries of the trail. A page can be short or empty and not be the last: each takes a bounded time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditPage {
+    /// The entries.
+    pub entries: Vec<AuditEntry>,
+    /// Pass this as `after` for the next page. The last page has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub next: Option<Position>,
+}
+
+/// `GET /v1/audit/explain`: could this subject do this to this resource at that time, and why?
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PastQuery {
+    /// Who acts.
+    pub subject: Name,
+    /// What they do.
+    pub action: Name,
+    /// What they do it to.
+    pub resource: Name,
+    /// The answer is for the last entry whose `time` is no later.
+    #[param(value_type = String, format = DateTime)]
+    pub at: Timestamp,
+}
+
+/// `GET /v1/audit/verify`: read this node's copy of the trail, and recompute its chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VerifyQuery {
+    /// The `next` of the reply before.
+    #[param(value_type = Option<u64>)]
+    pub after: Option<Position>,
+    /// Stops here, so that the hash can be compared with another node's, or one noted earlier.
+    #[param(value_type = Option<u64>)]
+    pub through: Option<Position>,
+}
+
+/// What a node found in its copy of the trail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    /// The entries that were read and found to be in the chain.
+    pub entries: u64,
+    /// The last position of the part that has been trimmed, or 0.
+    #[schema(value_type = u64)]
+    pub trimmed_through: Position,
+    /// The last entry's position.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// The last entry's hash.
+    pub hash: String,
+    /// Each volume that is missing or has been altered. The node fetches those from its peers.
+    pub faults: Vec<String>,
+    /// A long trail takes many requests: pass this as `after` to go on. The last reply has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub next: Option<Position>,
+}
+
+/// `POST /v1/audit/trim`: retention. Every node deletes the volumes that end before a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TrimRequest {
+    /// No entry from this time on is deleted. It must not be in the future.
+    #[schema(value_type = String, format = DateTime)]
+    pub before: Timestamp,
+    /// Kept in the audit trail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+}
+
+/// `GET /v1/watch`: a stream of JSON lines, one [`AuditEntry`] for each change that applied, in
+/// order and with none left out. An empty line every second shows that the stream is alive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WatchQuery {
+    /// Starts right after this position, such as an export's or the last one seen. Unless given,
+    /// it starts now. Either way the header `Inforce-Position` says where.
+    #[param(value_type = Option<u64>)]
+    pub after: Option<Position>,
+}

@@ -1,0 +1,26 @@
+//! The calls about administrators.
+
+use super::{Client, Error};
+use crate::{Administrator, Administrators, RightsRequest, TokenReply, TokenRequest, WriteReply};
+
+impl Client {
+    /// The administrator whom this client's token stands for.
+    pub async fn whoami(&self) -> Result<Administrator, Error> {
+        self.get("/v1/whoami", &()).await
+    }
+
+    /// Every administrator but root.
+    pub async fn administrators(&self) -> Result<Administrators, Error> {
+        self.get("/v1/administrators", &()).await
+    }
+
+    /// Appoints or dismisses an administrator, or revokes a token.
+    pub async fn change_rights(&self, request: &RightsRequest) -> Result<WriteReply, Error> {
+        self.post("/v1/administrators", request).await
+    }
+
+    /// Makes an API token.
+    pub async fn issue_token(&self, request: &TokenRequest) -> Result<TokenReply, Error> {
+        self.post("/v1/tokens", request).await
+    }
+}

@@ -1,0 +1,55 @@
+//! Connections that never carry a secret in the clear, and notice when their node falls silent.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, ClientBuilder, Url};
+
+use super::BadConfig;
+
+/// A node that has sent nothing for this long, while a request waits, is pinged.
+const PING_AFTER: Duration = Duration::from_millis(200);
+
+/// A node that takes longer than this to answer a ping, or to accept a connection, is given up.
+const SILENCE: Duration = Duration::from_millis(600);
+
+/// Reads a URL that is either https or on loopback.
+pub fn secure_url(text: &str) -> Result<Url, BadConfig> {
+    let url = Url::parse(text).map_err(|_| BadConfig::Url(text.to_owned()))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    match url.scheme() {
+        "https" => Ok(url),
+        "http" if loopback => Ok(url),
+        "http" => Err(BadConfig::Unencrypted(text.to_owned())),
+        _ => Err(BadConfig::Url(text.to_owned())),
+    }
+}
+
+/// A client for `urls` that trusts the certificate authorities in `pem`, or else the system's.
+pub fn trusting(urls: &[Url], pem: Option<&[u8]>) -> Result<ClientBuilder, BadConfig> {
+    // This fails only if the process has chosen a provider already, which serves as well.
+    #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+    if urls.iter().all(|url| url.scheme() == "http") {
+        // The system may well have no authorities, and loopback needs none.
+        return Ok(http.no_proxy().tls_certs_only([]));
+    }
+    let Some(pem) = pem else { return Ok(http) };
+    Ok(http.tls_certs_only(Certificate::from_pem_bundle(pem)?))
+}
+
+pub(super) fn to_nodes(http: ClientBuilder, token: &str) -> Result<ClientBuilder, BadConfig> {
+    let mut bearer =
+        HeaderValue::try_from(format!("Bearer {}", token.trim())).or(Err(BadConfig::Token))?;
+    bearer.set_sensitive(true);
+    Ok(http
+        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+        .no_proxy()
+        .http2_prior_knowledge()
+        .http2_keep_alive_interval(PING_AFTER)
+        .http2_keep_alive_timeout(SILENCE)
+        .connect_timeout(SILENCE))
+}

@@ -1,0 +1,99 @@
+//! A record as the API shows it, cut down to what a query asks about.
+
+use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, time};
+use inforce_ledger::{Fact, Op};
+
+use crate::filter::administrator;
+use crate::volume::Linked;
+
+/// The entry, if it has the query's actor, subject and resource.
+pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<AuditEntry> {
+    let record = linked.record();
+    let changes = || record.request.changes.iter().filter(|op| change_matches(op, query));
+    let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query));
+    let matches = is_among(&query.actor, &[record.request.actor])
+        && (names_match(query, administrator(&record).as_slice(), &[])
+            || changes().next().is_some()
+            || effects().next().is_some());
+    let shown = query.changes_each.unwrap_or(usize::MAX);
+    matches.then(|| AuditEntry {
+        position: linked.link.position,
+        time: time(linked.link.unix_ms),
+        in_force_by: None,
+        actor: name(record.request.actor),
+        id: record.request.id.parse().ok(),
+        reason: record.request.reason.and_then(|reason| reason.parse().ok()),
+        outcome: record.outcome,
+        changes: changes().take(shown).map(change).collect(),
+        change_count: record.request.changes.len(),
+        effects: (!record.did_as_asked()).then(|| effects().take(shown).map(effect).collect()),
+        administration: record.administration.clone(),
+        hash: linked.link.hex(),
+    })
+}
+
+fn change_matches(op: &Op<'_>, query: &AuditQuery) -> bool {
+    match (op, op.fact()) {
+        (_, Some((fact, _))) => fact_matches(&fact, query),
+        (Op::RevokeAll { subject }, None) => names_match(query, &[subject], &[]),
+        (_, None) => names_match(query, &[], &[]),
+    }
+}
+
+fn fact_matches(&Fact { kind, from, to, .. }: &Fact<&str>, query: &AuditQuery) -> bool {
+    match kind {
+        FactKind::Grant => names_match(query, &[from], &[to]),
+        FactKind::Membership | FactKind::Suspension => names_match(query, &[from, to], &[]),
+        FactKind::Parent => names_match(query, &[], &[from, to]),
+        FactKind::Role => names_match(query, &[], &[]),
+    }
+}
+
+fn names_match(query: &AuditQuery, subjects: &[&str], resources: &[&str]) -> bool {
+    is_among(&query.subject, subjects) && is_among(&query.resource, resources)
+}
+
+fn is_among(wanted: &Option<Name>, names: &[&str]) -> bool {
+    wanted.as_deref().is_none_or(|wanted| names.contains(&wanted))
+}
+
+fn effect((fact, added): (Fact<&str>, bool)) -> Effect {
+    Effect { added, fact: fact.kind, names: fact.names().map(name).collect() }
+}
+
+fn change(op: &Op<'_>) -> Change {
+    match *op {
+        Op::Grant { grant, expires_unix_ms } => Change::Grant {
+            subject: name(grant.subject),
+            action: name(grant.action),
+            resource: name(grant.resource),
+            expires_at: expires_unix_ms.map(time),
+        },
+        Op::Revoke { grant } => Change::Revoke {
+            subject: name(grant.subject),
+            action: name(grant.action),
+            resource: name(grant.resource),
+        },
+        Op::RevokeAll { subject } => Change::RevokeAll { subject: name(subject) },
+        Op::Suspend { subject } => Change::Suspend { subject: name(subject) },
+        Op::Resume { subject } => Change::Resume { subject: name(subject) },
+        Op::Join { subject, group } => Change::Join { subject: name(subject), group: name(group) },
+        Op::Leave { subject, group } => {
+            Change::Leave { subject: name(subject), group: name(group) }
+        }
+        Op::DefineRole { role, ref actions } => Change::DefineRole {
+            role: name(role),
+            actions: actions.iter().copied().map(name).collect(),
+        },
+        Op::SetParent { resource, parent } => {
+            Change::SetParent { resource: name(resource), parent: name(parent) }
+        }
+        Op::UnsetParent { resource, parent } => {
+            Change::UnsetParent { resource: name(resource), parent: name(parent) }
+        }
+    }
+}
+
+fn name(text: &str) -> Name {
+    Name::new(text).expect("names are validated before the log")
+}

@@ -1,0 +1,130 @@
+//! What the log's state machine reports, and the record that it becomes.
+//!
+//! A record's encoding is what the chain hashes, so the order of its fields can never change.
+
+use bytes::Bytes;
+use inforce_api::{Administration, AuditOutcome};
+use inforce_ledger::{Effects, Fact, Request};
+use inforce_protocol::Position;
+use inforce_rights::{Act, EXPIRY_ACTOR};
+use serde::{Deserialize, Serialize};
+
+/// A node saw `position` come into force at `unix_ms`.
+///
+/// That happens after a request's record is made, and at another time on each node. So a node
+/// passes it into the log with the next request, and it enters the chain in that one's record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The position.
+    pub position: Position,
+    /// The node's wall clock.
+    pub unix_ms: u64,
+}
+
+/// Something that happened at one position.
+pub struct Event {
+    /// Where.
+    pub position: Position,
+    /// When, by the leader's clock.
+    pub unix_ms: u64,
+    /// What the node that proposed it had last seen.
+    pub in_force: Sighting,
+    /// Whether it applied.
+    pub outcome: AuditOutcome,
+    /// What it was.
+    pub deed: Deed,
+}
+
+/// The kinds of event.
+pub enum Deed {
+    /// An encoded [`Request`], and what it did.
+    Write(Bytes, Effects),
+    /// Grants expired.
+    Expiry(Effects),
+    /// A request about the service itself.
+    Act(Box<Act>),
+}
+
+/// The start of a record, which can be read without the rest.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Heading {
+    pub(crate) position: Position,
+    pub(crate) unix_ms: u64,
+    pub(crate) in_force: Sighting,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record<'a> {
+    pub(crate) heading: Heading,
+    pub(crate) outcome: AuditOutcome,
+    #[serde(borrow)]
+    pub(crate) request: Request<'a>,
+    pub(crate) administration: Option<Administration>,
+    /// For each change, whether it did what it says. A grant that was there already did not.
+    pub(crate) effective: Vec<bool>,
+    /// The facts added (true) or removed that no change spells out.
+    #[serde(borrow)]
+    pub(crate) implied: Vec<(Fact<&'a str>, bool)>,
+}
+
+impl Event {
+    /// Roughly the memory that it holds while it waits to be written.
+    pub(crate) fn weight(&self) -> usize {
+        size_of::<Self>()
+            + match &self.deed {
+                Deed::Write(request, effects) => request.len() + effects.bytes(),
+                Deed::Expiry(effects) => effects.bytes(),
+                Deed::Act(_) => size_of::<Act>(),
+            }
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        let (request, effects, administration) = match &self.deed {
+            Deed::Write(request, effects) => {
+                (Request::decode(request).expect("the ledger has read it"), Some(effects), None)
+            }
+            Deed::Expiry(effects) => (no_changes("", EXPIRY_ACTOR, None), Some(effects), None),
+            Deed::Act(act) => {
+                let id = act.id.as_deref().unwrap_or_default();
+                (
+                    no_changes(id, &act.actor.name, act.reason.as_deref()),
+                    None,
+                    Some(act.deed.clone()),
+                )
+            }
+        };
+        let implied: Vec<_> = effects.into_iter().flat_map(Effects::implied).collect();
+        let record = Record {
+            heading: Heading {
+                position: self.position,
+                unix_ms: self.unix_ms,
+                in_force: self.in_force,
+            },
+            outcome: self.outcome,
+            request,
+            administration,
+            effective: effects.map(|effects| effects.effective().to_vec()).unwrap_or_default(),
+            implied: implied.iter().map(|(fact, added)| (fact.borrowed(), *added)).collect(),
+        };
+        postcard::to_stdvec(&record).expect("a record is plain data").into_boxed_slice().into()
+    }
+}
+
+fn no_changes<'a>(id: &'a str, actor: &'a str, reason: Option<&'a str>) -> Request<'a> {
+    Request { id, actor, reason, preconditions: Vec::new(), changes: Vec::new() }
+}
+
+impl<'a> Record<'a> {
+    /// Every fact that was added (true) or removed at this position. None is listed twice.
+    pub(crate) fn effects(&self) -> impl Iterator<Item = (Fact<&'a str>, bool)> {
+        let changes = self.request.changes.iter().zip(&self.effective);
+        let spelled = changes.filter(|&(_, &effective)| effective).filter_map(|(op, _)| op.fact());
+        spelled.chain(self.implied.iter().copied())
+    }
+
+    /// Whether the effects are the changes, no more and no fewer.
+    pub(crate) fn did_as_asked(&self) -> bool {
+        let effective = self.effective.iter().filter(|&&effective| effective).count();
+        effective == self.request.changes.len() && self.implied.is_empty()
+    }
+}

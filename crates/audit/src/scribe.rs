@@ -1,0 +1,154 @@
+//! The thread that writes the trail, following the log's state machine at a distance.
+//!
+//! Nothing is lost by lagging: until a snapshot holds the trail, the log holds what it is made
+//! from, and a snapshot waits for the scribe.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use inforce_protocol::Position;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+
+use crate::record::Event;
+use crate::{Reader, Shelf, Trail};
+
+/// Past this, writes wait for the trail's disk rather than fill the memory.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+
+/// The state machine's end of the trail. Its calls take effect in the order that they were made.
+pub struct Scribe {
+    jobs: mpsc::Sender<Job>,
+    backlog: Arc<Backlog>,
+}
+
+/// The readers' end of the trail.
+#[derive(Clone)]
+pub struct Archive {
+    trail: watch::Receiver<Trail>,
+    shelf: Shelf,
+    backlog: Arc<Backlog>,
+}
+
+enum Job {
+    Record { events: Vec<Event>, through: Position, weight: usize },
+    Copy(mpsc::Sender<Trail>),
+    Replace(Box<Trail>),
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// The weight of the events that wait, or why the scribe has stopped.
+    state: Mutex<(usize, Option<String>)>,
+    lighter: Condvar,
+}
+
+impl Scribe {
+    /// Starts on an empty trail, with its volumes in `dir`.
+    pub fn start(dir: &Path) -> io::Result<(Self, Archive)> {
+        let (jobs, queue) = mpsc::channel();
+        let (publish, trail) = watch::channel(Trail::default());
+        let archive = Archive { trail, shelf: Shelf::open(dir)?, backlog: Arc::default() };
+        let (shelf, backlog) = (archive.shelf.clone(), Arc::clone(&archive.backlog));
+        std::thread::Builder::new().name("audit".into()).spawn(move || {
+            if let Err(error) = work(&queue, &publish, &shelf, &backlog) {
+                backlog.state.lock().1 = Some(error.to_string());
+                backlog.lighter.notify_all();
+            }
+        })?;
+        Ok((Self { jobs, backlog: Arc::clone(&archive.backlog) }, archive))
+    }
+
+    /// Hands over all the events up to position `through`.
+    pub fn record(&self, events: Vec<Event>, through: Position) {
+        let weight = size_of::<Job>() + events.iter().map(Event::weight).sum::<usize>();
+        let mut state = self.backlog.state.lock();
+        let full = |(waiting, failure): &mut (usize, Option<_>)| {
+            *waiting > MAX_BACKLOG_BYTES && failure.is_none()
+        };
+        self.backlog.lighter.wait_while(&mut state, full);
+        state.0 += weight;
+        drop(state);
+        self.send(Job::Record { events, through, weight });
+    }
+
+    /// The trail as of now, for a snapshot. The function waits until its volumes are durable.
+    pub fn copy(&self) -> impl FnOnce() -> io::Result<Trail> + Send + use<> {
+        let (reply, copy) = mpsc::channel();
+        self.send(Job::Copy(reply));
+        let backlog = Arc::clone(&self.backlog);
+        move || copy.recv().map_err(|_| backlog.failure())
+    }
+
+    /// Goes on from a snapshot's trail.
+    pub fn replace(&self, trail: Trail) {
+        self.send(Job::Replace(Box::new(trail)));
+    }
+
+    /// A scribe that has stopped says so through [`Archive::stopped`], and fails every snapshot.
+    fn send(&self, job: Job) {
+        let _ = self.jobs.send(job);
+    }
+}
+
+fn work(
+    queue: &mpsc::Receiver<Job>,
+    publish: &watch::Sender<Trail>,
+    shelf: &Shelf,
+    backlog: &Backlog,
+) -> io::Result<()> {
+    let mut trail = Trail::default();
+    for job in queue {
+        match job {
+            Job::Record { events, through, weight } => {
+                events.into_iter().try_for_each(|event| trail.record(&event, shelf))?;
+                trail.position = through;
+                backlog.state.lock().0 -= weight;
+                backlog.lighter.notify_all();
+            }
+            Job::Copy(reply) => drop(reply.send(trail.clone())),
+            Job::Replace(restored) => {
+                trail = *restored;
+                shelf.discard_through(trail.trimmed().position)?;
+            }
+        }
+        publish.send_replace(trail.clone());
+    }
+    Ok(())
+}
+
+impl Backlog {
+    fn failure(&self) -> io::Error {
+        let why = self.state.lock().1.clone().unwrap_or_else(|| "its thread has ended".into());
+        io::Error::other(format!("cannot write the audit trail: {why}"))
+    }
+}
+
+impl Archive {
+    /// The trail as far as it has been written.
+    pub fn latest(&self) -> Reader {
+        Reader::new(self.trail.borrow().clone(), self.shelf.clone())
+    }
+
+    /// The trail once it has been written up to `position`.
+    pub async fn through(&self, position: Position) -> io::Result<Reader> {
+        let written = self.trail.clone().wait_for(|trail| trail.position >= position).await.is_ok();
+        if written { Ok(self.latest()) } else { Err(self.backlog.failure()) }
+    }
+
+    /// Returns if the trail can no longer be written, as when the disk is full.
+    pub async fn stopped(&self) -> io::Error {
+        let mut trail = self.trail.clone();
+        while trail.changed().await.is_ok() {
+            // Waking for every write would cost more than noticing a little later.
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+        self.backlog.failure()
+    }
+
+    /// The sealed volumes.
+    pub fn shelf(&self) -> &Shelf {
+        &self.shelf
+    }
+}

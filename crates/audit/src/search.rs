@@ -1,0 +1,109 @@
+//! Pages of entries: those that match a query, or all that applied after a position.
+
+use std::time::Instant;
+
+use inforce_api::{AuditEntry, AuditOutcome, AuditPage, AuditQuery, PageSize, Timestamp, unix_ms};
+use inforce_protocol::Position;
+
+use crate::filter::Probe;
+use crate::reader::TIME_PER_REPLY;
+use crate::volume::{Spine, Volume};
+use crate::{ReadError, Reader, entry};
+
+/// A page ends, at the latest, with the entry that brings it to this many changes and effects.
+const CHANGES_PER_PAGE: usize = 50_000;
+
+impl Reader {
+    /// One page of the entries that match `query`.
+    pub fn search(&self, query: &AuditQuery) -> Result<AuditPage, ReadError> {
+        let (after, through) = match query.after {
+            Some(cursor) if query.oldest_first => (cursor, self.position()),
+            Some(cursor) => (Position::ZERO, cursor.previous()),
+            None => (Position::ZERO, self.position()),
+        };
+        let started = Instant::now();
+        let mut page = Page { query, entries: Vec::new(), changes: 0 };
+        for spine in in_order(self.spines(after, through), query) {
+            if !self.may_match(spine, query) {
+                continue;
+            }
+            let mut next = self.fill(&mut page, &self.volume(spine)?, after, through);
+            if next.is_none() && started.elapsed() > TIME_PER_REPLY {
+                let first = spine.after.position.next();
+                next = Some(if query.oldest_first { spine.last.position } else { first });
+            }
+            if next.is_some() {
+                return Ok(AuditPage { entries: page.entries, next });
+            }
+        }
+        Ok(AuditPage { entries: page.entries, next: None })
+    }
+
+    /// The next changes that applied after a position, and the position to go on from.
+    pub fn follow(&self, after: Position) -> Result<(Vec<AuditEntry>, Position), ReadError> {
+        let trimmed = self.trail.trimmed().position;
+        if after < trimmed {
+            return Err(ReadError::Trimmed(trimmed));
+        }
+        let limit = PageSize::MAX;
+        let query =
+            AuditQuery { after: Some(after), limit, oldest_first: true, ..AuditQuery::default() };
+        let AuditPage { mut entries, next } = self.search(&query)?;
+        entries.retain(|it| it.outcome == AuditOutcome::Applied && it.administration.is_none());
+        Ok((entries, next.unwrap_or(self.position()).max(after)))
+    }
+
+    fn may_match(&self, spine: &Spine, query: &AuditQuery) -> bool {
+        let names = [&query.subject, &query.resource, &query.actor];
+        overlaps(query, spine.earliest_ms, spine.latest_ms)
+            && names.into_iter().flatten().all(|name| self.filter(spine)(Probe::of(name)))
+    }
+
+    /// Adds a volume's matches. If the page fills, returns the position of its last entry.
+    fn fill(
+        &self,
+        page: &mut Page<'_>,
+        volume: &Volume,
+        after: Position,
+        through: Position,
+    ) -> Option<Position> {
+        let (query, records) = (page.query, volume.between(after, through));
+        for linked in in_order(records.iter(), query) {
+            let (position, time) = (linked.link.position, linked.link.unix_ms);
+            if !overlaps(query, time, time) {
+                continue;
+            }
+            let Some(mut entry) = entry::matching(linked, query) else { continue };
+            let seen_here = (self.in_force.position >= position).then_some(self.in_force.unix_ms);
+            entry.in_force_by = volume.in_force_ms(position).or(seen_here).map(inforce_api::time);
+            page.changes += entry.changes.len() + entry.effects.as_ref().map_or(0, Vec::len);
+            page.entries.push(entry);
+            if page.entries.len() == query.limit.get() || page.changes >= CHANGES_PER_PAGE {
+                return Some(position);
+            }
+        }
+        None
+    }
+}
+
+struct Page<'a> {
+    query: &'a AuditQuery,
+    entries: Vec<AuditEntry>,
+    changes: usize,
+}
+
+fn in_order<T>(
+    mut oldest_first: impl DoubleEndedIterator<Item = T>,
+    query: &AuditQuery,
+) -> impl Iterator<Item = T> {
+    let forwards = query.oldest_first;
+    std::iter::from_fn(
+        move || if forwards { oldest_first.next() } else { oldest_first.next_back() },
+    )
+}
+
+fn overlaps(query: &AuditQuery, earliest_ms: u64, latest_ms: u64) -> bool {
+    let ms = |time: Option<Timestamp>| time.map(unix_ms);
+    ms(query.since).is_none_or(|since| since <= latest_ms)
+        && ms(query.until).is_none_or(|until| earliest_ms < until)
+}

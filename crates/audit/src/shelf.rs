@@ -1,0 +1,152 @@
+//! The folder of sealed volumes. A file never changes, so a plain copy of the folder is a backup.
+//!
+//! A file is [`MAGIC`], the number of words in its filter, those words, and then its records,
+//! compressed with zstd. Numbers are 64 bits wide and little-endian.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use inforce_protocol::Position;
+
+use crate::filter::{self, Probe};
+use crate::volume::{Spine, Volume};
+
+/// The last byte is the format's version.
+const MAGIC: [u8; 8] = *b"infaudt\x01";
+const WORD: u64 = 8;
+const FILTER_START: u64 = 2 * WORD;
+const COMPRESSION_LEVEL: i32 = 1;
+const UNFINISHED: &str = "unfinished-";
+
+/// One node's sealed volumes.
+#[derive(Clone, Debug)]
+pub struct Shelf(PathBuf);
+
+impl Shelf {
+    /// Opens the folder, or makes it.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        File::open(dir.join(".."))?.sync_all()?;
+        let shelf = Self(dir.to_owned());
+        shelf.discard(|name| name.starts_with(UNFINISHED))?;
+        Ok(shelf)
+    }
+
+    /// A volume's file, unchecked, to send to a node that lacks it.
+    pub fn lend(&self, spine: &Spine) -> io::Result<Vec<u8>> {
+        fs::read(self.path(spine))
+    }
+
+    /// Keeps a file that another node lent, if it is the volume that `spine` names.
+    pub fn accept(&self, spine: &Spine, file: &[u8]) -> io::Result<()> {
+        self.put(&parse(spine, file)?.1)
+    }
+
+    pub(crate) fn put(&self, volume: &Volume) -> io::Result<()> {
+        let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(&self.0)?;
+        file.write_all(&preamble(volume))?;
+        let mut records = BufWriter::new(zstd::Encoder::new(&mut file, COMPRESSION_LEVEL)?);
+        volume.write(&mut records)?;
+        records.into_inner()?.finish()?;
+        file.as_file().sync_all()?;
+        file.persist(self.path(&volume.spine))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    /// Reads a volume and checks its chain, so that nothing altered is ever shown.
+    pub(crate) fn get(&self, spine: &Spine) -> io::Result<Volume> {
+        let volume = parse(spine, &self.lend(spine)?).map(|(_, volume)| volume);
+        volume.inspect_err(|_| self.set_aside(spine))
+    }
+
+    /// The same, and checks the filter too, which could otherwise hide a record from a search.
+    pub(crate) fn get_verified(&self, spine: &Spine) -> io::Result<Volume> {
+        let file = self.lend(spine)?;
+        let volume = parse(spine, &file).and_then(|(found, volume)| {
+            if found == preamble(&volume) { Ok(volume) } else { Err(altered()) }
+        });
+        volume.inspect_err(|_| self.set_aside(spine))
+    }
+
+    /// Tells, for a name, whether the volume may mention it. In any doubt, it may.
+    pub(crate) fn filter(&self, spine: &Spine) -> impl Fn(Probe) -> bool + use<> {
+        let file = File::open(self.path(spine)).ok();
+        let word_at = move |offset| {
+            let mut word = [0; WORD as usize];
+            file.as_ref()?.read_exact_at(&mut word, offset).ok()?;
+            Some(u64::from_le_bytes(word))
+        };
+        let words = word_at(WORD).filter(|&words| words > 0);
+        move |probe| {
+            let word = words.and_then(|words| word_at(FILTER_START + WORD * probe.word(words)));
+            word.is_none_or(|word| probe.is_in(word))
+        }
+    }
+
+    pub(crate) fn missing<'a>(
+        &self,
+        listed: impl IntoIterator<Item = &'a Spine>,
+    ) -> io::Result<Vec<Spine>> {
+        let present = self.names()?;
+        Ok(listed.into_iter().filter(|it| !present.contains(&it.file_name())).copied().collect())
+    }
+
+    pub(crate) fn discard_through(&self, position: Position) -> io::Result<()> {
+        let last = |name: &str| name.split_once('-')?.0.parse().ok().map(Position);
+        self.discard(|name| last(name).is_some_and(|last| last <= position))
+    }
+
+    fn discard(&self, unwanted: impl Fn(&str) -> bool) -> io::Result<()> {
+        let mut names = self.names()?.into_iter().filter(|name| unwanted(name));
+        names.try_for_each(|name| fs::remove_file(self.0.join(name)))
+    }
+
+    /// Keeps a bad file as evidence. Its volume now counts as missing, and so gets fetched.
+    fn set_aside(&self, spine: &Spine) {
+        let path = self.path(spine);
+        let moved = fs::rename(&path, path.with_extension("altered"));
+        tracing::error!(?path, ?moved, "an audit volume is damaged or altered: setting it aside");
+    }
+
+    fn names(&self) -> io::Result<HashSet<String>> {
+        let name = |file: fs::DirEntry| file.file_name().to_string_lossy().into_owned();
+        fs::read_dir(&self.0)?.map(|file| file.map(name)).collect()
+    }
+
+    fn path(&self, spine: &Spine) -> PathBuf {
+        self.0.join(spine.file_name())
+    }
+}
+
+impl Spine {
+    /// The volume's last position and the start of its hash, which keeps histories apart.
+    pub fn file_name(&self) -> String {
+        format!("{:020}-{:.16}.volume", self.last.position, self.last.hex())
+    }
+}
+
+/// All of a file that comes before its records.
+fn preamble(volume: &Volume) -> Vec<u8> {
+    let filter = filter::build(volume);
+    let words = [u64::from_le_bytes(MAGIC), filter.len() as u64].into_iter().chain(filter);
+    words.flat_map(u64::to_le_bytes).collect()
+}
+
+fn parse<'a>(spine: &Spine, file: &'a [u8]) -> io::Result<(&'a [u8], Volume)> {
+    let parts = || {
+        let words = u64::from_le_bytes(*file.strip_prefix(&MAGIC)?.first_chunk()?);
+        file.split_at_checked(words.checked_mul(WORD)?.checked_add(FILTER_START)?.try_into().ok()?)
+    };
+    let (preamble, compressed) = parts().ok_or_else(altered)?;
+    let mut records = Vec::new();
+    let mut decoder = zstd::Decoder::with_buffer(compressed)?.take(spine.bytes + 1);
+    decoder.read_to_end(&mut records).map_err(|_| altered())?;
+    Ok((preamble, Volume::read(spine, records.into()).ok_or_else(altered)?))
+}
+
+fn altered() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "it is damaged or has been altered")
+}

@@ -1,0 +1,110 @@
+//! The trail at one position: the part of it that is the log's state.
+
+use std::io::{self, Read, Write};
+
+use imbl::Vector;
+use inforce_api::{Administration, AuditOutcome, unix_ms};
+use inforce_protocol::Position;
+
+use crate::record::{Deed, Event, Sighting};
+use crate::shelf::Shelf;
+use crate::volume::{ChainLink, Spine, Volume};
+
+/// The open volume is in memory and in every snapshot, and a search reads a volume whole.
+const FULL_BYTES: u64 = 8 << 20;
+
+/// A volume also ends with the day, so that a quiet trail can be trimmed by age too.
+const DAY_MS: u64 = 86_400_000;
+
+/// The list of sealed volumes, and the open one. A clone shares them.
+#[derive(Clone)]
+pub struct Trail {
+    /// Everything up to here has been recorded.
+    pub(crate) position: Position,
+    pub(crate) sealed: Vector<Spine>,
+    pub(crate) open: Volume,
+}
+
+impl Default for Trail {
+    fn default() -> Self {
+        let open = Volume::after(ChainLink::default());
+        Self { position: Position::ZERO, sealed: Vector::new(), open }
+    }
+}
+
+impl Trail {
+    /// Writes the trail's part of a snapshot.
+    pub fn write(&self, mut to: impl Write) -> io::Result<()> {
+        let list = (self.position, &self.sealed, self.open.spine);
+        let list = postcard::to_stdvec(&list).map_err(io::Error::other)?;
+        to.write_all(&(list.len() as u64).to_le_bytes())?;
+        to.write_all(&list)?;
+        self.open.write(to)
+    }
+
+    /// Reads what [`write`](Self::write) wrote, and not a byte more.
+    pub fn read(mut from: impl Read) -> io::Result<Self> {
+        let damaged = || io::Error::new(io::ErrorKind::InvalidData, "the audit trail is damaged");
+        let mut length = [0; 8];
+        from.read_exact(&mut length)?;
+        let mut take = |length| {
+            let mut bytes = Vec::new();
+            from.by_ref().take(length).read_to_end(&mut bytes).map(|_| bytes)
+        };
+        let list = postcard::from_bytes(&take(u64::from_le_bytes(length))?);
+        let (position, sealed, spine): (_, _, Spine) = list.map_err(|_| damaged())?;
+        let open = Volume::read(&spine, take(spine.bytes)?.into()).ok_or_else(damaged)?;
+        Ok(Self { position, sealed, open })
+    }
+
+    /// The last record that has been trimmed away.
+    pub(crate) fn trimmed(&self) -> ChainLink {
+        self.sealed.front().unwrap_or(&self.open.spine).after
+    }
+
+    pub(crate) fn record(&mut self, event: &Event, shelf: &Shelf) -> io::Result<()> {
+        if let (Deed::Act(act), AuditOutcome::Applied) = (&event.deed, event.outcome)
+            && let Administration::Trim { before } = act.deed
+        {
+            self.trim(unix_ms(before), shelf)?;
+        }
+        if event.unix_ms / DAY_MS > self.open.spine.latest_ms / DAY_MS {
+            self.seal(shelf)?;
+        }
+        self.note(event.in_force);
+        self.open.push(event.encode()).expect("a record starts with its heading");
+        if self.open.spine.bytes >= FULL_BYTES {
+            self.seal(shelf)?;
+        }
+        Ok(())
+    }
+
+    /// The file is durable before the list names it, so no snapshot drops the log too early.
+    fn seal(&mut self, shelf: &Shelf) -> io::Result<()> {
+        if !self.open.records.is_empty() {
+            shelf.put(&self.open)?;
+            self.sealed.push_back(self.open.spine);
+            self.open = Volume::after(self.open.spine.last);
+        }
+        Ok(())
+    }
+
+    fn trim(&mut self, before_ms: u64, shelf: &Shelf) -> io::Result<()> {
+        if self.open.spine.latest_ms < before_ms {
+            self.seal(shelf)?;
+        }
+        while self.sealed.front().is_some_and(|oldest| oldest.latest_ms < before_ms) {
+            self.sealed.pop_front();
+        }
+        shelf.discard_through(self.trimmed().position)
+    }
+
+    fn note(&mut self, in_force: Sighting) {
+        let waiting = self.sealed.iter().rev().take_while(|it| it.in_force_ms.is_none()).count();
+        for index in self.sealed.len() - waiting..self.sealed.len() {
+            if self.sealed[index].last.position <= in_force.position {
+                self.sealed[index].in_force_ms = Some(in_force.unix_ms);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A stretch of the chain in memory, and the spine by which the trail lists it once it is sealed.
+
+use std::io::{self, Write};
+
+use bytes::{Buf, Bytes};
+use imbl::Vector;
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Heading, Record, Sighting};
+
+/// One record's place in the chain. The default is where the chain starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChainLink {
+    pub(crate) position: Position,
+    pub(crate) unix_ms: u64,
+    /// BLAKE3 of the record, keyed with the hash before it.
+    pub(crate) hash: [u8; 32],
+}
+
+impl ChainLink {
+    pub(crate) fn hex(&self) -> String {
+        blake3::Hash::from(self.hash).to_string()
+    }
+}
+
+/// What every node knows of a volume, whether or not it has the file: enough to check one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spine {
+    /// The last record before it.
+    pub(crate) after: ChainLink,
+    pub(crate) last: ChainLink,
+    /// Leaders' clocks differ, so these need not be the first record's and the last's.
+    pub(crate) earliest_ms: u64,
+    pub(crate) latest_ms: u64,
+    /// The size of its records, uncompressed.
+    pub(crate) bytes: u64,
+    /// When a later volume says that all of this one was in force.
+    pub(crate) in_force_ms: Option<u64>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Linked {
+    pub(crate) link: ChainLink,
+    bytes: Bytes,
+}
+
+impl Linked {
+    pub(crate) fn record(&self) -> Record<'_> {
+        postcard::from_bytes(&self.bytes).expect("its hash shows that it is as it was encoded")
+    }
+}
+
+/// Records in the order of their positions. A clone shares them.
+#[derive(Clone)]
+pub(crate) struct Volume {
+    pub(crate) spine: Spine,
+    pub(crate) records: Vector<Linked>,
+    /// What its records say came into force, with rising positions.
+    sightings: Vector<Sighting>,
+}
+
+impl Volume {
+    pub(crate) fn after(after: ChainLink) -> Self {
+        let spine = Spine {
+            after,
+            last: after,
+            earliest_ms: u64::MAX,
+            latest_ms: 0,
+            bytes: 0,
+            in_force_ms: None,
+        };
+        Self { spine, records: Vector::new(), sightings: Vector::new() }
+    }
+
+    /// Reads what [`write`](Self::write) wrote, if it is exactly the volume that `spine` names.
+    pub(crate) fn read(spine: &Spine, mut bytes: Bytes) -> Option<Self> {
+        let mut volume = Self::after(spine.after);
+        while bytes.has_remaining() {
+            let length = usize::try_from(bytes.try_get_u64_le().ok()?).ok()?;
+            volume.push((length <= bytes.len()).then(|| bytes.split_to(length))?)?;
+        }
+        volume.spine.in_force_ms = spine.in_force_ms;
+        (volume.spine == *spine).then_some(volume)
+    }
+
+    pub(crate) fn write(&self, mut to: impl Write) -> io::Result<()> {
+        self.records.iter().try_for_each(|Linked { bytes, .. }| {
+            to.write_all(&(bytes.len() as u64).to_le_bytes())?;
+            to.write_all(bytes)
+        })
+    }
+
+    /// Chains an encoded record to the last. Returns none if it does not even start like one.
+    pub(crate) fn push(&mut self, bytes: Bytes) -> Option<()> {
+        let Heading { position, unix_ms, in_force } = postcard::from_bytes(&bytes).ok()?;
+        let spine = &mut self.spine;
+        let hash = blake3::keyed_hash(&spine.last.hash, &bytes).into();
+        spine.last = ChainLink { position, unix_ms, hash };
+        spine.earliest_ms = spine.earliest_ms.min(unix_ms);
+        spine.latest_ms = spine.latest_ms.max(unix_ms);
+        spine.bytes += (size_of::<u64>() + bytes.len()) as u64;
+        self.records.push_back(Linked { link: spine.last, bytes });
+        if self.sightings.last().is_none_or(|last| last.position < in_force.position) {
+            self.sightings.push_back(in_force);
+        }
+        Some(())
+    }
+
+    /// The records with positions in `(after, through]`.
+    pub(crate) fn between(&self, after: Position, through: Position) -> Vector<Linked> {
+        let count_through = |position| {
+            let found = self.records.binary_search_by_key(&position, |it| it.link.position);
+            found.map_or_else(|before| before, |index| index + 1)
+        };
+        self.records.take(count_through(through.max(after))).skip(count_through(after))
+    }
+
+    /// The first time at which the trail says that `position` was in force.
+    pub(crate) fn in_force_ms(&self, position: Position) -> Option<u64> {
+        let (Ok(index) | Err(index)) =
+            self.sightings.binary_search_by_key(&position, |it| it.position);
+        self.sightings.get(index).map(|sighting| sighting.unix_ms).or(self.spine.in_force_ms)
+    }
+}

@@ -1,0 +1,131 @@
+//! What one position really added and removed, by name, for the audit trail.
+
+use inforce_api::FactKind;
+use inforce_index::{Edge, Pinned, Relation, Space, View};
+use serde::{Deserialize, Serialize};
+
+use crate::names::mentioned_by;
+use crate::pin::name_of;
+use crate::{Op, Pin, Triple};
+
+/// An edge of the state, by its names. The names that its kind does not have are empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fact<S> {
+    /// What it says of the names.
+    pub kind: FactKind,
+    /// The subject, action or resource from which a check finds it.
+    pub from: S,
+    /// A grant's action.
+    pub action: S,
+    /// The resource, group, role or parent.
+    pub to: S,
+}
+
+/// What one position did. Looking names up is left to whoever asks, on a thread of their own.
+#[derive(Default)]
+pub struct Effects {
+    pub(crate) effective: Vec<bool>,
+    pub(crate) implied: Vec<(Edge, bool)>,
+    /// The states before and after, which name the edges of `implied`, if there are any.
+    pub(crate) states: Option<[Pinned; 2]>,
+}
+
+impl Effects {
+    /// For each change, whether it added or removed [the fact that it spells out](Op::fact).
+    pub fn effective(&self) -> &[bool] {
+        &self.effective
+    }
+
+    /// The other facts that were added (true) or removed, such as those that `revoke_all` took.
+    pub fn implied(&self) -> impl Iterator<Item = (Fact<String>, bool)> {
+        self.states.iter().flat_map(|[before, after]| {
+            self.implied.iter().map(move |&(edge, added)| {
+                (fact_of(if added { after } else { before }.view(), edge), added)
+            })
+        })
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.effective.len() + size_of_val(&self.implied[..])
+    }
+}
+
+impl<'a> Op<'a> {
+    /// The one fact that this change asks to add (true) or remove, if it is that simple.
+    pub fn fact(&self) -> Option<(Fact<&'a str>, bool)> {
+        let link = |kind, from, to| Fact { kind, from, action: "", to };
+        let granted = |Triple { subject, action, resource }| Fact {
+            kind: FactKind::Grant,
+            from: subject,
+            action,
+            to: resource,
+        };
+        Some(match *self {
+            Self::Grant { grant, .. } => (granted(grant), true),
+            Self::Revoke { grant } => (granted(grant), false),
+            Self::Suspend { subject } => (link(FactKind::Suspension, subject, ""), true),
+            Self::Resume { subject } => (link(FactKind::Suspension, subject, ""), false),
+            Self::Join { subject, group } => (link(FactKind::Membership, subject, group), true),
+            Self::Leave { subject, group } => (link(FactKind::Membership, subject, group), false),
+            Self::SetParent { resource, parent } => {
+                (link(FactKind::Parent, resource, parent), true)
+            }
+            Self::UnsetParent { resource, parent } => {
+                (link(FactKind::Parent, resource, parent), false)
+            }
+            Self::RevokeAll { .. } | Self::DefineRole { .. } => return None,
+        })
+    }
+}
+
+impl<'a> Fact<&'a str> {
+    /// Its names, in the order that [`FactKind`] gives.
+    pub fn names(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        [self.from, self.action, self.to].into_iter().filter(|name| !name.is_empty())
+    }
+
+    /// A copy that owns its names.
+    pub fn owned(self) -> Fact<String> {
+        let Self { kind, from, action, to } = self;
+        Fact { kind, from: from.into(), action: action.into(), to: to.into() }
+    }
+}
+
+impl Fact<String> {
+    /// A copy that borrows its names.
+    pub fn borrowed(&self) -> Fact<&str> {
+        Fact { kind: self.kind, from: &self.from, action: &self.action, to: &self.to }
+    }
+}
+
+/// Each kind of fact, the relation that holds it, and the space that it starts in.
+const KINDS: [(FactKind, Relation, Space); 5] = [
+    (FactKind::Grant, Relation::Grants, Space::Subject),
+    (FactKind::Membership, Relation::Groups, Space::Subject),
+    (FactKind::Suspension, Relation::Suspended, Space::Subject),
+    (FactKind::Role, Relation::Roles, Space::Action),
+    (FactKind::Parent, Relation::Parents, Space::Resource),
+];
+
+impl Pin {
+    /// The facts of one kind that start from one name.
+    pub fn facts(
+        &self,
+        kind: FactKind,
+        from: &str,
+    ) -> impl Iterator<Item = Fact<String>> + use<'_> {
+        let view = self.index.view();
+        let (_, relation, space) =
+            KINDS.into_iter().find(|it| it.0 == kind).expect("all are listed");
+        let edges = view.id(space, from).into_iter().flat_map(move |id| view.edges(relation, id));
+        edges.map(move |edge| fact_of(view, edge))
+    }
+}
+
+fn fact_of(view: View<'_>, edge: Edge) -> Fact<String> {
+    let (kind, ..) = KINDS.into_iter().find(|it| it.1 == edge.relation).expect("it is no reverse");
+    let mut names = mentioned_by(edge).map(|(space, id)| name_of(view, space, id));
+    let [from, to, action] = std::array::from_fn(|_| names.next().unwrap_or_default());
+    Fact { kind, from, action, to }
+}

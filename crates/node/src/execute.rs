@@ -1,0 +1,112 @@
+//! What each command does. Rights are judged here, at the command's own position.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inforce_api::AuditOutcome;
+use inforce_audit::{Deed, Event, Sighting};
+use inforce_index::Delta;
+use inforce_ledger::{Outcome, Request};
+use inforce_protocol::Position;
+use inforce_rights::{Credential, Done, Refusal};
+
+use crate::command::Command;
+use crate::machine::{Consequences, State};
+
+impl State {
+    /// Carries out a command that the leader appended at `unix_ms`, and returns the reply.
+    pub(crate) fn execute(
+        &mut self,
+        position: Position,
+        unix_ms: u64,
+        command: &Bytes,
+        Consequences { delta, events }: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let (decoded, rest) =
+            postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
+        let (outcome, deed, in_force) = match decoded {
+            Command::Write { credential, sighting } => {
+                let request = Request::decode(rest).map_err(|error| unreadable(position, error))?;
+                let outcome = self.write(position, unix_ms, credential, &request, delta)?;
+                (
+                    outcome,
+                    Deed::Write(command.slice_ref(rest), self.ledger.take_effects()),
+                    sighting,
+                )
+            }
+            Command::Act(act, sighting) => {
+                let done = Arc::make_mut(&mut self.register).apply(position, unix_ms, &act);
+                (done.map(outcome_of), Deed::Act(act), sighting)
+            }
+            Command::Expire => {
+                let expired = self.ledger.expire(position, unix_ms).map_err(io::Error::other)?;
+                if expired.is_empty() {
+                    return Ok(Bytes::new());
+                }
+                delta.merge(expired);
+                (
+                    Ok(Outcome::Applied),
+                    Deed::Expiry(self.ledger.take_effects()),
+                    Sighting::default(),
+                )
+            }
+            Command::Settle(change) => {
+                self.rosters.settle(change);
+                return Ok(Bytes::new());
+            }
+        };
+        events.extend(audited(&outcome).map(|outcome| Event {
+            position,
+            unix_ms,
+            in_force,
+            outcome,
+            deed,
+        }));
+        postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
+    }
+
+    fn write(
+        &mut self,
+        position: Position,
+        unix_ms: u64,
+        credential: Credential,
+        request: &Request<'_>,
+        delta: &mut Delta,
+    ) -> io::Result<Result<Outcome, Refusal>> {
+        if let Err(refusal) = self.register.admit_write(credential, request, &self.ledger, unix_ms)
+        {
+            self.ledger.pass(position);
+            return Ok(Err(refusal));
+        }
+        let (outcome, effect) =
+            self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
+        delta.merge(effect);
+        Ok(Ok(outcome))
+    }
+}
+
+fn outcome_of(done: Done) -> Outcome {
+    match done {
+        Done::Now => Outcome::Applied,
+        Done::Before(first) => Outcome::Repeated { first },
+    }
+}
+
+/// How the trail records an outcome. It has the first attempt of a repeated request already.
+fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
+    match outcome {
+        Ok(Outcome::Applied) => Some(AuditOutcome::Applied),
+        Ok(Outcome::Repeated { .. }) => None,
+        Ok(Outcome::IdConflict | Outcome::PreconditionFailed { .. }) => {
+            Some(AuditOutcome::Rejected)
+        }
+        Err(refusal) => Some(refusal.outcome()),
+    }
+}
+
+fn unreadable(position: Position, error: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!(
+        "cannot read the entry at {position}, perhaps a newer release's: {error}"
+    ))
+}

@@ -1,0 +1,114 @@
+//! The audit trail. Reading it needs the right `read`, and takes a thread that may block.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use inforce_api::{
+    Administration, AuditPage, AuditQuery, Explanation, Grant, PastQuery, Problem, ProblemKind,
+    TrimRequest, Verification, VerifyQuery, WriteReply,
+};
+use inforce_audit::{ReadError, Reader};
+use inforce_http::{Failures, Query};
+use inforce_protocol::Position;
+use inforce_rights::Act;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::admission::{Caller, Operator};
+use super::changes::unavailable;
+use super::{Api, Shared};
+
+/// How long a search waits for those before it.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Search the audit trail
+#[utoipa::path(
+    get,
+    path = "/v1/audit",
+    params(AuditQuery),
+    responses((status = OK, description = "One page.", body = AuditPage), Failures)
+)]
+pub(super) async fn search(
+    State(api): Shared,
+    caller: Caller,
+    Query(query): Query<AuditQuery>,
+) -> Result<Json<AuditPage>, Problem> {
+    let position = api.read(&caller).await?.position();
+    api.consult(position, move |trail| trail.search(&query)).await.map(Json)
+}
+
+/// Ask what a check would have answered at a time gone by, and why
+#[utoipa::path(
+    get,
+    path = "/v1/audit/explain",
+    params(PastQuery),
+    responses((status = OK, description = "As of that time.", body = Explanation), Failures)
+)]
+pub(super) async fn explain_past(
+    State(api): Shared,
+    caller: Caller,
+    Query(PastQuery { subject, action, resource, at }): Query<PastQuery>,
+) -> Result<Json<Explanation>, Problem> {
+    let (present, check) = (api.read(&caller).await?, Grant { subject, action, resource });
+    api.consult(present.position(), move |trail| trail.explain_at(&check, at, &present))
+        .await
+        .map(Json)
+}
+
+/// Recompute the hash chain of this node's copy of the trail
+#[utoipa::path(
+    get,
+    path = "/v1/audit/verify",
+    params(VerifyQuery),
+    responses((status = OK, description = "What was found.", body = Verification), Failures)
+)]
+pub(super) async fn verify(
+    State(api): Shared,
+    caller: Caller,
+    Query(VerifyQuery { after, through }): Query<VerifyQuery>,
+) -> Result<Json<Verification>, Problem> {
+    let position = api.read(&caller).await?.position();
+    let (after, through) = (after.unwrap_or_default(), through.unwrap_or(position));
+    api.consult(position, move |trail| trail.verify(after, through)).await.map(Json)
+}
+
+/// Delete the oldest part of the trail, on every node
+///
+/// Needs the right `operate`. The chain goes on from the last entry deleted, and records this.
+#[utoipa::path(
+    post,
+    path = "/v1/audit/trim",
+    request_body = TrimRequest,
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn trim(
+    State(api): Shared,
+    Operator(actor): Operator,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    let (TrimRequest { before, reason }, _memory) = api.bodies.json(body).await?;
+    let deed = Administration::Trim { before };
+    api.act(Act { actor, id: None, reason, deed, secret_hash: None }).await.map(Json)
+}
+
+impl Api {
+    /// The trail, once it has been written up to `position`.
+    pub(super) async fn trail(&self, position: Position) -> Result<Reader, Problem> {
+        let trail = self.node.audit.archive.through(position).await.map_err(unavailable)?;
+        Ok(trail.knowing(self.node.sighting()))
+    }
+
+    async fn consult<T: Send + 'static>(
+        &self,
+        position: Position,
+        ask: impl FnOnce(&Reader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let busy = |_| Problem::new(ProblemKind::Overloaded, "too many searches are in progress");
+        let turn =
+            timeout(QUEUE_PATIENCE, self.searches.clone().acquire_owned()).await.map_err(busy)?;
+        let trail = self.trail(position).await?;
+        Ok(spawn_blocking(move || (ask(&trail), turn).0).await.map_err(unavailable)??)
+    }
+}

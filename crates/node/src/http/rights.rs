@@ -1,0 +1,94 @@
+//! Administrators and their tokens.
+
+use std::time::Instant;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CACHE_CONTROL;
+use axum::response::IntoResponse;
+use inforce_api::{
+    Administration, Administrator, Administrators, Problem, RightsRequest, TokenReply,
+    TokenRequest, WriteReply,
+};
+use inforce_http::Failures;
+use inforce_rights::{Act, ApiSecret, Need};
+
+use super::admission::{Caller, Operator};
+use super::changes::unavailable;
+use super::{Api, Shared};
+use crate::Proposal;
+
+/// See whom your token stands for, and what you may do
+#[utoipa::path(
+    get,
+    path = "/v1/whoami",
+    responses((status = OK, description = "You.", body = Administrator), Failures)
+)]
+pub(super) async fn whoami(
+    State(api): Shared,
+    caller: Caller,
+) -> Result<Json<Administrator>, Problem> {
+    let rights = api.admit(&caller, Need::Nothing).await?;
+    Ok(Json(api.node.register().1.describe(&caller.0.name, &rights)))
+}
+
+/// List the administrators
+///
+/// Needs the right `operate`.
+#[utoipa::path(
+    get,
+    path = "/v1/administrators",
+    responses((status = OK, description = "Everyone but root.", body = Administrators), Failures)
+)]
+pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Administrators>, Problem> {
+    api.node.pin().await.map_err(unavailable)?;
+    Ok(Json(Administrators { administrators: api.node.register().1.administrators() }))
+}
+
+/// Appoint or dismiss an administrator, or revoke a token
+///
+/// Needs the right `operate`. After the reply, no write of theirs can land without the right, not
+/// even one that was already on its way.
+#[utoipa::path(
+    post,
+    path = "/v1/administrators",
+    request_body = RightsRequest,
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn change_rights(
+    State(api): Shared,
+    Operator(actor): Operator,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    let (RightsRequest { id, reason, change }, _memory) = api.bodies.json(body).await?;
+    let deed = Administration::Rights(change);
+    api.act(Act { actor, id: Some(id), reason, deed, secret_hash: None }).await.map(Json)
+}
+
+/// Issue an API token
+///
+/// Needs the right `operate`. The token is shown this once: only its hash is kept.
+#[utoipa::path(
+    post,
+    path = "/v1/tokens",
+    request_body = TokenRequest,
+    responses((status = OK, description = "The token.", body = TokenReply), Failures)
+)]
+pub(super) async fn issue_token(
+    State(api): Shared,
+    Operator(actor): Operator,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    let (TokenRequest { name, expires_at, reason }, _memory) = api.bodies.json(body).await?;
+    let (secret, deed) = (ApiSecret::random(), Administration::IssueToken { name, expires_at });
+    let act = Act { actor, id: None, reason, deed, secret_hash: Some(secret.hash()) };
+    let id = api.act(act).await?.position;
+    Ok(([(CACHE_CONTROL, "no-store")], Json(TokenReply { id, token: secret.into_token(id) })))
+}
+
+impl Api {
+    pub(super) async fn act(&self, act: Act) -> Result<WriteReply, Problem> {
+        self.commit(Proposal::act(&self.node, act), Instant::now()).await
+    }
+}

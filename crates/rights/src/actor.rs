@@ -1,0 +1,118 @@
+//! Who sent a request, what it needs, and why it can be refused.
+
+use inforce_api::{AuditOutcome, Name, Problem, ProblemKind, Rights};
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+/// The holder of the nodes' token file. No administrator can have this name.
+pub const ROOT_ACTOR: &str = "root";
+
+/// The actor of expiries in the audit trail. No administrator can have this name either.
+pub const EXPIRY_ACTOR: &str = "inforce";
+
+/// Someone who has proved their name. That alone gives them no right.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Actor {
+    /// Who.
+    pub name: Name,
+    /// How they proved it.
+    pub credential: Credential,
+}
+
+impl Actor {
+    /// The holder of the nodes' token file, who has every right and cannot be dismissed.
+    pub fn root() -> Self {
+        Self { name: Name::new(ROOT_ACTOR).expect("it is a name"), credential: Credential::Root }
+    }
+}
+
+/// As much of a proof as the log needs to tell whether it still holds. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credential {
+    /// The token in the nodes' token file.
+    Root,
+    /// The API token that was issued at this position.
+    Token(Position),
+    /// A token that the identity provider signed.
+    Provider {
+        /// When it expires.
+        expires_unix_ms: u64,
+    },
+}
+
+/// The right that a request needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// None, beyond being an administrator.
+    Nothing,
+    /// `read`.
+    Read,
+    /// `change` or `change_under`. Whether that covers a write is for its position to tell.
+    Change,
+    /// `operate`.
+    Operate,
+}
+
+impl Need {
+    pub(crate) fn check(self, rights: &Rights) -> Result<(), Refusal> {
+        let (met, right) = match self {
+            Self::Nothing => return Ok(()),
+            Self::Read => (rights.read, "read"),
+            Self::Change => (rights.change || !rights.change_under.is_empty(), "change"),
+            Self::Operate => (rights.operate, "operate"),
+        };
+        if met { Ok(()) } else { Err(Refusal::Lacks(right.to_owned())) }
+    }
+}
+
+/// Why a request was refused. It changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Which of these it is, is not for a stranger to learn.
+    #[error("the token is wrong, expired or revoked")]
+    BadToken,
+    /// The identity provider knows them, but the register does not.
+    #[error("{0:?} is not an administrator")]
+    Stranger(String),
+    /// They lack this right.
+    #[error("this needs the right `{0}`")]
+    Lacks(String),
+    /// The write reaches beyond their `change_under`.
+    #[error("{0} is not within the resources that you may change")]
+    OutOfScope(String),
+    /// The administrator or token that the request names is not there.
+    #[error("there is no such {0}")]
+    NoSuch(String),
+    /// The id was used before.
+    #[error("this id was used before, for another change")]
+    IdReused,
+    /// The request breaks a rule of the register.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Refusal {
+    /// How the audit trail records it.
+    pub fn outcome(&self) -> AuditOutcome {
+        match self.kind() {
+            ProblemKind::Unauthenticated | ProblemKind::Forbidden => AuditOutcome::Forbidden,
+            _ => AuditOutcome::Rejected,
+        }
+    }
+
+    fn kind(&self) -> ProblemKind {
+        match self {
+            Self::BadToken => ProblemKind::Unauthenticated,
+            Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
+            Self::NoSuch(_) => ProblemKind::NotFound,
+            Self::IdReused => ProblemKind::IdReused,
+            Self::Invalid(_) => ProblemKind::BadRequest,
+        }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(refusal.kind(), refusal)
+    }
+}

@@ -1,0 +1,166 @@
+//! Bearer tokens signed by an OpenID Connect identity provider, checked against its published keys.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_api::client::{BadConfig, secure_url, trusting};
+use inforce_api::{Name, Problem, ProblemKind};
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use parking_lot::Mutex;
+use reqwest::Url;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::time::Instant;
+
+use crate::{Actor, Credential, Refusal};
+
+/// Only signatures that a published key can verify but not make.
+const ALGORITHMS: [Algorithm; 9] = {
+    use Algorithm::{ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
+    [RS256, RS384, RS512, PS256, PS384, PS512, ES256, ES384, EdDSA]
+};
+
+/// A key that the provider has withdrawn is believed for this long.
+const KEYS_FRESH: Duration = Duration::from_secs(300);
+
+/// Or for this long, while the provider cannot be reached.
+const KEYS_KEPT: Duration = Duration::from_secs(3_600);
+
+/// Anyone can send a token with an unknown key, and that must not flood the provider.
+const BETWEEN_FETCHES: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+
+/// A burst of writes under one token pays for one signature.
+const TOKENS_REMEMBERED: usize = 1_024;
+
+/// Which tokens to accept.
+#[derive(Clone, Debug)]
+pub struct ProviderConfig {
+    /// Their `iss`, which is also where the provider describes itself.
+    pub issuer: String,
+    /// What their `aud` must include.
+    pub audience: String,
+    /// The claim that holds the administrator's name.
+    pub name_claim: String,
+}
+
+/// An issuer that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the identity provider")]
+pub struct BadProvider(#[from] BadConfig);
+
+/// One identity provider. It is first asked for its keys when a token needs them.
+pub struct Provider {
+    config: ProviderConfig,
+    discovery: Url,
+    http: reqwest::Client,
+    keys: Mutex<Option<Arc<Keys>>>,
+    last_fetch: tokio::sync::Mutex<Option<Instant>>,
+}
+
+struct Keys {
+    fetched: Instant,
+    by_id: HashMap<Option<String>, DecodingKey>,
+    verified: Mutex<HashMap<blake3::Hash, Actor>>,
+}
+
+type FetchError = Box<dyn std::error::Error + Send + Sync>;
+
+impl Provider {
+    /// Checks the settings, without asking the provider anything.
+    pub fn new(config: ProviderConfig) -> Result<Self, BadProvider> {
+        let issuer = config.issuer.trim_end_matches('/');
+        let discovery = secure_url(&format!("{issuer}/.well-known/openid-configuration"))?;
+        let http = trusting(std::slice::from_ref(&discovery), None)?.timeout(FETCH_TIMEOUT);
+        let http = http.build().map_err(BadConfig::from)?;
+        Ok(Self { config, discovery, http, keys: Mutex::default(), last_fetch: None.into() })
+    }
+
+    /// Who `token` says that its bearer is, if the provider signed it for this service.
+    pub async fn identify(&self, token: &str) -> Result<Actor, Problem> {
+        let header = jsonwebtoken::decode_header(token).ok();
+        let header = header.filter(|it| ALGORITHMS.contains(&it.alg)).ok_or(Refusal::BadToken)?;
+        let keys = self.keys_with(&header.kid).await?;
+        let hash = blake3::hash(token.as_bytes());
+        if let Some(actor) = keys.verified.lock().get(&hash) {
+            return Ok(actor.clone());
+        }
+        let key = keys.by_id.get(&header.kid).ok_or(Refusal::BadToken)?;
+        let actor = self.verify(token, key, header.alg).ok_or(Refusal::BadToken)?;
+        let mut verified = keys.verified.lock();
+        if verified.len() == TOKENS_REMEMBERED {
+            verified.clear();
+        }
+        verified.insert(hash, actor.clone());
+        Ok(actor)
+    }
+
+    /// The expiry goes into the credential, to be judged again at each use.
+    fn verify(&self, token: &str, key: &DecodingKey, algorithm: Algorithm) -> Option<Actor> {
+        let mut rules = Validation::new(algorithm);
+        rules.set_issuer(&[&self.config.issuer]);
+        rules.set_audience(&[&self.config.audience]);
+        rules.set_required_spec_claims(&["iss", "aud", "exp"]);
+        rules.validate_nbf = true;
+        let claims = jsonwebtoken::decode::<Value>(token, key, &rules).ok()?.claims;
+        if self.config.name_claim == "email" && claims["email_verified"] == false {
+            return None;
+        }
+        let name = Name::new(claims[&self.config.name_claim].as_str()?).ok()?;
+        let expires_unix_ms = claims["exp"].as_u64()?.saturating_mul(1_000);
+        Some(Actor { name, credential: Credential::Provider { expires_unix_ms } })
+    }
+
+    /// The provider's keys, fetched again first if they are old or lack `id`.
+    async fn keys_with(&self, id: &Option<String>) -> Result<Arc<Keys>, Problem> {
+        let younger = |age| self.keys.lock().clone().filter(|keys| keys.fetched.elapsed() < age);
+        if let Some(keys) = younger(KEYS_FRESH).filter(|keys| keys.by_id.contains_key(id)) {
+            return Ok(keys);
+        }
+        let mut last_fetch = self.last_fetch.lock().await;
+        if last_fetch.is_none_or(|last| last.elapsed() >= BETWEEN_FETCHES) {
+            *last_fetch = Some(Instant::now());
+            match self.fetch_keys().await {
+                Ok(keys) => *self.keys.lock() = Some(Arc::new(keys)),
+                Err(error) => tracing::warn!(%error, "cannot fetch the identity provider's keys"),
+            }
+        }
+        let unreachable = "the identity provider's keys cannot be fetched";
+        younger(KEYS_KEPT).ok_or_else(|| Problem::new(ProblemKind::Unavailable, unreachable))
+    }
+
+    async fn fetch_keys(&self) -> Result<Keys, FetchError> {
+        #[derive(Deserialize)]
+        struct Discovery {
+            jwks_uri: String,
+        }
+        #[derive(Deserialize)]
+        struct KeySet {
+            keys: Vec<Value>,
+        }
+        let discovery: Discovery = self.fetch(self.discovery.clone()).await?;
+        let set: KeySet = self.fetch(secure_url(&discovery.jwks_uri)?).await?;
+        // A key of a kind that is unknown here must not take the others with it.
+        let usable = set.keys.into_iter().filter(|key| key["use"] != "enc").filter_map(|key| {
+            let key: Jwk = serde_json::from_value(key).ok()?;
+            Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok()?))
+        });
+        Ok(Keys { fetched: Instant::now(), by_id: usable.collect(), verified: Mutex::default() })
+    }
+
+    async fn fetch<T: DeserializeOwned>(&self, url: Url) -> Result<T, FetchError> {
+        let mut reply = self.http.get(url).send().await?.error_for_status()?;
+        let mut document = Vec::new();
+        while let Some(chunk) = reply.chunk().await? {
+            document.extend_from_slice(&chunk);
+            if document.len() > MAX_DOCUMENT_BYTES {
+                return Err("its reply is too large".into());
+            }
+        }
+        Ok(serde_json::from_slice(&document)?)
+    }
+}
