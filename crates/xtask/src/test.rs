@@ -32,7 +32,7 @@ const STAGES: &[Stage] = &[
     Stage { name: "clippy", quick: true, run: clippy },
     Stage { name: "docs", quick: false, run: docs },
     Stage { name: "unit", quick: true, run: unit },
-    Stage { name: "cluster", quick: false, run: cluster },
+    Stage { name: "integration", quick: false, run: integration },
     Stage { name: "verify", quick: false, run: verify },
 ];
 
@@ -70,17 +70,19 @@ fn clippy() -> Result<()> {
 }
 
 fn docs() -> Result<()> {
-    sh("RUSTDOCFLAGS='--deny warnings' cargo doc --quiet --workspace --no-deps")
+    sh("export RUSTDOCFLAGS='--deny warnings --allow rustdoc::private_intra_doc_links'
+        cargo doc --quiet --workspace --no-deps --document-private-items
+        cargo test --quiet --workspace --doc")
 }
 
-/// Every test but those of `crates/cli`, which are all tests of whole clusters.
+/// Always the whole workspace: fewer packages would mean other features, and a second build.
 fn unit() -> Result<()> {
-    sh("cargo test --workspace --exclude inforce --no-fail-fast")
+    sh("cargo test --workspace --lib --bins --no-fail-fast")
 }
 
-fn cluster() -> Result<()> {
+fn integration() -> Result<()> {
     need_package("openssl version", "openssl")?;
-    sh("cargo test --workspace --test cluster")
+    sh("cargo test --workspace --test '*' --no-fail-fast")
 }
 
 /// Long enough for every kind of fault in the first run; the second has the other layout and size.
