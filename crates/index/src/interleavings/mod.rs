@@ -121,10 +121,11 @@ fn half_a_batch_is_never_seen() {
 fn a_reader_whose_record_is_reused_reads_again() {
     let revoke_and_reuse = |writer: &mut Writer, _: &AtomicBool| {
         apply(writer, |delta| delta.set_edge(grant(ANA), false));
-        apply(writer, |delta| delta.set_edge(grant(BO), true));
+        // It takes this many for the heap to come round to the record that held the grant.
+        (0..4).for_each(|_| apply(writer, |delta| delta.set_edge(grant(BO), true)));
     };
     let seen = race(open, revoke_and_reuse, |reader, _| may_ana_read(reader));
-    assert_eq!(answers(seen), [(1, true), (2, false), (3, false)]);
+    assert_eq!(answers(seen), Vec::from_iter((1..=6).map(|position| (position, position == 1))));
 }
 
 #[test]
