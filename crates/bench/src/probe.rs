@@ -1,12 +1,10 @@
 //! Makes a worker's checks, times them, and holds every answer against the history.
 
-use std::collections::VecDeque;
-
 use inforce_protocol::{Moment, Position};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-use crate::board::{Board, Count, History, Latency, Mark, Tally};
+use crate::board::{Answer, Board, Count, History, Latency, Mark, Ring, Tally};
 use crate::clock;
 use crate::data::{Data, Names, Question};
 
@@ -16,21 +14,11 @@ const AIMED_SHARE: f64 = 0.25;
 /// An aimed check goes back up to 2^15 changes, enough to cover a burst, and favours the newest.
 const AIM_BITS: u32 = 15;
 
-/// Answers that may wait for the truth. Beyond this the oldest is counted as unverified.
-const MAX_WAITING: usize = 1 << 20;
-
 /// What a cache said to a check.
 pub(crate) enum Reply {
     Answered { allowed: bool, position: Position },
     Refused(String),
     Failed(String),
-}
-
-#[derive(Debug)]
-struct Answer {
-    question: Question,
-    allowed: bool,
-    position: Position,
 }
 
 pub(crate) struct Probe<'a> {
@@ -42,24 +30,20 @@ pub(crate) struct Probe<'a> {
     names: Names,
     /// K2: no answer may come from below this.
     highest: Position,
-    waiting: VecDeque<Answer>,
+    waiting: Ring<'a>,
 }
 
 impl<'a> Probe<'a> {
     pub(crate) fn new(data: Data, board: &'a Board, worker: usize) -> Self {
-        let tally = board.tallies.of(worker);
-        let lost_in_an_earlier_life = tally.count(Count::Answered) - tally.count(Count::Judged);
-        tally.add(Count::Unverified, lost_in_an_earlier_life);
-        tally.add(Count::Judged, lost_in_an_earlier_life);
         Self {
             data,
             history: &board.history,
-            tally,
+            tally: board.tallies.of(worker),
             worker,
             rng: SmallRng::seed_from_u64(clock::now().0 ^ (worker as u64) << 48),
             names: Names::default(),
             highest: Position::ZERO,
-            waiting: VecDeque::new(),
+            waiting: board.ring(worker),
         }
     }
 
@@ -90,9 +74,13 @@ impl<'a> Probe<'a> {
     }
 
     /// Compares the waiting answers with the truth, as far as it is known by now.
-    pub(crate) fn judge(&mut self) {
+    pub(crate) fn judge(&self) {
         let settled = self.history.settled();
-        while let Some(answer) = self.waiting.pop_front_if(|answer| answer.position <= settled) {
+        for number in self.tally.count(Count::Judged)..self.tally.count(Count::Answered) {
+            let answer = self.waiting.get(number);
+            if answer.position > settled {
+                break;
+            }
             let truth = match answer.question {
                 Question::About(key) => self.history.granted_at(key, answer.position),
                 Question::Beside(_) => false,
@@ -109,13 +97,13 @@ impl<'a> Probe<'a> {
             self.violation(Count::Stale, &format!("stale: {answer:?}, begun after {floor}"));
         }
         self.highest = self.highest.max(answer.position);
-        self.tally.add(Count::Answered, 1);
-        if self.waiting.len() == MAX_WAITING {
-            self.waiting.pop_front();
+        let number = self.tally.count(Count::Answered);
+        if number - self.tally.count(Count::Judged) == self.waiting.capacity {
             self.tally.add(Count::Unverified, 1);
             self.tally.add(Count::Judged, 1);
         }
-        self.waiting.push_back(answer);
+        self.waiting.put(number, answer);
+        self.tally.add(Count::Answered, 1);
     }
 
     fn refused(&self, reason: &str, healthy: bool, now: Moment) {
@@ -157,13 +145,14 @@ mod tests {
     use super::*;
     use crate::board::Toggle;
     use crate::data::Key;
+    use crate::size::Size;
 
     const GRANTS: u64 = 1_000;
     const REVOKED: Key = Key(7);
 
     fn board() -> Board {
         let dir = tempfile::tempdir().unwrap();
-        Board::create(dir.path(), GRANTS, 1).unwrap()
+        Board::create(dir.path(), &Size { grants: GRANTS, ..Size::full() }, 1).unwrap()
     }
 
     fn revoke(board: &Board, position: u64) {
@@ -204,7 +193,7 @@ mod tests {
     }
 
     #[test]
-    fn an_answer_ahead_of_the_acknowledgement_is_judged_after_it() {
+    fn an_answer_ahead_of_the_acknowledgement_is_judged_after_it_even_by_a_successor() {
         for has_revoked in [true, false] {
             let board = board();
             let mut probe = Probe::new(Data::new(1, GRANTS), &board, 0);
@@ -213,6 +202,7 @@ mod tests {
             check_cache(&mut probe, 5, has_revoked);
             assert_eq!(probe.tally.count(Count::Judged), 0);
             revoke(&board, 5);
+            let probe = Probe::new(probe.data, &board, 0);
             probe.judge();
             assert_eq!(stale_and_wrong(&probe), (false, !has_revoked));
         }

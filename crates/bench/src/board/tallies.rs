@@ -28,7 +28,7 @@ pub(crate) enum Count {
     Answered = 3,
     /// Answers that no longer wait for the truth.
     Judged = 4,
-    /// Answers whose decision was never compared with the truth: the worker was killed first.
+    /// Answers whose decision was never compared with the truth: it was not known in time.
     Unverified = 5,
     /// Answers from below a position that was acknowledged, or answered from, before they began.
     Stale = 6,
@@ -67,8 +67,12 @@ impl Tallies {
         Tally { words: &self.0, worker }
     }
 
+    pub(crate) fn workers(&self) -> usize {
+        (self.0.len() - TALLIES) / TALLY_WORDS
+    }
+
     pub(crate) fn all(&self) -> impl Iterator<Item = Tally<'_>> {
-        (0..(self.0.len() - TALLIES) / TALLY_WORDS).map(|worker| self.of(worker))
+        (0..self.workers()).map(|worker| self.of(worker))
     }
 
     pub(crate) fn total(&self, count: Count) -> u64 {

@@ -53,7 +53,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     inforce_fleet::raise_open_file_limit()?;
     let (runtime, memory) = (crate::runtime()?, Scratch::new(Path::new("/dev/shm"))?);
     let peer = Arc::new(Peer::new(runtime.block_on(Store::create(&args.url))?));
-    let board = Arc::new(Board::create(memory.path(), size.grants, 1)?);
+    let board = Arc::new(Board::create(memory.path(), &size, 1)?);
     let (noticeboard, cues) = Noticeboard::new(board.clone());
     let (handle, audience) = (runtime.handle().clone(), Arc::new(noticeboard));
     let load = Load::new(&size, handle, [peer.clone(), peer.clone()], audience, Traffic::default());

@@ -76,7 +76,7 @@ impl Servers {
 
     /// The longest that a victim refused after its last fault was due to end.
     pub(super) fn recovery(&self, blows: &[Blow<'_>], begin: Moment) -> Duration {
-        let mut ended = vec![None; self.board.tallies.all().count()];
+        let mut ended = vec![None; self.board.tallies.workers()];
         for Blow { fault, excused_tallies, .. } in blows {
             ended[excused_tallies.clone()].fill(Some(begin + fault.at + fault.lasts));
         }

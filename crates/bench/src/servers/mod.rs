@@ -92,7 +92,7 @@ impl Audience for Noticeboard {
 impl Servers {
     /// Prepares servers that can play `scenarios`, and starts nothing.
     pub(crate) fn plan(site: &Site, size: &Size, scenarios: &[Scenario]) -> Result<Self> {
-        let board = Board::create(&site.memory, size.grants, site.servers.len() * size.workers)?;
+        let board = Board::create(&site.memory, size, site.servers.len() * size.workers)?;
         let faults = scenarios.iter().flat_map(|scenario| scenario.faults(size));
         let cut_off: Vec<_> = faults.filter(|f| f.harm == Harm::CutOff).map(|f| f.victim).collect();
         let authority = Authority::open(&site.authority)?;
