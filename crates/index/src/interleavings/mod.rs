@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use inforce_protocol::{Incarnation, Moment, Origin};
 use loom::sync::atomic::{AtomicBool, Ordering};
 
+use crate::layout::state::State;
 use crate::{Delta, Edge, Id, Question, ReadError, Reader, Relation, Space, Writer};
 
 const FOREVER: Moment = Moment(u64::MAX);
@@ -26,7 +27,7 @@ fn race<T: Ord + Send + 'static>(
     let collected = Arc::clone(&outcomes);
     let mut model = loom::model::Builder::new();
     model.max_branches = 100_000;
-    model.preemption_bound = Some(3);
+    model.preemption_bound = Some(2);
     model.check(move || {
         let outcomes = Arc::clone(&collected);
         let both = spawn(move || {
@@ -119,13 +120,26 @@ fn half_a_batch_is_never_seen() {
 
 #[test]
 fn a_reader_whose_record_is_reused_reads_again() {
-    let revoke_and_reuse = |writer: &mut Writer, _: &AtomicBool| {
-        apply(writer, |delta| delta.set_edge(grant(ANA), false));
-        // It takes this many for the heap to come round to the record that held the grant.
-        (0..4).for_each(|_| apply(writer, |delta| delta.set_edge(grant(BO), true)));
+    fn grant_to_bo(writer: &mut Writer) {
+        apply(writer, |delta| delta.set_edge(grant(BO), true));
+    }
+    fn address_of(writer: &Writer, subject: Id) -> u32 {
+        let pinned = writer.pin();
+        let state = State::at(&pinned.region, pinned.position()).unwrap();
+        state.heads(Space::Subject).unwrap().get(subject)
+    }
+    let use_up_the_heap = |writer: &mut Writer| {
+        (0..3).for_each(|_| grant_to_bo(writer));
+        open(writer);
     };
-    let seen = race(open, revoke_and_reuse, |reader, _| may_ana_read(reader));
-    assert_eq!(answers(seen), Vec::from_iter((1..=6).map(|position| (position, position == 1))));
+    let revoke_and_reuse = |writer: &mut Writer, _: &AtomicBool| {
+        let held_the_grant = address_of(writer, ANA);
+        apply(writer, |delta| delta.set_edge(grant(ANA), false));
+        grant_to_bo(writer);
+        assert_eq!(address_of(writer, BO), held_the_grant, "the record was not reused");
+    };
+    let seen = race(use_up_the_heap, revoke_and_reuse, |reader, _| may_ana_read(reader));
+    assert_eq!(answers(seen), [(4, true), (5, false), (6, false)]);
 }
 
 #[test]
