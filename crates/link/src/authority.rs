@@ -60,7 +60,7 @@ impl Authority {
         if folder.join(CA_FILE).exists() {
             return Err(AuthorityError::Exists(folder.to_owned()));
         }
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let mut params = params(Vec::new(), "inforce authority", AUTHORITY_LIFETIME)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -92,7 +92,7 @@ impl Authority {
         if matches!(identity, Identity::Node(_)) {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         // One that is there may trust further authorities, as during a change of authority.
         if !read(&folder.join(CA_FILE)).is_ok_and(|trusted| trusted.contains(&self.certificate)) {
@@ -148,6 +148,12 @@ impl Authority {
             ours.then(|| SerialNumber::from_slice(certificate.serial()))
         })
     }
+}
+
+/// Not the library's default, P-384, which costs each handshake milliseconds. A node that comes
+/// back shakes hands with the whole fleet at once.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(

@@ -1,7 +1,7 @@
 //! A connection whose handshake is over.
 //!
-//! It drives rustls itself, because the stock stream reads 4 KiB a system call, cannot finish a
-//! cancelled write, and cannot move to another runtime.
+//! It drives rustls itself, because a timeout must be able to cancel a send without tearing a frame,
+//! and a frame that is sent to a thousand slow peers must not be encrypted ahead for each.
 
 use std::os::fd::AsFd;
 use std::sync::Arc;

@@ -82,12 +82,13 @@ impl Loaded {
     }
 }
 
-/// Only inforce is ever at the other end, so one suite will do, and this is the fastest.
+/// Only inforce is ever at the other end, so one cipher and one key exchange will do: the fastest.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
 fn provider() -> CryptoProvider {
     use rustls::crypto::ring;
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    let kx_groups = vec![ring::kx_group::X25519];
+    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
 
 fn read_all<T: PemObject>(path: &Path) -> Result<Vec<T>, CredentialsError> {
