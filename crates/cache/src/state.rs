@@ -22,7 +22,10 @@ impl State {
         snapshot: impl Read,
     ) -> Result<Self, WriteError> {
         let incarnation = Incarnation(rand::random());
-        let mut writer = Writer::create(place, head.history.origin(), incarnation)?;
+        let mut writer = match Writer::create(place, head.history.origin(), incarnation) {
+            Err(WriteError::NoRoom { .. }) => return Err(inforce_index::no_room_for(snapshot)),
+            created => created?,
+        };
         writer.load(snapshot, head.history.position())?;
         Ok(Self { incarnation, head, writer })
     }

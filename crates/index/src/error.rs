@@ -16,7 +16,7 @@ pub enum WriteError {
     /// The file system that holds the region is too small.
     #[error(
         "shared memory is too small: the cache needs at least {needed_mb} MB, and twice that to \
-         restart without a pause (in a container, raise --shm-size)"
+         restart while workers still map the old copy (in a container, raise --shm-size)"
     )]
     NoRoom {
         /// The size that the region has to reach.

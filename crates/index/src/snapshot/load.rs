@@ -11,10 +11,11 @@ use crate::layout::node::{Entry, Shape};
 use crate::layout::record;
 use crate::layout::tables::{Hash, Hint};
 use crate::region::{Region, no_room};
+use crate::view::IdLimits;
 use crate::write::catalog::Catalog;
 use crate::write::tree::{Levels, Tree};
 use crate::write::{Batch, Garbage, Store};
-use crate::{Id, MAX_NAME_BYTES, Relation, Space, WriteError};
+use crate::{Id, MAX_NAME_BYTES, Relation, WriteError};
 
 /// The words that an id takes in a region but not in a snapshot: two of its record's, and its
 /// share of the two tables.
@@ -27,11 +28,7 @@ pub(crate) fn load(
     input: impl Read,
 ) -> Result<(), WriteError> {
     let mut frames = FrameReader::start(input)?;
-    let mut id_limits = [0; Space::ALL.len()];
-    for limit in &mut id_limits {
-        let word = u32::try_from(frames.word()?).ok();
-        *limit = word.filter(|&limit| limit <= Id::LIMIT).ok_or_else(malformed)?;
-    }
+    let id_limits = read_id_limits(&mut frames)?;
     let mut loader = Loader {
         batch: Batch { region, heap: &mut store.heap, garbage: &mut Garbage::default() },
         frames: &mut frames,
@@ -41,17 +38,40 @@ pub(crate) fn load(
     };
     let loaded = (store.catalogs.iter_mut().zip(id_limits))
         .try_for_each(|(catalog, id_limit)| loader.load_space(catalog, id_limit));
-    let overhead_left = loader.ids_left * OVERHEAD_WORDS_PER_ID;
+    let ids_left = loader.ids_left;
     match loaded {
-        // The operator needs the size of the whole state, not of the part that did fit.
         Err(WriteError::NoRoom { .. }) => {
-            let words = store.heap.words() + frames.finish()? + overhead_left;
-            Err(no_room(words + words / 4))
+            Err(no_room_for_all(store.heap.words() + frames.finish()?, ids_left))
         }
         Err(error) => Err(error),
         Ok(()) if frames.finish()? > 0 => Err(malformed()),
         Ok(()) => Ok(()),
     }
+}
+
+/// Says how much room `snapshot` would take, for when there is none even to start a region in.
+pub fn no_room_for(snapshot: impl Read) -> WriteError {
+    let measure = || {
+        let mut frames = FrameReader::start(snapshot)?;
+        let ids = read_id_limits(&mut frames)?.iter().sum::<u32>() as usize;
+        Ok(no_room_for_all(frames.finish()?, ids))
+    };
+    measure().unwrap_or_else(|error| error)
+}
+
+/// The operator needs the size of the whole state, not of the part that did fit.
+fn no_room_for_all(words: usize, ids_not_loaded: usize) -> WriteError {
+    let words = words + ids_not_loaded * OVERHEAD_WORDS_PER_ID;
+    no_room(words + words / 4)
+}
+
+fn read_id_limits(frames: &mut FrameReader<impl Read>) -> Result<IdLimits, WriteError> {
+    let mut id_limits = IdLimits::default();
+    for limit in &mut id_limits {
+        let word = u32::try_from(frames.word()?).ok();
+        *limit = word.filter(|&limit| limit <= Id::LIMIT).ok_or_else(malformed)?;
+    }
+    Ok(id_limits)
 }
 
 struct Loader<'a, R> {

@@ -21,6 +21,7 @@ use arrayvec::ArrayVec;
 
 use self::frames::FrameWriter;
 pub(crate) use self::load::load;
+pub use self::load::no_room_for;
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::layout::node::Node;
