@@ -1,0 +1,81 @@
+//! Grants that end by themselves, with a leader and without one.
+
+use std::time::Duration;
+
+use inforce_api::{Change, Grant, Timestamp};
+use inforce_fleet::Flow;
+use reqwest::Method;
+
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Cluster, eventually, reader};
+
+/// Long enough for a busy machine to get a few writes in first.
+const LIFETIME: Duration = Duration::from_secs(4);
+
+fn until(time: Timestamp, Grant { subject, action, resource }: Grant) -> Change {
+    Change::Grant { subject, action, resource, expires_at: Some(time) }
+}
+
+async fn overdue_seconds(cluster: &Cluster, node: usize) -> f64 {
+    let metrics = cluster.http(node, Method::GET, "/metrics").send().await.unwrap();
+    let metrics = metrics.text().await.unwrap();
+    let line = metrics.lines().find_map(|it| it.strip_prefix("inforce_expiry_overdue_seconds "));
+    line.unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_grant_ends_at_its_time_unless_it_was_renewed() {
+    let cluster = Cluster::start(1).await;
+    let (mut worker, end) = (cluster.worker(0), Timestamp::now() + LIFETIME);
+    cluster.write(["locum", "renewed", "hired"].map(|name| until(end, reader(name)))).await;
+    cluster
+        .write([until(end + 1_000 * LIFETIME, reader("renewed")), reader("hired").grant()])
+        .await;
+    cluster.write([until(end - 2 * LIFETIME, reader("too-late"))]).await;
+    assert_eq!(worker.check(&reader("too-late")).await, Deny);
+
+    eventually("it expires", async || worker.check(&reader("locum")).await == Deny).await;
+    assert!(Timestamp::now() >= end, "it expired early");
+    assert_eq!(cluster.export().await, ["hired,read,ward/4", "renewed,read,ward/4"]);
+    cluster.inforce("permissions renewed").run().await.ended(0, "read ward/4 until 2");
+}
+
+#[tokio::test]
+async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue() {
+    let cluster =
+        Cluster::start_with(|config| (config.servers, config.proxied_nodes) = (1, true)).await;
+    let (mut worker, locum) = (cluster.worker(0), reader("locum"));
+    cluster.write([until(Timestamp::now() + LIFETIME, locum.clone())]).await;
+    assert_eq!(overdue_seconds(&cluster, 0).await, 0.0);
+
+    // The nodes cannot hear each other, but each still grants leases.
+    cluster.network().set_where(|_, _| true, Flow::Cut);
+    let anywhere = async |seconds| {
+        let overdue = (0..3).map(|node| overdue_seconds(&cluster, node));
+        futures_util::future::join_all(overdue).await.iter().any(|&it| it > seconds)
+    };
+    eventually("it is overdue", async || anywhere(2.0).await).await;
+    assert_eq!(worker.check_patiently(&locum).await, Allow);
+
+    cluster.network().heal();
+    eventually("it expires", async || worker.check(&locum).await == Deny).await;
+    eventually("nothing is overdue", async || !anywhere(0.0).await).await;
+}
+
+#[tokio::test]
+async fn an_expiry_outlives_compaction_and_the_restart_of_every_node() {
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.node_args = vec!["--snapshot-every".into(), "10".into()];
+    })
+    .await;
+    cluster.write([until(Timestamp::now() + LIFETIME, reader("locum"))]).await;
+    for filler in 0..50 {
+        cluster.write([reader(filler).grant()]).await;
+    }
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    let mut worker = cluster.worker(0);
+    eventually("it expires", async || worker.check(&reader("locum")).await == Deny).await;
+    assert_eq!(cluster.export().await.len(), 50);
+}
