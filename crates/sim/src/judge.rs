@@ -131,9 +131,10 @@ impl Judge {
 }
 
 /// Promise 2: `server` answers from `state`, in a check that began once `required` was acknowledged.
+/// A check may be paused for so long that the cluster is restored before it reads the state.
 pub(crate) fn fresh(server: ServerId, state: &Entry, required: &Entry) -> Verdict {
     require!(
-        state.reflects(required),
+        state.reflects(required) || state.supersedes(required),
         Stale,
         "{server} answers from {}, which lacks the acknowledged change at {}",
         state.position(),

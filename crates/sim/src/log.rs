@@ -34,6 +34,11 @@ impl Entry {
     pub(crate) fn reflects(&self, other: &Self) -> bool {
         self.position() >= other.position() && self.after_restore >= other.after_restore
     }
+
+    /// Whether it was written after a restore, which has undone `other` on purpose if not kept it.
+    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+        self.after_restore && !other.after_restore
+    }
 }
 
 /// The committed entries, from the empty state at position zero.
