@@ -3,6 +3,7 @@
 mod shell;
 mod test;
 mod tidy;
+mod weaken;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -18,6 +19,8 @@ enum Chore {
     Test(test::Args),
     /// Check only the house rules
     Tidy,
+    /// Break the protocol in each of the known ways, and demand that a test fails for each
+    Weaken(weaken::Args),
 }
 
 fn main() -> ExitCode {
@@ -31,5 +34,6 @@ fn run(chore: Chore) -> Result<()> {
     match chore {
         Chore::Test(args) => test::run(&args),
         Chore::Tidy => tidy::run(),
+        Chore::Weaken(args) => weaken::run(&args),
     }
 }
