@@ -12,6 +12,8 @@ use crate::history::{Bystander, Event, Fault, Moment, Reach, Server, Span, Stage
 pub const CONVALESCENCE: Duration = Duration::from_secs(5);
 /// With a leader, an expiry commits within this time.
 const EXPIRY_BOUND: Duration = Duration::from_secs(1);
+/// Shorter stalls count all the same, but are too many to list.
+const NOTABLE_STALL: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(crate) struct Conditions<'a> {
@@ -88,6 +90,19 @@ impl<'a> Conditions<'a> {
                 None => span.to = span.to + STEP,
             }
         }
+    }
+
+    pub(crate) fn describe(&self, span: Span) -> Vec<String> {
+        let faults = self.faults.iter().filter(|fault| fault.span.meets(span));
+        let faults =
+            faults.map(|it| (it.span, format!("{}: {:?}, held {}", it.kind, it.reach, it.held)));
+        let stalls = self.stalls.iter().flat_map(|(who, stalls)| {
+            let long = stalls.meeting(span).iter().filter(|it| it.length() >= NOTABLE_STALL);
+            long.map(move |&stall| (stall, format!("{who:?} stalled")))
+        });
+        let mut all: Vec<_> = faults.chain(stalls).collect();
+        all.sort_by_key(|(span, _)| span.from);
+        all.into_iter().map(|(span, what)| format!("{span}  {what}")).collect()
     }
 
     fn cores(&self) -> impl Iterator<Item = &Spans> {

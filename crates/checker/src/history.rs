@@ -88,6 +88,8 @@ pub enum Event {
     Stall(Bystander, Span),
     /// A member died unbidden, or did not come back by itself.
     Casualty(Moment, String),
+    /// The administrator asked a node what is allowed.
+    Inquiry(Inquiry),
 }
 
 /// The setting of a run on one machine.
@@ -164,6 +166,21 @@ pub struct Export {
     pub grants: Vec<(Ward, Triple)>,
     /// Its rows that belong to no ward.
     pub strangers: Vec<String>,
+}
+
+/// A node's word on which of some checks are allowed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The highest position acknowledged before it was asked for.
+    pub told: Position,
+    /// The position that the reply names.
+    pub position: Position,
+    /// The ward that it was about.
+    pub ward: Ward,
+    /// The checks that it was about.
+    pub asked: Vec<Triple>,
+    /// Those that the reply allows. A row that is no check of this ward is none.
+    pub allowed: Vec<Option<Triple>>,
 }
 
 /// One injury and its end.

@@ -23,7 +23,7 @@ use std::{io, num::NonZero, path::Path, thread};
 
 pub use conditions::CONVALESCENCE;
 use conditions::Conditions;
-use history::{Event, Handle, Round};
+use history::{Event, Handle, Moment, Round, Span};
 pub use report::{Count, Report, Rule};
 use requests::Requests;
 use timeline::Timeline;
@@ -57,12 +57,18 @@ impl<'a> Checker<'a> {
         handles.into_iter().for_each(|handle| report.absorb(handle));
         rules::writes::judge(self, &mut report);
         rules::exports::judge(self, &mut report);
+        rules::inquiries::judge(self, &mut report);
         rules::waits::judge(self, &mut report);
         rules::evidence::judge(self, &mut report);
         report
     }
 
-    /// One line for each request that touched a ward, for whoever looks into a breach.
+    /// The faults and the stalls of the seconds before a moment, for whoever looks into a breach.
+    pub fn circumstances(&self, moment: Moment) -> Vec<String> {
+        self.conditions.describe(Span { from: moment.less(2 * CONVALESCENCE), to: moment })
+    }
+
+    /// One line for each request that touched a ward, in the order of the log.
     pub fn chronicle(&self, ward: Ward) -> Vec<String> {
         let mut lines: Vec<_> =
             self.requests.stories.iter().filter_map(|story| story.line(ward)).collect();

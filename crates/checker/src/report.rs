@@ -38,6 +38,8 @@ pub enum Rule {
     Precondition,
     /// An export is every grant at one position, no older than the last acknowledgement.
     Export,
+    /// What a node lists or explains is what a check at that position answers, and is fresh.
+    Inquiry,
     /// Writes go on without a minority, and everything comes back by itself.
     Progress,
     /// The run put the other rules to the test.
@@ -69,6 +71,7 @@ pub enum Count {
     PreconditionsHeld,
     PreconditionsFailed,
     Exports,
+    Inquiries,
     WaitsTimed,
     WaitsTimedInSilence,
 }
@@ -97,6 +100,7 @@ impl Count {
             Self::PreconditionsHeld => "preconditions that held",
             Self::PreconditionsFailed => "preconditions that failed",
             Self::Exports => "exports compared",
+            Self::Inquiries => "lists and explanations compared",
             Self::WaitsTimed => "waits held against the bound",
             Self::WaitsTimedInSilence => "  while a cache was unreachable",
         }

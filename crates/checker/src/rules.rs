@@ -3,5 +3,6 @@
 pub(crate) mod checks;
 pub(crate) mod evidence;
 pub(crate) mod exports;
+pub(crate) mod inquiries;
 pub(crate) mod waits;
 pub(crate) mod writes;

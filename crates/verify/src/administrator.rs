@@ -1,5 +1,7 @@
 //! The administrator: sends requests at a steady rate to any node, and records every attempt.
 
+mod reads;
+
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -7,11 +9,11 @@ use std::{
 
 use futures_util::future::join_all;
 use inforce_api::{
-    GrantsReader, ProblemKind, WriteReply, WriteRequest,
+    ProblemKind, WriteReply, WriteRequest,
     client::{Client, Error},
 };
 use inforce_checker::{
-    history::{Attempt, Event, Export, Moment, Outcome, Request},
+    history::{Attempt, Event, Moment, Outcome, Request},
     ward::{Op, TRIPLES, Triple, Ward},
 };
 use parking_lot::Mutex;
@@ -109,6 +111,8 @@ impl Administrator {
                     errands.spawn(self.clone().pursue(request));
                     if random_ratio(1, 10) {
                         errands.spawn(self.clone().repeat());
+                        let this = self.clone();
+                        errands.spawn(async move { drop(this.inquire().await) });
                     }
                 }
                 _ = bursts.tick(), if room => {
@@ -201,26 +205,6 @@ impl Administrator {
         let attempt = Attempt { request: letter.id, altered, told, span, outcome: outcome.clone() };
         self.scribe.record(&Event::Attempt(attempt));
         outcome
-    }
-
-    /// An export may fail. Only one that says it is whole is judged.
-    async fn export(&self) -> anyhow::Result<()> {
-        let told = self.herald.latest().told();
-        let mut download = self.any_node().export().await?;
-        let mut csv = Vec::new();
-        while let Some(chunk) = download.chunk().await? {
-            csv.extend(chunk);
-        }
-        let position = download.position.0;
-        let mut export = Export { told, position, grants: Vec::new(), strangers: Vec::new() };
-        for row in GrantsReader::new(csv.as_slice())? {
-            match row.as_ref().ok().and_then(names::recognise) {
-                Some(grant) => export.grants.push(grant),
-                None => export.strangers.push(format!("{row:?}")),
-            }
-        }
-        self.scribe.record(&Event::Export(export));
-        Ok(())
     }
 
     fn any_node(&self) -> Client {

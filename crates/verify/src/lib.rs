@@ -9,6 +9,7 @@ mod apart;
 mod bystanders;
 mod caller;
 mod clock;
+mod judge;
 mod names;
 mod notice;
 mod probe;
@@ -18,13 +19,9 @@ mod stage;
 mod trial;
 mod workload;
 
-use std::{
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use inforce_checker::{Checker, record::read_events, ward::Ward};
+use anyhow::Result;
 use inforce_protocol::LeaseLength;
 use tokio::runtime::{Builder, Runtime};
 
@@ -47,33 +44,18 @@ enum Part {
     /// Check as one worker does, and record the answers, until the administrator is done
     Probe(probe::Args),
     /// Hold all records below a folder against each promise
-    Judge {
-        /// The folder
-        records: PathBuf,
-        /// List the requests that touched this ward instead, to look into a breach
-        #[arg(long)]
-        ward: Option<u32>,
-    },
+    Judge(judge::Args),
 }
 
 /// Runs the command. It fails if a promise was broken, and also if the run proved nothing.
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.part {
         None => return trial::run(&args.trial),
-        Some(Part::Judge { records, ward: None }) => return judge(&records),
-        Some(Part::Judge { records, ward: Some(ward) }) => {
-            println!("{}", Checker::new(&read_events(&records)?).chronicle(Ward(ward)).join("\n"));
-        }
+        Some(Part::Judge(args)) => return judge::run(&args),
         Some(Part::Administer(args)) => runtime()?.block_on(apart::administer(args))?,
         Some(Part::Probe(args)) => probe::run(&args)?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn judge(records: &Path) -> Result<ExitCode> {
-    let report = inforce_checker::judge(records).context("cannot read the records")?;
-    println!("{report}");
-    Ok(if report.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn runtime() -> Result<Runtime> {

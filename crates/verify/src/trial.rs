@@ -71,7 +71,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     println!("seed {seed}, logs and records in {}", dir.display());
 
     crate::runtime()?.block_on(perform(args, seed, &dir))?;
-    let verdict = crate::judge(&dir.join("records"))?;
+    let verdict = crate::judge::verdict(&dir.join("records"))?;
     if verdict == ExitCode::SUCCESS && args.dir.is_none() {
         fs::remove_dir_all(dir)?;
     }

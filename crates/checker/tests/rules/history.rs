@@ -36,6 +36,9 @@ impl History {
         history.write(10, span(90, 100), vec![grant(CHART)]);
         history.check(0, 110, 10, Reply::Allow(0));
         history.export(10, 10, &[CHART]);
+        let (asked, allowed) = (vec![CHART], vec![Some(CHART)]);
+        let inquiry = Inquiry { told: 10, position: 10, ward: WARD, asked, allowed };
+        history.events.push(Event::Inquiry(inquiry));
         history.write(REVOCATION, span(190, 200), vec![Op::Revoke { grant: CHART }]);
         history.check(0, 195, 10, Reply::Deny(10));
         history.fault(Reach::Silenced(vec![1]), span(1000, 3000));

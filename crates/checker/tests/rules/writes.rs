@@ -94,6 +94,22 @@ fn an_export_must_be_whole_exact_and_fresh() {
 }
 
 #[test]
+fn a_list_must_be_whole_exact_and_fresh() {
+    for (told, position, allowed, broken) in [
+        (10, 10, vec![Some(CHART)], &[][..]),
+        (10, 10, vec![], &[Rule::Inquiry]),
+        (20, 20, vec![Some(CHART)], &[Rule::Inquiry]),
+        (20, 10, vec![Some(CHART)], &[Rule::Inquiry]),
+        (10, 10, vec![Some(CHART), None], &[Rule::Inquiry]),
+    ] {
+        let mut history = History::sound();
+        let inquiry = Inquiry { told, position, ward: WARD, asked: vec![CHART], allowed };
+        history.events.push(Event::Inquiry(inquiry));
+        history.breaks(broken);
+    }
+}
+
+#[test]
 fn a_silent_cache_may_cost_one_lease_plus_what_the_machine_stalled() {
     let mut history = History::sound();
     history.write(40, span(1600, 2400), vec![]);
