@@ -4,6 +4,7 @@
 
 mod agents;
 mod bad_input;
+mod bench;
 mod certificates;
 mod diagnosis;
 mod disks;

@@ -1,0 +1,83 @@
+//! The benchmark, on tiny fleets. These tests are about what it sees, never about speed.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use inforce_fleet::Port;
+use serde_json::Value;
+
+use crate::harness::{BINARY, Cluster, inforce, turn};
+
+const TINY: &str = "--servers 2 --workers 2 --grants 2000 --seconds 2 --seed 1 --lease 1s";
+
+fn assert_all_verified(report: &Value, scenarios: usize) {
+    let all = report["scenarios"].as_array().unwrap();
+    assert_eq!(all.len(), scenarios);
+    for figures in all {
+        assert!(figures["writes"].as_u64() > Some(0), "{figures}");
+        assert!(figures["checks"]["answered"].as_u64() > Some(0), "{figures}");
+        for count in ["stale", "wrong", "unverified"] {
+            assert_eq!(figures["violations"][count], 0, "{figures}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn it_plays_scenarios_draws_them_and_leaves_nothing_behind() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    fs::create_dir(dir.path().join("scratch")).unwrap();
+    let line = format!("bench floor storm burst restart-empty {TINY} --json");
+    let bench = inforce(&format!("{line} --out out --scratch scratch")).within(dir.path());
+    let report = bench.run().await.json();
+
+    assert_all_verified(&report, 4);
+    assert_eq!(report["scenarios"][2]["bursts"][0]["revocations"], 1_600);
+    let plot = fs::read_to_string(dir.path().join("out/4-restart-empty.svg")).unwrap();
+    assert!(plot.contains("restarted"));
+    assert_eq!(fs::read_dir(dir.path().join("scratch")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn the_answers_of_killed_private_caches_are_verified_too() {
+    let _turn = turn().await;
+    let bench = inforce(&format!("bench restart-killed --shape private {TINY} --json"));
+    assert_all_verified(&bench.run().await.json(), 1);
+}
+
+#[tokio::test]
+async fn it_fails_on_a_build_that_answers_wrongly() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    // Its workers expect other grants than the cluster was given.
+    let script = format!("#!/bin/sh\nexec {BINARY} $(echo \"$@\" | sed s/--seed=1/--seed=2/)\n");
+    let faulty = dir.path().join("faulty");
+    fs::write(&faulty, script).unwrap();
+    fs::set_permissions(&faulty, fs::Permissions::from_mode(0o755)).unwrap();
+
+    let ran = inforce(&format!("bench steady {TINY} --json --binary")).arg(faulty).run().await;
+    assert_eq!(ran.code, Some(1), "{ran:#?}");
+    let report: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert!(report["scenarios"][0]["violations"]["wrong"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn its_parts_run_apart_and_merge_into_one_report() {
+    let (cluster, port) = (Cluster::start(0).await, Port::any().unwrap());
+    let (run, address) = (format!("storm burst {TINY}"), port.address());
+    let nodes: String = cluster.node_addresses().iter().map(|it| format!(" --node {it}")).collect();
+    let urls: String = cluster.nodes().iter().map(|it| format!(" --url {}", it.url)).collect();
+    let servers = |number| {
+        let share = format!("--machines 2 --machine {number} --results {number}.json");
+        cluster
+            .inforce(&format!("bench servers {run} {share} --load {address} --authority ca{nodes}"))
+    };
+    let load =
+        format!("bench load {run} --listen {address} --token-file token --results load.json");
+    let load = cluster.inforce(&format!("{load}{urls}"));
+    for part in <[_; 3]>::from(tokio::join!(load.run(), servers(0).run(), servers(1).run())) {
+        part.succeeded();
+    }
+
+    cluster.inforce("bench merge load.json 0.json").run().await.ended(1, "do not make up");
+    let merged = cluster.inforce("bench merge load.json 0.json 1.json --json").run().await;
+    assert_all_verified(&merged.json(), 2);
+}
