@@ -6,7 +6,6 @@
 
 mod changes;
 mod checks;
-mod flat;
 mod floor;
 mod hospital;
 mod memory;
@@ -64,7 +63,6 @@ pub fn run(args: &Args, mut show: impl FnMut(&Row)) -> Result<Vec<Row>> {
     let mut report = Report::new(&mut show);
     let mut server = Server::import(hospital, &mut report)?;
     server.restart(&args.scratch, &mut report)?;
-    flat::measure(hospital, &mut report)?;
     let keys = Floor::keys(hospital);
     let mut floor = Floor::new(&keys);
     checks::at_rest(&server, &floor, &mut report)?;

@@ -78,7 +78,7 @@ impl Traffic {
         Ok(())
     }
 
-    pub(crate) fn page(&mut self) -> Vec<(Case, [String; 3])> {
+    fn page(&mut self) -> Vec<(Case, [String; 3])> {
         let hospital = self.hospital;
         (0..PAGE).map(|_| self.case()).map(|case| (case, hospital.names(case.numbers))).collect()
     }
