@@ -1,0 +1,74 @@
+# Simulating the production protocol
+
+## The problem
+
+The design study that preceded the project checked a model of the lease rules exhaustively. That says
+nothing about the code, and the model left out clock drift, restored histories and all of the policy:
+choosing a feeder, fencing out slow caches, reloading. Real processes cover those, but a few hundred
+faults in a run of minutes will not hit a race that needs three of them within a millisecond.
+
+So `crates/sim` runs the product's own `Grantor`, `Collector`, `Window`, `Rosters`, `History` and `Follower`
+from one seed. A seed is about 12 simulated seconds and 13,000 steps, and takes about 10 ms. Every
+figure here was measured on a machine that was busy with other work. The counts are in
+[docs/guarantees.md](../docs/guarantees.md).
+
+## Decisions
+
+**Consensus is given.** The log is one committed list, which each node learns as late as the seed likes,
+and a node starts from any snapshot that anyone ever saved. That allows more than Raft would: entries
+commit even while every node is down. Running the real Raft would have needed a simulated async runtime,
+and would have shown fewer orders of events to the leases, not more. The price is that the simulation
+says almost nothing about durability.
+
+**The judge does not wait for a check.** A stale answer needs a worker to look during a window that may
+be microseconds long. So after every step the judge asks of every region, abandoned ones included, whether
+a check that began now would be stale. It also collects each vouch the instant that it is made, so it
+counts a write as acknowledged sooner than any node could. And whenever a deadline is published it must be
+backed, in true time, by leases that a majority really granted. That last rule fires before any write is
+involved: a drift allowance one part in a hundred too small fails the very first seed.
+
+**Rates come from the seed.** Each run leaves about half of the kinds of fault out and makes a quarter of
+them four times as common. A cluster that suffers everything at once acknowledges little, and a write that is
+never acknowledged cannot be missed.
+
+**Two kinds of state.** Nine seeds in ten carry one word of bits, which is enough to show a change skipped
+or undone. The tenth runs the real ledger, deltas, snapshots and index, with every op, on a hospital of 15
+names, whose ids are reused all the time. After each range, all 120 possible checks are compared with a plain model.
+
+**Weakenings are edits to a copy.** Conditional compilation would have put 25 wrong branches into the
+files that most need to be read, one flag away from a release. Patch files break whenever a nearby line
+changes. A find-and-replace that ignores white space breaks only when its own line does, and a test
+says so at once. Those in the protocol must be caught by the simulation itself, although a script or a
+twin catches many of them too: the point is to measure the simulation.
+
+## What it found
+
+No stale answer. It found four ways to be stuck or slow, all in the policy that the model had left out, and
+all within the first 8,000 seeds. They are in [bugs-found.md](bugs-found.md). The fourth was hidden by the third: a
+cache that reloaded shed its probation, and so was back in time. Mending that exposed the slow feeder change.
+
+## What was wrong with the tests
+
+- The first model never closed a feed link. Caches went on being fed by nodes that they had left, never
+  noticed that their chosen feeder was dead, and failed to recover.
+- The 2 s bound was judged on a node that had just woken from a pause, one step before its overdue timer.
+- The lagging feeder's drill started its clock when the node stalled, not at the first write that the node
+  missed. It now makes that write itself, with the same limit.
+- Three seeds in about 46,000 reported a stale answer. In each, a worker was paused inside a check for so
+  long that the cluster was restored to before the change that the check had to reflect. It then answered,
+  rightly, from the new history. The judge now excuses exactly that.
+- "A grant not atomic with vouching" survived at first. The edit recorded the lease just after the next call to
+  vouch, which always comes at the same instant and so has nothing new to say. The edit was harmless, not
+  the simulation blind. With the record put off until the next survey, seed 3 fails.
+
+## Limits
+
+- The drivers in `crates/node` and `crates/cache` are modelled, not run, and so are a check's three
+  steps. Their mistakes are for loom, the cluster tests and `inforce verify`.
+- At most 5 caches and 7 nodes. Nothing here says how the pace behaves in a fleet of 1,200.
+- The hardest weakening to catch is a roster change reported before the deadline is lowered, which failed at
+  seed 1,161. The next failed at seed 101, and most fail before seed 10. A script covers it as well.
+- A cache judges its feeder by lease replies that are in before the next round. If every round trip takes more
+  than a quarter of a lease it judges nothing, and keeps a dead feed link until TCP gives up on it.
+- Conduct passes to a successor only from a cache that leaves while fenced out. An agent that crashes
+  again and again costs a write up to one lease each time.
