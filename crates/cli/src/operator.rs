@@ -1,9 +1,13 @@
 //! The flags of commands for nodes that have no cluster behind them, and so go by certificate.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use inforce_link::{Credentials, Dialer, NodeAddress};
+use inforce_log::OperateError;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// How to reach the nodes' own ports.
 #[derive(clap::Args)]
@@ -18,10 +22,26 @@ pub(crate) struct Operator {
     /// Dial a node at another address than its own.
     #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
     routes: Vec<NodeAddress>,
+    /// How long to wait for nodes that are still starting.
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
 }
 
 impl Operator {
-    pub(crate) fn dialer(&self) -> Result<Dialer> {
-        Ok(Dialer::new(Credentials::load(&self.tls)?, self.routes.clone()))
+    /// Gives a command to the nodes, again and again while one that it needs does not answer.
+    pub(crate) async fn command<T>(
+        &self,
+        give: impl AsyncFn(&Dialer, &[NodeAddress]) -> Result<T, OperateError>,
+    ) -> Result<T> {
+        let dialer = Dialer::new(Credentials::load(&self.tls)?, self.routes.clone());
+        let started = Instant::now();
+        loop {
+            match give(&dialer, &self.peers).await {
+                Err(OperateError::Unreachable { .. }) if started.elapsed() < self.timeout => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 }

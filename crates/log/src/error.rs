@@ -19,6 +19,17 @@ pub enum ProposeError {
     Unknown,
 }
 
+/// Why no backup was taken.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum BackupError {
+    /// Without a leader, nobody knows what a backup must include.
+    #[error(transparent)]
+    Unanswered(#[from] ProposeError),
+    /// This node's log has failed.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
 /// A change of members or of leader that was not confirmed. Asking again is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ChangeError {
@@ -33,7 +44,7 @@ pub enum ChangeError {
     Refused(String),
 }
 
-/// Why [`init`](crate::init) or [`excuse`](crate::excuse) did nothing.
+/// Why [`init`](crate::init), [`restore`](crate::restore) or [`excuse`](crate::excuse) did nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OperateError {
     /// A node did not answer. It may still be starting.
@@ -47,6 +58,12 @@ pub enum OperateError {
     /// D3.
     #[error("{0} has a log already, so a cluster exists; to grow it, add a node instead")]
     NotEmpty(NodeName),
+    /// A node of the cluster that was backed up may still be granting leases.
+    #[error("{0} of the old cluster is still running with its log; stop every old node first")]
+    StillRunning(NodeName),
+    /// A disk failed, for this reason.
+    #[error("{0}")]
+    Failed(String),
     /// The list of nodes is empty, or has one name twice.
     #[error("name every node once")]
     BadMembers,

@@ -8,6 +8,7 @@
 //! A [`Log`] has three threads, so that none of its callers and none of its slow work can delay a
 //! heartbeat. One runs Raft and the links, one writes to the disk, and one runs the machine.
 
+mod backup;
 mod config;
 mod disk;
 mod engine;
@@ -22,10 +23,11 @@ mod repair;
 mod status;
 mod types;
 
+pub use backup::{Backup, restore};
 pub use config::{Config, MAX_COMMAND_BYTES};
-pub use error::{ChangeError, OperateError, ProposeError, Stopped};
+pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
 pub use log::Log;
-pub use machine::{Body, Committed, Machine, Stamp, WriteSnapshot};
+pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
 pub use operate::{excuse, init};
 pub use order::Change;
 pub use status::{Members, Phase, Status};

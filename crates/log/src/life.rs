@@ -39,6 +39,8 @@ pub(crate) struct Life {
     pub(crate) installing: tokio::sync::Mutex<()>,
     /// Held while this node, as leader, changes the members.
     pub(crate) changing: Arc<tokio::sync::Mutex<()>>,
+    /// Held from seeing that every log is empty until this one no longer is (D3).
+    pub(crate) founding: tokio::sync::Mutex<()>,
     phase: Mutex<Phase>,
 }
 
@@ -59,6 +61,7 @@ impl Life {
             excused: Mutex::default(),
             installing: tokio::sync::Mutex::default(),
             changing: Arc::default(),
+            founding: tokio::sync::Mutex::default(),
             phase: Mutex::default(),
         })
     }

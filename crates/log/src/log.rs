@@ -11,7 +11,9 @@ use tokio::sync::watch;
 use crate::life::Life;
 use crate::order::{Done, Order};
 use crate::types::position;
-use crate::{Change, ChangeError, Config, Machine, ProposeError, Status, Stopped, net};
+use crate::{
+    Backup, BackupError, Change, ChangeError, Config, Machine, ProposeError, Status, Stopped, net,
+};
 
 /// A barrier changes nothing, so one that was lost with its leader is simply sent again.
 const BARRIER_ATTEMPTS: usize = 3;
@@ -100,6 +102,11 @@ impl Log {
     /// Returns once another node than `from` leads, moving the leadership if need be.
     pub async fn hand_over_leadership(&self, from: NodeName) -> Result<(), ChangeError> {
         self.0.life.route(Order::HandOver(from)).await.map(drop)
+    }
+
+    /// The state with every entry that had committed before the call. Writes go on meanwhile.
+    pub async fn backup(&self) -> Result<Backup, BackupError> {
+        Ok(self.0.life.backup(self.barrier().await?).await?)
     }
 
     /// This node's view of the log. Cheap.

@@ -21,7 +21,16 @@ pub trait Machine: Send + 'static {
     fn snapshot(&mut self) -> WriteSnapshot;
 
     /// Replaces the state with a later one, which a snapshot wrote. Its checksum has been verified.
-    fn restore(&mut self, from: &mut dyn Read) -> io::Result<()>;
+    fn restore(&mut self, from: &mut dyn Read, founding: Option<Founding>) -> io::Result<()>;
+}
+
+/// Says that a snapshot is another cluster's backup, from which this cluster was founded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Founding {
+    /// Random, and the same on every node.
+    pub id: u64,
+    /// The members, all voters, that take the place of those in the backup.
+    pub nodes: Vec<NodeAddress>,
 }
 
 /// An entry that a majority holds on disk.

@@ -9,7 +9,7 @@ use openraft::EntryPayload;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use crate::disk::Edit;
+use crate::disk::{Disk, Edit};
 use crate::life::Life;
 use crate::net::{Line, Reply, Request};
 use crate::repair::Report;
@@ -22,11 +22,18 @@ const FIRST_LEADER_POLL: Duration = Duration::from_millis(20);
 
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
 pub async fn init(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
-    // Always the same founder, so that of two commands at once the second is refused.
-    let founder = members.iter().min().filter(|_| addresses(members).len() == members.len());
-    let founder = founder.ok_or(OperateError::BadMembers)?;
-    command(&line(dialer, founder), Request::Found(addresses(members))).await?;
+    command(&line(dialer, founder(members)?), Request::Found(addresses(members))).await?;
+    await_first_leader(dialer, members).await;
+    Ok(())
+}
 
+/// Always the same one, so that of two commands at once the second is refused.
+pub(crate) fn founder(members: &[NodeAddress]) -> Result<&NodeAddress, OperateError> {
+    let founder = members.iter().min().filter(|_| addresses(members).len() == members.len());
+    founder.ok_or(OperateError::BadMembers)
+}
+
+pub(crate) async fn await_first_leader(dialer: &Dialer, members: &[NodeAddress]) {
     let lines: Vec<_> = members.iter().map(|member| line(dialer, member)).collect();
     let deadline = Instant::now() + FIRST_LEADER_PATIENCE;
     while Instant::now() < deadline {
@@ -36,7 +43,6 @@ pub async fn init(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), Operat
         }
         sleep(FIRST_LEADER_POLL).await;
     }
-    Ok(())
 }
 
 /// Tells those of `nodes` that wait for `member` to go on without it (D4), and names them.
@@ -65,11 +71,11 @@ pub async fn excuse(
     Err(most_telling.unwrap_or(OperateError::BadMembers))
 }
 
-fn line(dialer: &Dialer, node: &NodeAddress) -> Line {
+pub(crate) fn line(dialer: &Dialer, node: &NodeAddress) -> Line {
     Line::new(&Handle::current(), dialer.clone(), node.clone(), Purpose::Operate)
 }
 
-async fn command(line: &Line, request: Request) -> Result<(), OperateError> {
+pub(crate) async fn command(line: &Line, request: Request) -> Result<(), OperateError> {
     match line.call(request).await {
         Ok(Reply::Operated(outcome)) => outcome,
         Ok(_) => Err(starting(line.peer().name)),
@@ -77,7 +83,7 @@ async fn command(line: &Line, request: Request) -> Result<(), OperateError> {
     }
 }
 
-async fn report(line: &Line) -> Result<Report, OperateError> {
+pub(crate) async fn report(line: &Line) -> Result<Report, OperateError> {
     match line.call(Request::Report).await {
         Ok(Reply::Report(report)) => Ok(report),
         Ok(_) => Err(starting(line.peer().name)),
@@ -89,29 +95,38 @@ fn starting(node: NodeName) -> OperateError {
     unreachable(node, "it is still reading its disk")
 }
 
-fn unreachable(node: NodeName, reason: impl ToString) -> OperateError {
+pub(crate) fn unreachable(node: NodeName, reason: impl ToString) -> OperateError {
     OperateError::Unreachable { node, reason: reason.to_string() }
 }
 
 impl Life {
     /// D3. Writes the log's first entry here; the others then get it by their ordinary repair.
     pub(crate) async fn found(&self, members: Addresses) -> Result<(), OperateError> {
+        let _turn = self.founding.lock().await;
+        let disk = self.disk_to_found_on(&members).await?;
+        let payload = EntryPayload::Membership(Membership::from(members));
+        disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
+        disk.sync().await.map_err(|error| OperateError::Failed(error.to_string()))
+    }
+
+    /// This node's disk, if it is one of `members` and all their logs are empty (D3).
+    pub(crate) async fn disk_to_found_on(&self, members: &Addresses) -> Result<Disk, OperateError> {
         if !members.contains_key(&self.name) {
             return Err(OperateError::BadMembers);
         }
-        let disk = self.disk().ok_or_else(|| starting(self.name))?;
-        let is_empty = || disk.contents().last().is_none();
-        is_empty().then_some(()).ok_or(OperateError::NotEmpty(self.name))?;
+        let empty_disk = || match self.disk() {
+            Some(disk) if disk.contents().last().is_none() => Ok(disk),
+            Some(_) => Err(OperateError::NotEmpty(self.name)),
+            None => Err(starting(self.name)),
+        };
+        empty_disk()?;
         for member in members.iter().filter(|(name, _)| **name != self.name) {
             if report(&self.line(node_address(member))).await?.last.is_some() {
                 return Err(OperateError::NotEmpty(*member.0));
             }
         }
-        // Again, with no wait before the write: another command may have come first.
-        is_empty().then_some(()).ok_or(OperateError::NotEmpty(self.name))?;
-        let payload = EntryPayload::Membership(Membership::from(members));
-        disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
-        disk.sync().await.map_err(|error| unreachable(self.name, error))
+        // The repair may have found a cluster meanwhile.
+        empty_disk()
     }
 
     /// D4.

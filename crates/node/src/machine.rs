@@ -7,8 +7,8 @@ use bytes::Bytes;
 use inforce_audit::{Event, Scribe, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin};
-use inforce_log::{Body, Committed, WriteSnapshot};
-use inforce_protocol::{Author, Head, Membership, Position, Roster, Rosters};
+use inforce_log::{Body, Committed, Founding, WriteSnapshot};
+use inforce_protocol::{Author, Head, History, Membership, Origin, Position, Roster, Rosters};
 use inforce_rights::Register;
 use parking_lot::{Mutex, RwLock};
 
@@ -79,7 +79,7 @@ impl inforce_log::Machine for Machine {
         })
     }
 
-    fn restore(&mut self, from: &mut dyn Read) -> io::Result<()> {
+    fn restore(&mut self, from: &mut dyn Read, founding: Option<Founding>) -> io::Result<()> {
         let mut from = BufReader::new(from);
         let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
         let trail = Trail::read(&mut from)?;
@@ -89,6 +89,9 @@ impl inforce_log::Machine for Machine {
 
         let mut state = self.state.lock();
         *state = State { ledger, head, rosters, register };
+        if let Some(founding) = founding {
+            state.begin_anew(founding);
+        }
         *self.register.write() = (state.ledger.position(), state.register.clone());
         self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
@@ -107,6 +110,15 @@ impl State {
     /// The grants as they are now, to be read at leisure, and what they are the state of.
     pub(crate) fn pin(&self) -> (Head, Pin) {
         (self.head.clone(), self.ledger.pin())
+    }
+
+    /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
+    fn begin_anew(&mut self, Founding { id, nodes }: Founding) {
+        let history = History::restored(Origin(id), self.head.history.position());
+        let roster = Roster(nodes.iter().map(|node| node.name).collect());
+        self.rosters = Rosters::default();
+        self.rosters.change(history.position(), roster.clone());
+        self.head = Head { history, membership: Arc::new(Membership { nodes, roster }) };
     }
 
     /// Applies one entry, adds to the `consequences`, and returns the reply.

@@ -101,6 +101,13 @@ impl Default for History {
 }
 
 impl History {
+    /// The history of a cluster that was founded from a backup taken at `position`. It shares
+    /// nothing with the old one, so every cache of the old one leaves and loads again.
+    pub fn restored(origin: Origin, position: Position) -> Self {
+        let backup = Era { start: Position::ZERO.next(), hash: origin.0 };
+        Self { origin: Some(origin), eras: Arc::new([Era::default(), backup]), position }
+    }
+
     /// The last position applied.
     pub fn position(&self) -> Position {
         self.position

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::{Client, Error, send};
 use crate::{POSITION_HEADER, Problem, ProblemKind, Status};
 
-/// Every grant at one position, arriving as CSV.
+/// A file that is arriving: the grants, or a backup, at one position.
 pub struct Export {
     /// The position.
     pub position: Position,
@@ -32,6 +32,12 @@ impl Client {
     /// Starts to download every grant.
     pub async fn export(&self) -> Result<Export, Error> {
         let (position, body) = self.stream("/v1/export", &()).await?;
+        Ok(Export { position, body })
+    }
+
+    /// Starts to download a backup.
+    pub async fn backup(&self) -> Result<Export, Error> {
+        let (position, body) = self.stream("/v1/backup", &()).await?;
         Ok(Export { position, body })
     }
 

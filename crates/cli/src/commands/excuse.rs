@@ -24,7 +24,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(Args { member, operator }: Args, output: Output) -> Result<()> {
-    let released = inforce_log::excuse(&operator.dialer()?, &operator.peers, member).await?;
+    let released = operator
+        .command(async |dialer, nodes| inforce_log::excuse(dialer, nodes, member).await)
+        .await?;
     let names: Vec<&str> = released.iter().map(NodeName::as_str).collect();
     let text = format!(
         "{} will go on without {member}. Replace it with `inforce roster replace`.",

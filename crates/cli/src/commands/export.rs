@@ -1,5 +1,6 @@
 //! `inforce export`: every grant at one position.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -27,19 +28,30 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut export = args.connection.client()?.export().await?;
     let Some(path) = args.out else { return copy(&mut export, &mut io::stdout()).await };
-    let cannot_write = || format!("cannot write {}", path.display());
-    let folder = path.parent().unwrap_or(Path::new("."));
-    let mut draft = NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    copy(&mut export, &mut draft).await?;
-    draft.as_file().sync_all()?;
-    draft.persist(&path).with_context(cannot_write)?;
     let position = export.position;
+    save(export, &path, |_| Ok(())).await?;
     let text = format!("wrote {} as of position {position}", path.display());
     output.show(&json!({"file": path, "position": position}), text)
 }
 
+/// Writes a file that only its owner can read, and that appears once it has passed `check`.
+pub(super) async fn save(
+    mut export: Export,
+    path: &Path,
+    check: impl FnOnce(&Path) -> Result<()>,
+) -> Result<()> {
+    let cannot_write = || format!("cannot write {}", path.display());
+    let folder = std::path::absolute(path)?.with_file_name("");
+    let mut draft = NamedTempFile::new_in(&folder).with_context(cannot_write)?;
+    copy(&mut export, &mut draft).await?;
+    draft.as_file().sync_all()?;
+    check(draft.path())?;
+    draft.persist(path).with_context(cannot_write)?;
+    Ok(File::open(folder)?.sync_all()?)
+}
+
 async fn copy(export: &mut Export, out: &mut impl Write) -> Result<()> {
-    while let Some(chunk) = export.chunk().await.context("the export is incomplete")? {
+    while let Some(chunk) = export.chunk().await.context("the download is incomplete")? {
         out.write_all(&chunk)?;
     }
     Ok(out.flush()?)

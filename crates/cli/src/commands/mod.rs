@@ -3,6 +3,7 @@
 mod agent;
 mod apply;
 mod ask;
+mod backup;
 mod bench;
 mod cert;
 mod change;
@@ -48,6 +49,8 @@ pub(crate) enum Command {
     Roster(roster::Command),
     Drain(roster::DrainArgs),
     Excuse(excuse::Args),
+    Backup(backup::Args),
+    Restore(backup::RestoreArgs),
     #[command(subcommand)]
     Cert(cert::Command),
     #[command(after_help = "Examples:
@@ -79,6 +82,8 @@ impl Command {
             Self::Roster(command) => block_on(roster::run(command, output))?,
             Self::Drain(args) => block_on(roster::drain(args, output))?,
             Self::Excuse(args) => block_on(excuse::run(args, output))?,
+            Self::Backup(args) => block_on(backup::run(args, output))?,
+            Self::Restore(args) => block_on(backup::restore(args, output))?,
             Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,

@@ -109,7 +109,7 @@ async fn a_member_that_is_gone_for_good_is_waited_for_until_an_operator_excuses_
     let cluster = start().await;
     cluster.write([reader("ana").grant()]).await;
     let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
-    let line = format!("excuse node-3 --peer {} --tls", peers.join(","));
+    let line = format!("excuse node-3 --timeout 1s --peer {} --tls", peers.join(","));
     let excuse = |tls: &Path| cluster.inforce(&line).arg(tls).run();
     excuse(cluster.operator_tls()).await.ended(1, "no node is waiting for node-3");
 

@@ -3,6 +3,7 @@
 //! This is one binary with a module for each topic, since linking takes longer than most tests.
 
 mod agents;
+mod backups;
 mod bad_input;
 mod bench;
 mod certificates;

@@ -123,6 +123,14 @@ impl Disk {
         Ok(())
     }
 
+    /// Makes an empty log go on from a finished draft, durably.
+    pub(crate) async fn start_from(&self, snapshot: Snapshot) -> io::Result<()> {
+        let (disk, last) = (self.clone(), snapshot.header.last);
+        off_thread(move || disk.publish(&snapshot)).await?;
+        last.into_iter().for_each(|last| self.write(Edit::Purge(last)));
+        self.sync().await
+    }
+
     /// Stops the node because a write to this disk failed, and hands the error on.
     pub(crate) fn fail(&self, cause: io::Error) -> io::Error {
         let symptom = io::Error::new(cause.kind(), cause.to_string());

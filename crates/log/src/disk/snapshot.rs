@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
 use raft_log::codeq::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::damaged;
 use super::record::Record;
-use crate::WriteSnapshot;
-use crate::types::{LogId, Membership, Types};
+use crate::types::{Entry, LogId, Membership, Types, node_address};
+use crate::{Founding, WriteSnapshot};
 
 const MARK: &[u8] = b"inforce snapshot 1\n";
 const CHECKSUM_BYTES: u64 = size_of::<u128>() as u64;
@@ -32,16 +33,31 @@ pub(crate) struct Header {
     pub(crate) members: StoredMembershipOf<Types>,
     /// The membership before that one, whose voters a repair still asks (D1).
     pub(crate) former_members: Membership,
+    /// The stamp of the last proposal.
+    pub(crate) unix_ms: u64,
+    /// Set if the state is that of another cluster's backup: see [`Founding`].
+    pub(crate) founding: Option<u64>,
 }
 
 impl Header {
-    /// Moves past one more entry, which may change the members.
-    pub(crate) fn advance(&mut self, id: LogId, members: Option<Membership>) {
-        self.last = Some(id);
-        if let Some(members) = members {
-            self.former_members = self.members.membership().clone();
-            self.members = StoredMembershipOf::<Types>::new(Some(id), members);
+    /// Moves past one more entry.
+    pub(crate) fn advance(&mut self, entry: &Entry) {
+        (self.last, self.founding) = (Some(entry.log_id), None);
+        match &entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(proposal) => self.unix_ms = proposal.stamp.unix_ms,
+            EntryPayload::Membership(members) => {
+                self.former_members = self.members.membership().clone();
+                self.members = StoredMembershipOf::<Types>::new(self.last, members.clone());
+            }
         }
+    }
+
+    pub(crate) fn founding(&self) -> Option<Founding> {
+        Some(Founding {
+            id: self.founding?,
+            nodes: self.members.nodes().map(node_address).collect(),
+        })
     }
 }
 
@@ -64,7 +80,7 @@ enum Place {
 
 impl Snapshot {
     /// Opens the file at `path`, if there is one, and reads its header only.
-    pub(super) fn open(path: PathBuf) -> io::Result<Option<Self>> {
+    pub(crate) fn open(path: PathBuf) -> io::Result<Option<Self>> {
         match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             file => Self::read(file?, Place::Published(path)).map(Some),
@@ -77,7 +93,7 @@ impl Snapshot {
         let mut mark = [0; MARK.len()];
         head.read_exact(&mut mark)?;
         if mark != MARK {
-            return Err(damaged("the snapshot does not begin as one of this version"));
+            return Err(damaged("it is no snapshot, or one of another version"));
         }
         let Record(header) = Record::decode(&mut head)?;
         Ok(Self { header, body: head.range, file, place })
@@ -146,12 +162,20 @@ impl Draft {
     }
 
     /// Writes a whole snapshot of a machine's state.
-    pub(crate) fn fill(mut self, header: Header, state: WriteSnapshot) -> io::Result<Snapshot> {
-        let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, &mut self);
-        buffered.write_all(MARK)?;
-        Record(header).encode(&mut buffered)?;
+    pub(crate) fn fill(self, header: Header, state: WriteSnapshot) -> io::Result<Snapshot> {
+        let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, self.headed(header)?);
         state(&mut buffered)?;
-        buffered.into_inner()?;
+        buffered.into_inner()?.seal()
+    }
+
+    /// Writes what comes before the machine's bytes.
+    pub(crate) fn headed(mut self, header: Header) -> io::Result<Self> {
+        self.write_all(MARK)?;
+        Record(header).encode(&mut self).map(|_| self)
+    }
+
+    /// Writes what comes after them, and syncs.
+    pub(crate) fn seal(mut self) -> io::Result<Snapshot> {
         self.file.write_all(&self.hash.digest128().to_le_bytes())?;
         self.finish()
     }

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::mpsc;
 
 use futures_util::{Stream, TryStreamExt};
-use openraft::entry::RaftEntry;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use tokio::sync::oneshot;
@@ -54,9 +53,7 @@ impl RaftStateMachine<Types> for Applier {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let batch: Vec<_> = entries.try_collect().await?;
-        for (entry, _) in &batch {
-            self.applied.advance(entry.log_id, entry.get_membership());
-        }
+        batch.iter().for_each(|(entry, _)| self.applied.advance(entry));
         self.run(move |machine| {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 batch.into_iter().map(|(entry, responder)| (committed(entry), responder)).unzip();
@@ -85,7 +82,7 @@ impl RaftStateMachine<Types> for Applier {
         let (disk, header) = (self.disk.clone(), snapshot.header.clone());
         self.run(move |machine| {
             disk.publish(&snapshot).map_err(|cause| disk.fail(cause))?;
-            machine.restore(&mut snapshot.body())
+            machine.restore(&mut snapshot.body(), snapshot.header.founding())
         })
         .await??;
         self.applied = header;

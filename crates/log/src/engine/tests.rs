@@ -11,7 +11,7 @@ use super::Applier;
 use crate::disk::{Disk, Folder};
 use crate::error::Halt;
 use crate::types::Types;
-use crate::{Committed, Machine, WriteSnapshot};
+use crate::{Committed, Founding, Machine, WriteSnapshot};
 
 struct Stateless;
 
@@ -24,7 +24,7 @@ impl Machine for Stateless {
         Box::new(|_| Ok(()))
     }
 
-    fn restore(&mut self, _: &mut dyn Read) -> io::Result<()> {
+    fn restore(&mut self, _: &mut dyn Read, _: Option<Founding>) -> io::Result<()> {
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::wire::Message;
+use crate::disk::Header;
 use crate::order::{Done, Order};
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
@@ -46,6 +47,13 @@ pub(crate) enum Request {
     Found(Addresses),
     /// D4.
     Excuse(NodeName),
+    /// Like `Found`, from a backup with this header, whose state follows on the same connection.
+    BeginRestore {
+        members: Addresses,
+        header: Header,
+    },
+    Restore(Bytes),
+    EndRestore,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +82,7 @@ impl Message for Request {
         match self {
             Self::Append(request) => request.entries.iter().map(weight).sum(),
             Self::Order(order) => order.weight(),
+            Self::Restore(bytes) => bytes.len(),
             _ => 0,
         }
     }

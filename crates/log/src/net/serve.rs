@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use super::transfer::{self, Offer};
 use super::wire::{self, Numbered, WireError};
 use super::{BATCH_BYTES, MAX_CALLS, Reply, Request};
+use crate::backup::Upload;
 use crate::life::Life;
 use crate::repair::Piece;
 
@@ -21,7 +22,8 @@ pub(crate) async fn serve(
     link.rehome()?;
     let (sender, receiver) = link.split();
     let (replies, mut queue) = mpsc::channel(MAX_CALLS);
-    let connection = Arc::new(Connection { life, purpose, offer: Offer::default() });
+    let (offer, upload) = Default::default();
+    let connection = Arc::new(Connection { life, purpose, offer, upload });
     tokio::select! {
         ended = connection.listen(receiver, replies) => ended,
         ended = wire::send_all(sender, None, &mut queue, Some) => ended,
@@ -32,6 +34,7 @@ struct Connection {
     life: Arc<Life>,
     purpose: Purpose,
     offer: Offer,
+    upload: Upload,
 }
 
 impl Connection {
@@ -62,6 +65,13 @@ impl Connection {
             Request::Report => Reply::Report(life.report()?),
             Request::Found(members) => Reply::Operated(Box::pin(life.found(members)).await),
             Request::Excuse(member) => Reply::Operated(life.excuse(member)),
+            Request::BeginRestore { members, header } => {
+                Reply::Operated(Box::pin(self.upload.begin(life, members, header)).await)
+            }
+            Request::Restore(bytes) => {
+                Reply::Operated(Box::pin(self.upload.add(life, bytes)).await)
+            }
+            Request::EndRestore => Reply::Operated(Box::pin(self.upload.end(life)).await),
             _ if self.purpose != Purpose::Raft => return None,
             Request::Entries { after } => {
                 Reply::Entries(Piece::cut(&life.disk()?.contents(), after, BATCH_BYTES))

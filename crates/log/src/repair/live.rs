@@ -101,9 +101,7 @@ impl World for Live<'_> {
             return Ok(None);
         };
         if let Some(snapshot) = fetched.snapshot {
-            let last = snapshot.header.last;
-            off_thread(move || copy.publish(&snapshot)).await?;
-            last.into_iter().for_each(|last| self.write(Side::Copy, Edit::Purge(last)));
+            copy.start_from(snapshot).await?;
         }
         Ok(Some(fetched.term))
     }

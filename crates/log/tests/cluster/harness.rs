@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, NodeAddress};
-use inforce_log::{Body, Committed, Config, Log, Machine, Phase, ProposeError, WriteSnapshot};
+use inforce_log::{
+    Body, Committed, Config, Founding, Log, Machine, Phase, ProposeError, WriteSnapshot,
+};
 use inforce_protocol::{NodeName, Position};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -39,7 +41,7 @@ impl Machine for List {
         Box::new(move |to: &mut dyn Write| to.write_all(&postcard::to_stdvec(&list).unwrap()))
     }
 
-    fn restore(&mut self, from: &mut dyn Read) -> io::Result<()> {
+    fn restore(&mut self, from: &mut dyn Read, _: Option<Founding>) -> io::Result<()> {
         let mut bytes = Vec::new();
         from.read_to_end(&mut bytes)?;
         *self.0.lock() = postcard::from_bytes(&bytes).unwrap();

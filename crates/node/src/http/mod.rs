@@ -2,7 +2,9 @@
 
 mod admission;
 mod audit;
+mod backup;
 mod changes;
+mod download;
 mod export;
 mod health;
 mod metrics;
@@ -79,6 +81,7 @@ pub fn router(node: Node, access: Access) -> Router {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(changes::write))
         .routes(routes!(export::export))
+        .routes(routes!(backup::backup))
         .routes(routes!(roster::change))
         .routes(routes!(roster::drain))
         .routes(routes!(questions::permissions))

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use inforce_protocol::NodeName;
-use openraft::entry::RaftEntry;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::Stamp;
@@ -145,7 +144,7 @@ impl Cluster {
         let Node { memory, role, .. } = &mut self.nodes[node];
         let mut header = memory.snapshot().clone();
         for entry in memory.entries(header.last.next_index()..memory.committed().next_index()) {
-            header.advance(entry.log_id, entry.get_membership());
+            header.advance(entry);
         }
         if let Some(last) = header.last.filter(|_| !matches!(role, Role::Repairing)) {
             memory.set_snapshot(header);

@@ -1,0 +1,172 @@
+//! Backups, and founding a cluster from one. A backup is a node's snapshot file, as it is.
+
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use inforce_link::{Dialer, NodeAddress};
+use inforce_protocol::Position;
+use openraft::type_config::alias::StoredMembershipOf;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
+use crate::life::Life;
+use crate::net::{BATCH_BYTES, Request};
+use crate::operate::{await_first_leader, command, founder, line, report, unreachable};
+use crate::order::unix_ms;
+use crate::types::{Addresses, Membership, Types, Vote, addresses, log_id, node_address, position};
+use crate::{OperateError, Stopped};
+
+const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
+
+/// The whole state at one position. Clones share the open file.
+#[derive(Clone, Debug)]
+pub struct Backup(Arc<Snapshot>);
+
+impl Backup {
+    /// Opens a file that [`Backup::write_to`] wrote, and reads all of it to verify it. Blocks.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let snapshot = Snapshot::open(path.to_owned())?.ok_or(io::ErrorKind::NotFound)?;
+        snapshot.verify()?;
+        Ok(Self(Arc::new(snapshot)))
+    }
+
+    /// The last position that it includes.
+    pub fn position(&self) -> Position {
+        position(self.0.header.last)
+    }
+
+    /// When its last proposal was appended, by the leader's clock.
+    pub fn time(&self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_millis(self.0.header.unix_ms)
+    }
+
+    /// Writes it out, with its version and checksum. Blocks.
+    pub fn write_to(&self, to: &mut impl Write) -> io::Result<()> {
+        let mut offset = 0;
+        loop {
+            let bytes = self.0.bytes(offset, BATCH_BYTES as u64)?;
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            to.write_all(&bytes)?;
+            offset += bytes.len() as u64;
+        }
+    }
+}
+
+/// Creates a cluster of `members` that holds the state in `backup`, and goes on from its position
+/// in a new history. Like [`init`](crate::init), it is refused unless all their logs are empty.
+///
+/// The caller must know that the old nodes are stopped, and that their leases have run out. This
+/// only refuses if it finds one of them running.
+pub async fn restore(
+    dialer: &Dialer,
+    members: &[NodeAddress],
+    backup: &Backup,
+) -> Result<(), OperateError> {
+    let founder = line(dialer, founder(members)?);
+    let old = backup.0.header.members.nodes().map(node_address);
+    let old: Vec<_> = old.map(|node| line(dialer, &node)).collect();
+    for (line, report) in old.iter().zip(join_all(old.iter().map(report)).await) {
+        if report.is_ok_and(|report| report.last.is_some()) {
+            return Err(OperateError::StillRunning(line.peer().name));
+        }
+    }
+
+    let (members_named, header) = (addresses(members), backup.0.header.clone());
+    command(&founder, Request::BeginRestore { members: members_named, header }).await?;
+    let mut state = backup.0.body();
+    loop {
+        let mut bytes = Vec::with_capacity(BATCH_BYTES);
+        let read = state.by_ref().take(BATCH_BYTES as u64).read_to_end(&mut bytes);
+        if read.map_err(|error| OperateError::Failed(error.to_string()))? == 0 {
+            break;
+        }
+        command(&founder, Request::Restore(bytes.into())).await?;
+    }
+    command(&founder, Request::EndRestore).await?;
+    await_first_leader(dialer, members).await;
+    Ok(())
+}
+
+impl Life {
+    /// A snapshot that includes `wanted`, taken for the purpose if need be.
+    pub(crate) async fn backup(&self, wanted: Position) -> Result<Backup, Stopped> {
+        let (Some(raft), Some(disk)) = (self.raft.get(), self.disk()) else {
+            return Err(Stopped::Failed("Raft is not running".into()));
+        };
+        while position(disk.contents().snapshot().last) < wanted {
+            if self.status().applied >= wanted && raft.trigger().snapshot().await.is_err() {
+                return Err(self.halt.stopped().await);
+            }
+            sleep(SNAPSHOT_POLL).await;
+        }
+        let opened = off_thread(move || disk.snapshot()?.ok_or(io::ErrorKind::NotFound.into()));
+        let snapshot = opened.await.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        Ok(Backup(Arc::new(snapshot)))
+    }
+}
+
+/// A backup that is arriving on one connection. It goes when the connection does.
+#[derive(Default)]
+pub(crate) struct Upload(Mutex<Option<(Addresses, Draft)>>);
+
+impl Upload {
+    pub(crate) async fn begin(
+        &self,
+        life: &Life,
+        members: Addresses,
+        backup: Header,
+    ) -> Result<(), OperateError> {
+        let disk = life.disk_to_found_on(&members).await?;
+        // The time is a term higher than any that the old cluster reached. So should one of its
+        // disks turn up, it is merely an old disk, and the repair replaces it (D2).
+        let term = unix_ms().max(backup.last.map_or(0, |id| id.leader_id.term) + 1);
+        let last = backup.last.map(|id| log_id(term, id.index));
+        let header = Header {
+            last,
+            members: StoredMembershipOf::<Types>::new(last, Membership::from(members.clone())),
+            former_members: Membership::default(),
+            unix_ms: backup.unix_ms,
+            founding: Some(rand::random()),
+        };
+        let draft = off_thread(move || disk.draft()?.headed(header)).await.map_err(failed)?;
+        *self.0.lock() = Some((members, draft));
+        Ok(())
+    }
+
+    pub(crate) async fn add(&self, life: &Life, bytes: Bytes) -> Result<(), OperateError> {
+        let (members, mut draft) = self.take(life)?;
+        let draft = off_thread(move || draft.write_all(&bytes).map(|()| draft)).await;
+        *self.0.lock() = Some((members, draft.map_err(failed)?));
+        Ok(())
+    }
+
+    /// The others then get the snapshot by their ordinary repair.
+    pub(crate) async fn end(&self, life: &Life) -> Result<(), OperateError> {
+        let (members, draft) = self.take(life)?;
+        let snapshot = off_thread(move || draft.seal()).await.map_err(failed)?;
+        let _turn = life.founding.lock().await;
+        let disk = life.disk_to_found_on(&members).await?;
+        let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
+        // First, so that no crash leaves a log whose term is above the node's own.
+        if disk.contents().term() < term {
+            disk.write(Edit::Vote(Vote::new(term, life.name)));
+        }
+        disk.sync().await.map_err(failed)?;
+        disk.start_from(snapshot).await.map_err(failed)
+    }
+
+    fn take(&self, life: &Life) -> Result<(Addresses, Draft), OperateError> {
+        self.0.lock().take().ok_or_else(|| unreachable(life.name, "the upload was interrupted"))
+    }
+}
+
+fn failed(error: io::Error) -> OperateError {
+    OperateError::Failed(format!("the founding node cannot write the backup: {error}"))
+}

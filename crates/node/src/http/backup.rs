@@ -1,0 +1,41 @@
+//! `GET /v1/backup`.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use inforce_api::{POSITION_HEADER, Problem};
+use inforce_http::Failures;
+use inforce_rights::Need;
+
+use super::Shared;
+use super::admission::Caller;
+use super::changes::unavailable;
+
+/// Download a backup, for `inforce restore`
+///
+/// It holds every change acknowledged before the call. Needs the rights `operate` and `read`.
+#[utoipa::path(
+    get,
+    path = "/v1/backup",
+    responses(
+        (
+            status = OK,
+            description = "A file with a version and a checksum of its own.",
+            content_type = "application/octet-stream",
+            body = String,
+            headers(("Inforce-Position" = u64, description = "The position."))
+        ),
+        Failures
+    )
+)]
+pub(super) async fn backup(
+    State(api): Shared,
+    caller: Caller,
+) -> Result<impl IntoResponse, Problem> {
+    api.read(&caller).await?;
+    api.judge(&caller, Need::Operate)?;
+    let backup = api.node.log().backup().await.map_err(unavailable)?;
+    let position = [(POSITION_HEADER, backup.position().0)];
+    let file = api.download(move |pipe| backup.write_to(pipe))?;
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], position, file))
+}

@@ -1,0 +1,68 @@
+//! Long replies, each written by a thread at the pace that the client reads.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use inforce_api::{Problem, ProblemKind};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+use super::Api;
+
+const CHUNKS_AHEAD: usize = 4;
+
+/// A client that takes no chunk for this long is cut off.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+impl Api {
+    /// A body of whatever `write` writes. It is cut off if that fails.
+    pub(super) fn download(
+        &self,
+        write: impl FnOnce(&mut Pipe) -> io::Result<()> + Send + 'static,
+    ) -> Result<Body, Problem> {
+        let busy = |_| Problem::new(ProblemKind::Overloaded, "too many exports are in progress");
+        let place = self.exports.clone().try_acquire_owned().map_err(busy)?;
+        let (chunks, receiver) = mpsc::channel(CHUNKS_AHEAD);
+        tokio::task::spawn_blocking(move || {
+            let (mut pipe, _place) = (Pipe(chunks), place);
+            write(&mut pipe).and_then(|()| pipe.send(Chunk::End))
+        });
+        Ok(body(receiver))
+    }
+}
+
+/// The end is said aloud, so that a download that was given up never looks like a whole file.
+enum Chunk {
+    Bytes(Bytes),
+    End,
+}
+
+fn body(chunks: mpsc::Receiver<Chunk>) -> Body {
+    Body::from_stream(futures_util::stream::try_unfold(chunks, async |mut chunks| {
+        match chunks.recv().await {
+            Some(Chunk::Bytes(bytes)) => Ok(Some((bytes, chunks))),
+            Some(Chunk::End) => Ok(None),
+            None => Err(io::Error::from(io::ErrorKind::TimedOut)),
+        }
+    }))
+}
+
+pub(super) struct Pipe(mpsc::Sender<Chunk>);
+
+impl Pipe {
+    fn send(&self, chunk: Chunk) -> io::Result<()> {
+        let sent = Handle::current().block_on(self.0.send_timeout(chunk, PATIENCE));
+        sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.send(Chunk::Bytes(Bytes::copy_from_slice(bytes))).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
