@@ -18,6 +18,11 @@ fn restore(cluster: &Cluster, nodes: std::ops::Range<usize>, rest: &str) -> Info
     cluster.inforce(&line).arg(cluster.operator_tls())
 }
 
+async fn has_whole_trail(cluster: &Cluster, node: usize) -> bool {
+    let verified = cluster.client.only(node).verify_audit(None).await.unwrap();
+    verified.entries > 0 && verified.faults.is_empty()
+}
+
 #[tokio::test]
 async fn caches_of_the_old_history_refuse_and_then_load_the_restored_one() {
     let cluster = Cluster::start(4).await;
@@ -77,7 +82,7 @@ async fn caches_of_the_old_history_refuse_and_then_load_the_restored_one() {
     nodes.iter().for_each(|node| node.start().unwrap());
     cluster.wait_for_node(0).await.unwrap();
     assert_eq!(cluster.export().await, ["ana,read,ward/4", "bo,read,ward/4"]);
-    cluster.inforce("audit verify").run().await.succeeded();
+    assert!(has_whole_trail(&cluster, 0).await);
 }
 
 #[tokio::test]
@@ -110,4 +115,27 @@ async fn a_backup_taken_under_load_is_restored_into_other_nodes_once_the_old_one
 
     cluster.write([reader("ana").grant()]).await;
     assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+}
+
+#[tokio::test]
+async fn audit_volumes_that_are_put_on_one_restored_node_complete_the_trail() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    cluster.write((0..10_000).map(|subject| reader(format!("{subject:01000}")).grant())).await;
+    assert!(has_whole_trail(&cluster, 0).await);
+    cluster.inforce("backup monday").run().await.succeeded();
+
+    nodes.iter().for_each(|node| node.kill());
+    let volumes = cluster.dir().join("volumes");
+    fs::rename(nodes[0].data.join("audit"), &volumes).unwrap();
+    nodes.iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
+    restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    cluster.wait_for_node(2).await.unwrap();
+    assert!(!has_whole_trail(&cluster, 2).await, "the backup alone lacks the sealed volumes");
+
+    for volume in fs::read_dir(volumes).unwrap().map(Result::unwrap) {
+        fs::rename(volume.path(), nodes[1].data.join("audit").join(volume.file_name())).unwrap();
+    }
+    eventually("another node has the whole trail", async || has_whole_trail(&cluster, 2).await)
+        .await;
 }

@@ -1,12 +1,14 @@
 //! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D4).
 
+mod syncs;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use inforce_api::WriteRequest;
 use inforce_fleet::Node;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::harness::{Cluster, LEASE, eventually, reader};
 
@@ -102,6 +104,46 @@ async fn the_whole_cluster_comes_back_by_itself_even_with_one_disk_lost() {
         }
     });
     assert!(cuts.await > 0, "with no node alive, checks are refused");
+}
+
+#[tokio::test]
+async fn power_cuts_that_drop_every_unsynced_byte_lose_nothing_acknowledged() {
+    let cluster = start().await;
+    syncs::watch(&cluster).await;
+    let (nodes, mut dropped) = (cluster.nodes(), 0);
+    let cuts = cluster.under_load(async |load| {
+        for _ in 0..6 {
+            nodes.iter().for_each(|node| node.signal(Signal::KILL));
+            nodes.iter().for_each(|node| node.kill());
+            dropped += nodes.iter().map(|node| syncs::drop_unsynced(node)).sum::<u64>();
+            nodes.iter().for_each(|node| node.start().unwrap());
+            load.goes_on().await;
+        }
+    });
+    cuts.await;
+    assert!(dropped > 0, "no cut found a write in progress");
+}
+
+#[tokio::test]
+async fn a_failed_sync_stops_its_node_and_acknowledges_nothing() {
+    let cluster = Cluster::start(1).await;
+    syncs::watch(&cluster).await;
+    let [working, failing, down] = cluster.nodes() else { unreachable!() };
+    down.kill();
+    cluster.write([reader("ana").grant()]).await;
+
+    syncs::set_failing(failing, true);
+    let request = WriteRequest::new(vec![reader("ana").revoke()]);
+    assert!(cluster.client.clone().with_patience(3 * LEASE).write(&request).await.is_err());
+    eventually("the node stops", async || !failing.is_running()).await;
+    assert!(failing.last_words().contains("Input/output error"), "{}", failing.last_words());
+    assert!(working.is_running());
+
+    syncs::set_failing(failing, false);
+    syncs::drop_unsynced(failing);
+    [failing, down].iter().for_each(|node| node.start().unwrap());
+    cluster.client.write(&request).await.unwrap();
+    assert!(cluster.export().await.is_empty());
 }
 
 #[tokio::test]

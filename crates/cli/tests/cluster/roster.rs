@@ -81,6 +81,26 @@ async fn a_rolling_restart_of_five_refuses_no_check_and_fails_no_write() {
 }
 
 #[tokio::test]
+async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_follower() {
+    let cluster = Cluster::start_with(|config| (config.servers, config.proxied_nodes) = (2, true));
+    let cluster = cluster.await;
+    let refused = cluster.under_load(async |load| {
+        let leader = cluster.leader().await.unwrap();
+        leader.freeze();
+        load.goes_on().await;
+        leader.thaw();
+        cluster.inforce("drain node-1").run().await.succeeded();
+        cluster.inforce("drain node-2").run().await.succeeded();
+
+        let leader = cluster.leader().await.unwrap();
+        cluster.network().set_around(&leader.name, Flow::Cut);
+        load.goes_on().await;
+        cluster.network().heal();
+    });
+    assert_eq!(refused.await, 0);
+}
+
+#[tokio::test]
 async fn nothing_that_would_leave_the_caches_without_a_majority_goes_ahead() {
     let cluster = start(3, 1).await;
     let briefly = |line: &str| cluster.inforce(&format!("{line} --wait-up-to 1s")).run();

@@ -1,5 +1,7 @@
 //! Creating a cluster (D3), changing its members, and moving its leadership.
 
+use std::collections::BTreeSet;
+
 use inforce_log::{Change, ChangeError, Log, OperateError, Phase, init};
 use inforce_protocol::Position;
 
@@ -78,6 +80,25 @@ async fn a_former_voter_is_waited_for_until_it_is_forgotten() {
     }
     (0..3).for_each(|node| cluster.boot(node));
     cluster.reaches(0..3, |phase| *phase == Phase::WaitingFor([name(3)].into())).await;
+}
+
+#[tokio::test]
+async fn a_change_of_voters_that_its_leader_left_half_done_is_completed() {
+    let cluster = Cluster::start(3, None).await;
+    let leader = cluster.leader(0).await;
+    let log = cluster.log(leader);
+    for absent in [3, 4] {
+        change(&log, Change::AddLearner(cluster.address(absent))).await.unwrap();
+    }
+    let goal = [0, 3, 4].map(name).into();
+    let is_joint = || (0..3).all(|node| cluster.log(node).status().members.voters.is_none());
+    tokio::select! {
+        _ = change(&log, Change::SetVoters(BTreeSet::clone(&goal))) => panic!("it has no majority"),
+        () = until("both sets of voters to count", is_joint) => cluster.stop(leader).await,
+    }
+    [leader, 3, 4].into_iter().for_each(|node| cluster.boot(node));
+    until("the change", || cluster.log(3).status().members.voters.as_ref() == Some(&goal)).await;
+    cluster.agree(0..5).await;
 }
 
 #[tokio::test]

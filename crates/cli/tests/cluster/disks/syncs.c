@@ -1,0 +1,39 @@
+// Preloaded into a node, to see which of its bytes a power cut would spare, and to fail its syncs.
+//
+// After each sync, $SYNCS/INODE holds the length that the file had before it. While $SYNCS/fail
+// exists, every sync fails.
+
+#include <errno.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+// As slow as a modest disk, so that a cut is sure to find a sync in progress.
+#define SYNC_MICROSECONDS 5000
+
+static int sync_and_note(long call, int fd) {
+    char path[4096];
+    struct stat before;
+    snprintf(path, sizeof path, "%s/fail", getenv("SYNCS"));
+    if (access(path, F_OK) == 0) {
+        errno = EIO;
+        return -1;
+    }
+    if (fstat(fd, &before) != 0) return -1;
+    usleep(SYNC_MICROSECONDS);
+    if (syscall(call, fd) != 0) return -1;
+
+    uint64_t length = before.st_size;
+    snprintf(path, sizeof path, "%s/%ju", getenv("SYNCS"), (uintmax_t)before.st_ino);
+    int note = open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+    if (write(note, &length, sizeof length) != sizeof length) abort();
+    return close(note);
+}
+
+int fsync(int fd) { return sync_and_note(SYS_fsync, fd); }
+
+int fdatasync(int fd) { return sync_and_note(SYS_fdatasync, fd); }

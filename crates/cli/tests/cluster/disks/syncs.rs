@@ -1,0 +1,52 @@
+//! Watches a node's syncs through `syncs.c`. Killing a process leaves its writes in the page cache,
+//! so without this no test would notice a missing sync.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use inforce_fleet::Node;
+
+use super::files;
+use crate::harness::Cluster;
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/disks/syncs.c");
+
+/// Restarts every node, one at a time and with an empty disk, so that all its syncs are seen.
+pub(super) async fn watch(cluster: &Cluster) {
+    let library = cluster.dir().join("syncs.so");
+    let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        fs::create_dir(notes(node)).unwrap();
+        let preload = format!("LD_PRELOAD={}", library.display());
+        let prefix = ["env".to_owned(), preload, format!("SYNCS={}", notes(node).display())];
+        node.edit_argv(|argv| drop(argv.splice(..0, prefix)));
+        node.kill();
+        node.wipe().and_then(|()| node.start()).unwrap();
+        cluster.wait_for_node(index).await.unwrap();
+    }
+}
+
+pub(super) fn set_failing(node: &Node, failing: bool) {
+    let flag = notes(node).join("fail");
+    if failing { fs::write(flag, "") } else { fs::remove_file(flag) }.unwrap();
+}
+
+/// Cuts each of a dead node's files back to what was synced, and returns how many bytes went.
+pub(super) fn drop_unsynced(node: &Node) -> u64 {
+    let drop_tail = |path: PathBuf| {
+        let file = File::options().write(true).open(path).unwrap();
+        let now = file.metadata().unwrap();
+        let note = fs::read(notes(node).join(now.ino().to_string())).unwrap_or_default();
+        let synced = note.try_into().map_or(0, u64::from_ne_bytes).min(now.len());
+        file.set_len(synced).unwrap();
+        now.len() - synced
+    };
+    files(&node.data).into_iter().map(drop_tail).sum()
+}
+
+fn notes(node: &Node) -> PathBuf {
+    node.data.with_extension("syncs")
+}
