@@ -12,7 +12,7 @@ pub(crate) const ACTIONS: [&str; 4] = ["read", "write", "prescribe", "discharge"
 const ZIPF_EXPONENT: f64 = 0.99;
 
 /// A prime above any number of subjects, so that multiplying by it shuffles them.
-const SHUFFLE: u64 = 2_654_435_761;
+pub(crate) const SHUFFLE: u64 = 2_654_435_761;
 
 /// One of the grants that a run begins with. A subject's keys are consecutive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]

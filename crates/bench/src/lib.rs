@@ -18,6 +18,7 @@ mod openfga;
 mod probe;
 mod remote;
 mod report;
+mod scale;
 mod scenario;
 mod servers;
 mod size;
@@ -56,6 +57,7 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Part {
     Index(inforce_index_bench::Args),
+    Scale(scale::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
     Servers(remote::servers::Args),
     /// Send the changes, in a benchmark that spans machines
@@ -107,6 +109,7 @@ pub fn run(args: &Args, format: Format) -> Result<ExitCode> {
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
         Some(Part::Openfga(args)) => return openfga::run(args, format),
         Some(Part::Index(args)) => measure_index(args, format)?,
+        Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,
