@@ -57,12 +57,7 @@ impl Connection {
             bail!("say which cluster: --cluster DIR from `inforce up`, or --url and --token-file");
         }
         let cluster = self.cluster_file()?;
-        let urls = match &cluster {
-            Some(cluster) if self.urls.is_empty() => {
-                cluster.nodes.iter().filter_map(|node| node.url.clone()).collect()
-            }
-            _ => self.urls.clone(),
-        };
+        let urls = cluster.as_ref().map_or(Ok(self.urls.clone()), |it| self.urls_within(it))?;
         let token = match &self.token_file {
             Some(file) => read(file)?,
             None => std::env::var(TOKEN_VARIABLE)
@@ -73,6 +68,17 @@ impl Connection {
         let authority = self.ca_file.as_ref().map(read).transpose()?;
         let client = Client::with_authority(urls, &token, authority.as_deref().map(str::as_bytes))?;
         Ok(client.with_patience(self.timeout))
+    }
+
+    /// Either may come from a forgotten variable, so neither is allowed to overrule the other.
+    fn urls_within(&self, cluster: &ClusterFile) -> Result<Vec<String>> {
+        let all: Vec<String> = cluster.nodes.iter().filter_map(|node| node.url.clone()).collect();
+        if let Some(stranger) = self.urls.iter().find(|url| !all.contains(url)) {
+            bail!(
+                "--url {stranger} is no node of --cluster: look at your variables and config file"
+            );
+        }
+        Ok(if self.urls.is_empty() { all } else { self.urls.clone() })
     }
 }
 

@@ -7,7 +7,8 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use clap::{Arg, Command};
+use clap::builder::BoolishValueParser;
+use clap::{Arg, ArgAction, Command};
 use toml::{Table, Value};
 
 /// Names the config file, as `--config` does.
@@ -55,6 +56,9 @@ fn extend_flag(mut arg: Arg, settings: &Table) -> Arg {
     let Some(name) = arg.get_long().map(str::to_owned) else { return arg };
     if arg.get_env().is_none() {
         arg = arg.env(format!("INFORCE_{}", name.to_uppercase().replace('-', "_")));
+    }
+    if matches!(arg.get_action(), ArgAction::SetTrue) {
+        arg = arg.value_parser(BoolishValueParser::new());
     }
     let values = match settings.get(&name) {
         None | Some(Value::Table(_)) => return arg.hide_env(true),

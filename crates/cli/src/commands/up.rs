@@ -1,6 +1,7 @@
 //! `inforce up`: a whole cluster on this machine, to try things on.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -17,6 +18,7 @@ use crate::output::{Output, count, table};
 use crate::runtime::{interrupted, lease_length};
 
 const SHAPE_FILE: &str = "up.json";
+const SERVERS_SHOWN: usize = 8;
 
 /// Start a whole cluster on this machine, or resume one
 ///
@@ -120,8 +122,8 @@ async fn mourn(fleet: &Fleet) -> Result<()> {
     loop {
         living.retain(|(name, process)| {
             let Some(status) = process.exit_status() else { return true };
-            let argv: Vec<String> = process.argv().iter().map(|arg| quote(arg)).collect();
-            eprintln!("\n{name} ended with {status}. To start it again:\n  {}", argv.join(" "));
+            // Nobody may be listening any more, which is no reason to take the cluster down.
+            let _ = writeln!(io::stderr(), "{name} ended with {status}; its argv starts it again");
             false
         });
         deaths.recv().await;
@@ -129,20 +131,21 @@ async fn mourn(fleet: &Fleet) -> Result<()> {
 }
 
 fn welcome(cluster: &ClusterFile, dir: &Path) -> String {
-    let members = cluster.nodes.iter().chain(&cluster.servers).map(|member| {
-        let pid = member.pid.unwrap_or_default().to_string();
-        let cache = member.cache.as_ref().map(|cache| cache.display().to_string());
-        [
-            member.name.clone(),
-            pid,
-            member.url.clone().unwrap_or_default(),
-            cache.unwrap_or_default(),
-        ]
-    });
+    let members =
+        cluster.nodes.iter().chain(cluster.servers.iter().take(SERVERS_SHOWN)).map(|member| {
+            let pid = member.pid.unwrap_or_default().to_string();
+            let cache = member.cache.as_ref().map(|cache| cache.display().to_string());
+            [
+                member.name.clone(),
+                pid,
+                member.url.clone().unwrap_or_default(),
+                cache.unwrap_or_default(),
+            ]
+        });
     let (nodes, servers) = (count(cluster.nodes.len(), "node"), cluster.servers.len());
     let dir = quote(&dir.display().to_string());
     format!(
-        "{nodes} and {} are up, with their data and logs in {dir}.\n\n{}\n{}\n\
+        "{nodes} and {} are up. {dir}/cluster.json lists them all.\n\n{}\n{}\n\
          Ctrl-C stops them, and `inforce up --dir {dir}` resumes them.",
         count(servers, "server"),
         table(["MEMBER", "PID", "URL", "CACHE"], members),

@@ -43,6 +43,8 @@ async fn a_flag_beats_a_variable_which_beats_the_file() {
     assert_eq!(init("").run().await.json()["ca"], "from-file");
     assert_eq!(init("").env("INFORCE_CA", "variable").run().await.json()["ca"], "variable");
     assert_eq!(init("--ca flag").env("INFORCE_CA", "x").run().await.json()["ca"], "flag");
+    let show = inforce("cert init --ca other").env("INFORCE_JSON", "1").within(home.path());
+    assert_eq!(show.run().await.json()["ca"], "other");
     let issue = inforce("cert issue node a --out a").env("INFORCE_CONFIG", "inforce.toml");
     issue.within(home.path()).run().await.ended(1, "for-all");
 
@@ -125,6 +127,13 @@ async fn status_is_a_table_or_json_and_no_secret_is_shown_anywhere() {
     for text in logs.chain(argvs).chain([table, help.succeeded()]) {
         assert!(!text.contains(cluster.token()), "{text}");
     }
+}
+
+#[tokio::test]
+async fn a_forgotten_variable_cannot_send_a_change_to_another_cluster() {
+    let cluster = Cluster::start(0).await;
+    let revoke = cluster.inforce("revoke ana read ward/4").env("INFORCE_URL", "http://127.0.0.1:1");
+    revoke.run().await.ended(2, "no node of --cluster");
 }
 
 #[tokio::test]

@@ -117,3 +117,19 @@ async fn anyone_can_restart_an_emptied_member_from_its_argv() {
     drop(successors);
     up.end(Signal::TERM).await;
 }
+
+#[tokio::test]
+async fn the_members_need_nothing_from_it_once_it_is_gone() {
+    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let up = Up::start(home.path(), "--servers 1 --lease 1s").await;
+    inforce("grant ana read ward/4 --cluster demo").within(home.path()).run().await.succeeded();
+    let (cluster, cache) = (up.cluster.clone(), up.cache().to_owned());
+    up.end(Signal::KILL).await;
+
+    let members = cluster.nodes.iter().chain(&cluster.servers);
+    let members: Vec<_> = members.map(|it| Process::new(it.argv.clone(), &it.log)).collect();
+    members.iter().for_each(|member| member.start().unwrap());
+    assert_eq!(Worker::shared(&cache).check_patiently(&reader("ana")).await, Allow);
+    drop(members);
+    fs::remove_dir_all(cache.parent().unwrap()).unwrap();
+}
