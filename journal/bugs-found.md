@@ -12,3 +12,12 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`. None of these g
 | A cache reloaded only once every answering node had said that the log was compacted. A node that was removed but still running answered, and was never worth asking, so the cache went round the others without end. | Only nodes that are fit to follow count. | `a_cache_does_not_wait_for_a_lagging_node_to_say_that_the_log_is_compacted` |
 | A fenced-out cache that fell so far behind that it reloaded came back as a new incarnation with a clean record, and delayed writes again. | Its conduct passes to the next incarnation on its server. | `a_fenced_out_cache_is_not_let_in_again_by_reloading` |
 | A dead feed link was borne for a number of rounds, which with a 2 s lease came to 2.5 s. With the probation, a server took more than the promised 5 s to answer again. | Half a second of quiet is enough, however long the rounds. | `a_cache_with_the_longest_lease_leaves_a_dead_feed_within_a_second` |
+
+## By the end-to-end tests
+
+The tests are in `crates/cli/tests/cluster`. None of these gave a wrong answer.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| With one of two servers frozen, `status` said that nobody was delaying writes while a write waited. It judged caches by the fleet's pace, which by design slows when more than a quarter lag. | It names every leaseholder that the node's own log has been ahead of for 100 ms. | `the_longest_lease_keeps_the_promised_bound_and_status_names_the_culprit` |
+| A node started just after `kill -9` of its predecessor found the port still held, and exited: in 8 of 12 runs on a busy machine. | Nodes and agents wait up to 3 s for their ports, and a node 1 s for its folder's lock. | `a_member_started_while_its_predecessor_is_still_dying_waits_for_it` |

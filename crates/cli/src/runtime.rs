@@ -1,14 +1,19 @@
 //! What commands that do I/O, or run for long, have in common.
 
-use std::io::{self, IsTerminal};
-use std::time::Duration;
+use std::io::{self, ErrorKind, IsTerminal};
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use inforce_http::Endpoint;
 use inforce_protocol::LeaseLength;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::output::Output;
+
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const PREDECESSOR_POLL: Duration = Duration::from_millis(5);
 
 /// Runs `work` on this thread alone.
 pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -49,6 +54,17 @@ pub(crate) fn become_member(output: Output) -> Result<()> {
         Output::Json => logs.json().flatten_event(true).init(),
     }
     Ok(inforce_fleet::raise_open_file_limit()?)
+}
+
+/// A killed process keeps its ports until the kernel has freed its memory, and whoever killed it
+/// may not wait for that. If a port stays taken, the real attempt to listen says so.
+pub(crate) async fn wait_for_port(endpoint: &Endpoint) {
+    let Endpoint::Tcp(address) = endpoint else { return };
+    let is_taken = || TcpListener::bind(address).is_err_and(|e| e.kind() == ErrorKind::AddrInUse);
+    let started = Instant::now();
+    while is_taken() && started.elapsed() < PREDECESSOR_PATIENCE {
+        tokio::time::sleep(PREDECESSOR_POLL).await;
+    }
 }
 
 /// Parses `--lease`.

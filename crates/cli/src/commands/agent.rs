@@ -10,7 +10,7 @@ use inforce_protocol::LeaseLength;
 
 use crate::https::Https;
 use crate::output::Output;
-use crate::runtime::{become_member, interrupted, lease_length};
+use crate::runtime::{become_member, interrupted, lease_length, wait_for_port};
 
 /// Run one server's cache, which all its workers share
 ///
@@ -53,6 +53,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let Args { tls, data, cache, nodes, routes, lease, http, https, http_token_file } = args;
     let (stop, dialer) = (interrupted()?, Dialer::new(Credentials::load(&tls)?, routes));
     let token = http_token_file.as_deref().map(Secret::load).transpose()?;
+    if let Some(endpoint) = &http {
+        wait_for_port(endpoint).await;
+    }
     let http = http.map(|endpoint| Http { endpoint, tls: https.files(), token });
     Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, http }, stop).await?)
 }

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::https::Https;
 use crate::output::Output;
-use crate::runtime::{become_member, interrupted};
+use crate::runtime::{become_member, interrupted, wait_for_port};
 
 /// Run one log node
 ///
@@ -110,6 +110,8 @@ async fn serve(args: Args) -> Result<()> {
     let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
     let access = admission.load()?;
+    wait_for_port(&http).await;
+    wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
     let node = Node::start(Config { credentials, data, listen, peers, routes, snapshot_every })?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");

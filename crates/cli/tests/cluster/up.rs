@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use inforce_fleet::{ClusterFile, MemberEntry, Process};
 use rustix::process::{Pid, Signal, kill_process};
@@ -11,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Ran, Worker, eventually, inforce, reader, turn};
+use crate::harness::{Cluster, Ran, Worker, eventually, inforce, reader, turn};
 
 struct Up {
     child: Child,
@@ -129,7 +130,24 @@ async fn the_members_need_nothing_from_it_once_it_is_gone() {
     let members = cluster.nodes.iter().chain(&cluster.servers);
     let members: Vec<_> = members.map(|it| Process::new(it.argv.clone(), &it.log)).collect();
     members.iter().for_each(|member| member.start().unwrap());
-    assert_eq!(Worker::shared(&cache).check_patiently(&reader("ana")).await, Allow);
-    drop(members);
+    let answer = Worker::shared(&cache).check_patiently(&reader("ana")).await;
+    let logs: Vec<String> = members.into_iter().map(|member| member.last_words()).collect();
     fs::remove_dir_all(cache.parent().unwrap()).unwrap();
+    assert_eq!(answer, Allow, "{}", logs.join("\n"));
+}
+
+#[tokio::test]
+async fn a_member_started_while_its_predecessor_is_still_dying_waits_for_it() {
+    let cluster = Cluster::start(1).await;
+    let (node, server) = (&cluster.nodes()[0], cluster.server(0));
+    let members: [&Process; 2] = [node, &server];
+    let successors = members.map(|member| Process::new(member.argv(), member.log()));
+    members.iter().for_each(|member| member.freeze());
+    successors.iter().for_each(|successor| successor.start().unwrap());
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    members.iter().for_each(|member| member.kill());
+
+    let grant = cluster.inforce("grant ana read ward/4 --url").arg(&node.url);
+    grant.run().await.succeeded();
+    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
 }

@@ -10,7 +10,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +23,7 @@ const FORMAT: &str = "inforce log 1";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_FOLDER: &str = "copy";
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A data folder, locked against other processes. All its methods block.
 #[derive(Clone)]
@@ -121,6 +122,11 @@ fn lock(path: &Path) -> io::Result<File> {
     fs::create_dir_all(path)?;
     absolute.ancestors().skip(1).take(missing).try_for_each(sync_folder)?;
     let folder = File::open(path)?;
+    // A node that was killed a moment ago holds the lock until the kernel has freed its memory.
+    let started = Instant::now();
+    while folder.try_lock().is_err() && started.elapsed() < LOCK_PATIENCE {
+        std::thread::sleep(LOCK_PATIENCE / 200);
+    }
     folder.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => {
             io::Error::new(io::ErrorKind::WouldBlock, "another node is running in it")
