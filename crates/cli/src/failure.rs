@@ -51,6 +51,7 @@ fn advice(error: &client::Error) -> Option<&'static str> {
         None => "Is the cluster running, at these addresses? `inforce doctor` looks into it.",
         Some(ProblemKind::Unavailable) => "`inforce status` shows which nodes are down.",
         Some(ProblemKind::Unauthenticated) => "Check --token-file, or INFORCE_TOKEN.",
+        Some(ProblemKind::Forbidden) => "`inforce admin whoami` shows your rights.",
         Some(ProblemKind::IdReused) => "Leave --id out, unless you are repeating the same change.",
         Some(_) => return None,
     })

@@ -51,3 +51,9 @@ pub(crate) fn word(variant: impl Serialize) -> String {
     let value = serde_json::to_value(variant).unwrap_or_default();
     value.as_str().unwrap_or_default().to_owned()
 }
+
+/// A name that can neither command a terminal nor pass for two: quoted, unless it is plain.
+pub(crate) fn harmless(name: &str) -> String {
+    let quoted = format!("{name:?}");
+    if quoted.len() == name.len() + 2 && !name.contains(' ') { name.to_owned() } else { quoted }
+}

@@ -39,10 +39,11 @@ fn config_path() -> Option<PathBuf> {
 }
 
 fn extend(command: Command, settings: &Table) -> Command {
-    if SELF_CONTAINED.contains(&command.get_name()) {
-        return command;
-    }
+    let at_top = command.get_name() == env!("CARGO_PKG_NAME");
     command.mut_args(|arg| extend_flag(arg, settings)).mut_subcommands(|subcommand| {
+        if at_top && SELF_CONTAINED.contains(&subcommand.get_name()) {
+            return subcommand;
+        }
         let mut inherited = settings.clone();
         inherited.retain(|_, value| !value.is_table());
         if let Some(Value::Table(own)) = settings.get(subcommand.get_name()) {

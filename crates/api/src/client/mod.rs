@@ -72,6 +72,11 @@ impl Client {
         Self { patience, ..self }
     }
 
+    /// The nodes, in the order that they were given.
+    pub fn urls(&self) -> &[Url] {
+        &self.nodes
+    }
+
     /// A client that talks only to the node at this place in `urls`, counting round and round.
     #[must_use]
     pub fn only(&self, node: usize) -> Self {

@@ -131,7 +131,10 @@ fn describe(page: &AccessPage) -> String {
     }
 }
 
-fn explain(check: &Grant, Explanation { position, because, .. }: &Explanation) -> String {
+pub(super) fn explain(
+    check: &Grant,
+    Explanation { position, because, .. }: &Explanation,
+) -> String {
     let (verdict, lists) = match because {
         Because::Granted { grant, groups, roles, parents } => (
             format!("allowed at position {position} by the grant {}", spell(grant)),

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use inforce_api::{Change, Name, Outcome, Reason, RequestId, Timestamp, WriteReply, WriteRequest};
+use inforce_api::{
+    Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Timestamp, WriteReply,
+    WriteRequest, client,
+};
 
 use crate::connection::Connection;
 use crate::output::{Output, count};
@@ -152,16 +155,26 @@ impl Write {
     pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
         request.id = self.id.unwrap_or(request.id);
         request.reason = self.reason.or(request.reason);
-        match self.connection.client()?.write(&request).await {
-            Ok(reply) => output.show(&reply, describe(&reply)),
-            Err(error) if error.outcome() == Outcome::NotApplied => {
-                Err(error).context("nothing was changed")
-            }
-            Err(error) => Err(error).context(format!(
-                "the change may or may not have been made; repeat it with --id {} to be sure",
-                request.id
-            )),
+        conclude(self.connection.client()?.write(&request).await, &request.id, output)
+    }
+
+    /// The same, for a change to who may administer.
+    pub(super) async fn send_rights(self, change: RightsChange, output: Output) -> Result<()> {
+        let id = self.id.unwrap_or_else(RequestId::random);
+        let request = RightsRequest { id, reason: self.reason, change };
+        conclude(self.connection.client()?.change_rights(&request).await, &request.id, output)
+    }
+}
+
+fn conclude(sent: Result<WriteReply, client::Error>, id: &RequestId, output: Output) -> Result<()> {
+    match sent {
+        Ok(reply) => output.show(&reply, describe(&reply)),
+        Err(error) if error.outcome() == Outcome::NotApplied => {
+            Err(error).context("nothing was changed")
         }
+        Err(error) => Err(error).context(format!(
+            "the change may or may not have been made; repeat it with --id {id} to be sure"
+        )),
     }
 }
 
@@ -177,7 +190,7 @@ fn describe(reply: &WriteReply) -> String {
     )
 }
 
-fn expiry(text: &str) -> Result<Timestamp> {
+pub(super) fn expiry(text: &str) -> Result<Timestamp> {
     let after = |span: Duration| Ok(Timestamp::now().checked_add(span)?);
     humantime::parse_duration(text).map_or_else(
         |_| text.parse().context("give a time such as 12h, or 2030-01-31T17:00:00Z"),

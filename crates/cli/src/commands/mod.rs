@@ -1,8 +1,10 @@
 //! The commands, one to a file, in the order that `--help` lists them.
 
+mod admin;
 mod agent;
 mod apply;
 mod ask;
+mod audit;
 mod backup;
 mod bench;
 mod cert;
@@ -39,6 +41,10 @@ pub(crate) enum Command {
     Check(check::Args),
     #[command(flatten)]
     Ask(ask::Command),
+    Audit(audit::Args),
+    Watch(audit::WatchArgs),
+    #[command(subcommand)]
+    Admin(admin::Command),
     Status(status::Args),
     Doctor(doctor::Args),
     Probe(probe::Args),
@@ -74,6 +80,9 @@ impl Command {
             Self::Import(args) => block_on(import::run(args, output))?,
             Self::Export(args) => block_on(export::run(args, output))?,
             Self::Ask(command) => block_on(ask::run(command, output))?,
+            Self::Audit(args) => block_on(audit::run(args, output))?,
+            Self::Watch(args) => block_on(audit::watch(args, output))?,
+            Self::Admin(command) => block_on(admin::run(command, output))?,
             Self::Status(args) => block_on(status::run(args, output))?,
             Self::Check(args) => return check::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,

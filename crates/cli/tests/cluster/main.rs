@@ -3,6 +3,7 @@
 //! This is one binary with a module for each topic, since linking takes longer than most tests.
 
 mod agents;
+mod audit;
 mod backups;
 mod bad_input;
 mod bench;
@@ -16,7 +17,10 @@ mod limits;
 mod main_job;
 mod manners;
 mod model;
+mod ports;
+mod provider;
 mod retries;
+mod rights;
 mod roster;
 mod tokens;
 mod up;

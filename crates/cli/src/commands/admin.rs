@@ -1,0 +1,153 @@
+//! `inforce admin`: who may administer.
+
+use std::fs::OpenOptions;
+use std::io::Write as _;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use inforce_api::{
+    Administrator, ApiToken, Name, Reason, Rights, RightsChange, Timestamp, TokenReply,
+    TokenRequest,
+};
+use inforce_protocol::Position;
+use serde_json::json;
+
+use super::change::{Write, expiry};
+use crate::connection::Connection;
+use crate::output::{Output, harmless, table};
+
+/// Appoint and dismiss administrators, and issue their tokens
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Give an administrator exactly these rights
+    #[command(after_help = "Examples:
+  inforce admin appoint security-desk --read --change --cluster demo
+  inforce admin appoint maria --read --change-under ward/4 --cluster demo")]
+    Appoint {
+        /// Their name in the audit trail, and at the identity provider if they sign in there.
+        name: Name,
+        #[command(flatten)]
+        rights: RightsFlags,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// Take away all of an administrator's rights and tokens
+    #[command(after_help = "Example:\n  inforce admin dismiss maria --reason left --cluster demo")]
+    Dismiss {
+        /// The administrator.
+        name: Name,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// Make an API token for an administrator, which is shown this once
+    #[command(after_help = "Example:
+  inforce admin issue-token maria --expires 30d --out maria.token --cluster demo")]
+    IssueToken(Issue),
+    /// Stop one token from working
+    #[command(after_help = "Example:\n  inforce admin revoke-token maria 17 --cluster demo")]
+    RevokeToken {
+        /// The administrator.
+        name: Name,
+        /// The number in the token, which `inforce admin list` shows too.
+        token: u64,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// List the administrators, with their rights and tokens
+    #[command(after_help = "Example:\n  inforce admin list --cluster demo")]
+    List(Connection),
+    /// Show whom your token stands for, and what you may do
+    #[command(
+        after_help = "Example:\n  inforce admin whoami --token-file maria.token --cluster demo"
+    )]
+    Whoami(Connection),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RightsFlags {
+    /// Ask questions, export, watch, and read the audit trail.
+    #[arg(long)]
+    read: bool,
+    /// Make any change.
+    #[arg(long)]
+    change: bool,
+    /// Grant and revoke on this resource and below it. It can be given several times.
+    #[arg(long, value_name = "RESOURCE")]
+    change_under: Vec<Name>,
+    /// Change the roster, take backups, trim the audit trail, and appoint anyone to anything.
+    #[arg(long)]
+    operate: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Issue {
+    /// The administrator.
+    name: Name,
+    /// When it stops working: after a time such as 30d, or at one in RFC 3339. At most a year.
+    #[arg(long, value_name = "WHEN", value_parser = expiry, default_value = "90d")]
+    expires: Timestamp,
+    /// Write it to this new file, which only you can read, and not to standard output.
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Why, for the audit trail.
+    #[arg(long)]
+    reason: Option<Reason>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Appoint { name, rights, write } => {
+            let RightsFlags { read, change, change_under, operate } = rights;
+            let rights = Rights { read, change, change_under, operate };
+            write.send_rights(RightsChange::Appoint { name, rights }, output).await
+        }
+        Command::Dismiss { name, write } => {
+            write.send_rights(RightsChange::Dismiss { name }, output).await
+        }
+        Command::RevokeToken { name, token, write } => {
+            write.send_rights(RightsChange::RevokeToken { name, id: Position(token) }, output).await
+        }
+        Command::IssueToken(args) => issue(args, output).await,
+        Command::List(connection) => {
+            let all = connection.client()?.administrators().await?;
+            output.show(&all, describe(&all.administrators))
+        }
+        Command::Whoami(connection) => {
+            let you = connection.client()?.whoami().await?;
+            output.show(&you, describe(std::slice::from_ref(&you)))
+        }
+    }
+}
+
+async fn issue(args: Issue, output: Output) -> Result<()> {
+    let Issue { name, expires: expires_at, out, reason, connection } = args;
+    let reply =
+        connection.client()?.issue_token(&TokenRequest { name, expires_at, reason }).await?;
+    let (TokenReply { id, token }, Some(path)) = (&reply, out) else {
+        return output.show(&reply, &reply.token);
+    };
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+    file.and_then(|mut file| writeln!(file, "{token}"))
+        .with_context(|| format!("cannot write {}, so nobody has token {id}", path.display()))?;
+    let text = format!("wrote token {id} to {}; it expires at {expires_at:.0}", path.display());
+    output.show(&json!({"id": id, "file": path, "expires_at": expires_at}), text)
+}
+
+fn describe(administrators: &[Administrator]) -> String {
+    let token = |ApiToken { id, expires_at }: &ApiToken| format!("{id} until {expires_at:.0}");
+    let row = |Administrator { name, rights, tokens }: &Administrator| {
+        [harmless(name), spell(rights), tokens.iter().map(token).collect::<Vec<_>>().join(", ")]
+    };
+    table(["NAME", "RIGHTS", "TOKENS"], administrators.iter().map(row))
+}
+
+pub(super) fn spell(Rights { read, change, change_under, operate }: &Rights) -> String {
+    let whole = [(read, "read"), (change, "change"), (operate, "operate")];
+    let whole = whole.into_iter().filter(|(held, _)| **held).map(|(_, right)| right.to_owned());
+    let scoped = change_under.iter().map(|scope| format!("change under {}", harmless(scope)));
+    let rights: Vec<_> = whole.chain(scoped).collect();
+    if rights.is_empty() { "none".to_owned() } else { rights.join(", ") }
+}

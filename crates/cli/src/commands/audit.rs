@@ -1,0 +1,192 @@
+//! `inforce audit` and `inforce watch`: what has changed, and what is changing.
+
+mod show;
+mod verify;
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use inforce_api::client::Client;
+use inforce_api::{
+    AuditEntry, AuditQuery, Grant, Name, PageSize, PastQuery, Reason, Timestamp, TrimRequest,
+};
+use inforce_protocol::Position;
+
+use super::ask::explain;
+use super::change::Names;
+use crate::connection::Connection;
+use crate::output::Output;
+
+/// More changes than this, of one entry, are for `audit export` or `--json`.
+const CHANGES_SHOWN: usize = 10;
+
+/// Show who changed what, when and why, newest first
+#[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    after_help = "Examples:
+  inforce audit --subject ana --since 7d --cluster demo
+  inforce audit --actor maria --resource ward/4 --limit 500 --json --cluster demo"
+)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// Show at most this many entries.
+    #[arg(long, value_name = "N", default_value = "50")]
+    limit: usize,
+    #[command(flatten)]
+    search: Search,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write out the trail, oldest first: as CSV with a row for each change, or as JSON lines
+    #[command(after_help = "Example:
+  inforce audit export --since 2030-01-01T00:00:00Z --cluster demo > audit.csv")]
+    Export(Search),
+    /// Say whether a check would have been allowed at a time gone by, and why
+    #[command(after_help = "Example:
+  inforce audit explain ana read chart/17 --at 2030-01-31T03:15:00Z --cluster demo")]
+    Explain {
+        #[command(flatten)]
+        check: Names,
+        /// How long ago, such as 2h, or a time in RFC 3339.
+        #[arg(long, value_name = "WHEN", value_parser = past)]
+        at: Timestamp,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    Verify(verify::Args),
+    /// Delete the oldest part of the trail on every node, for good
+    #[command(
+        after_help = "Example:\n  inforce audit trim --before 6years --reason retention --cluster demo"
+    )]
+    Trim {
+        /// Nothing from this time on is deleted: how long ago, or a time in RFC 3339.
+        #[arg(long, value_name = "WHEN", value_parser = past)]
+        before: Timestamp,
+        /// Why, for the part of the trail that stays.
+        #[arg(long)]
+        reason: Option<Reason>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+#[derive(clap::Args)]
+struct Search {
+    /// Only changes that name this subject or group, or are about this administrator.
+    #[arg(long, value_name = "NAME")]
+    subject: Option<Name>,
+    /// Only changes that name this resource.
+    #[arg(long, value_name = "NAME")]
+    resource: Option<Name>,
+    /// Only what this administrator asked for.
+    #[arg(long, value_name = "NAME")]
+    actor: Option<Name>,
+    /// Only from this time on: how long ago, such as 7d, or a time in RFC 3339.
+    #[arg(long, value_name = "WHEN", value_parser = past)]
+    since: Option<Timestamp>,
+    /// Only before this time.
+    #[arg(long, value_name = "WHEN", value_parser = past)]
+    until: Option<Timestamp>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Follow the changes as they are made, with none left out
+///
+/// It goes on through the failure of any node.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce watch --cluster demo
+  inforce watch --after 17 --json --cluster demo")]
+pub(crate) struct WatchArgs {
+    /// Start right after this position, such as an export's, and not now.
+    #[arg(long, value_name = "POSITION")]
+    after: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    match args.command {
+        None => list(args.search, args.limit, output).await,
+        Some(Command::Export(search)) => export(search, output).await,
+        Some(Command::Explain { check: Names { subject, action, resource }, at, connection }) => {
+            let query = PastQuery { subject, action, resource, at };
+            let explanation = connection.client()?.explain_past(&query).await?;
+            let PastQuery { subject, action, resource, .. } = query;
+            output.show(&explanation, explain(&Grant { subject, action, resource }, &explanation))
+        }
+        Some(Command::Verify(args)) => verify::run(args, output).await,
+        Some(Command::Trim { before, reason, connection }) => {
+            let reply = connection.client()?.trim_audit(&TrimRequest { before, reason }).await?;
+            output.show(&reply, format!("deleted the volumes that end before {before:.0}"))
+        }
+    }
+}
+
+pub(crate) async fn watch(args: WatchArgs, output: Output) -> Result<()> {
+    let mut watch = args.connection.client()?.watch(args.after.map(Position)).await?;
+    loop {
+        let entry = watch.next().await;
+        let entry = entry.with_context(|| format!("go on with --after {}", watch.position()))?;
+        output.show(&entry, show::describe(&entry, CHANGES_SHOWN))?;
+    }
+}
+
+async fn list(search: Search, most: usize, output: Output) -> Result<()> {
+    let (client, mut query) = search.begin()?;
+    query.limit = most.try_into().unwrap_or(PageSize::MAX);
+    query.changes_each = (output == Output::Text).then_some(CHANGES_SHOWN + 1);
+    each_entry(&client, query, most, |entry| {
+        output.show(entry, show::describe(entry, CHANGES_SHOWN))
+    })
+    .await
+}
+
+async fn export(search: Search, output: Output) -> Result<()> {
+    let (client, query) = search.begin()?;
+    let query = AuditQuery { oldest_first: true, limit: PageSize::MAX, ..query };
+    if output == Output::Json {
+        return each_entry(&client, query, usize::MAX, |entry| output.show(entry, "")).await;
+    }
+    let mut file = csv::Writer::from_writer(io::stdout());
+    file.write_record(show::COLUMNS)?;
+    each_entry(&client, query, usize::MAX, |entry| show::write_rows(&mut file, entry)).await?;
+    Ok(file.flush()?)
+}
+
+async fn each_entry(
+    client: &Client,
+    mut query: AuditQuery,
+    mut most: usize,
+    mut visit: impl FnMut(&AuditEntry) -> Result<()>,
+) -> Result<()> {
+    loop {
+        let page = client.audit(&query).await?;
+        page.entries.iter().take(most).try_for_each(&mut visit)?;
+        (query.after, most) = (page.next, most.saturating_sub(page.entries.len()));
+        if query.after.is_none() || most == 0 {
+            return Ok(());
+        }
+    }
+}
+
+impl Search {
+    fn begin(self) -> Result<(Client, AuditQuery)> {
+        let Self { subject, resource, actor, since, until, connection } = self;
+        let query = AuditQuery { subject, resource, actor, since, until, ..AuditQuery::default() };
+        Ok((connection.client()?, query))
+    }
+}
+
+fn past(text: &str) -> Result<Timestamp> {
+    let ago = |span: Duration| Ok(Timestamp::now().checked_sub(span)?);
+    humantime::parse_duration(text).map_or_else(
+        |_| text.parse().context("give a time such as 7d, or 2030-01-31T17:00:00Z"),
+        ago,
+    )
+}

@@ -1,0 +1,113 @@
+//! Entries of the trail, for a terminal and for a spreadsheet.
+
+use std::io::Write;
+
+use anyhow::Result;
+use inforce_api::{Administration, AuditEntry, AuditOutcome, Change, Effect, Name, RightsChange};
+
+use crate::commands::admin::spell;
+use crate::output::{count, harmless, word};
+
+pub(super) const COLUMNS: [&str; 9] =
+    ["position", "time", "in_force_by", "actor", "id", "reason", "outcome", "what", "hash"];
+
+/// A heading, and under it at most `most` changes and as many effects.
+pub(super) fn describe(entry: &AuditEntry, most: usize) -> String {
+    let mut text = format!("{}  {:.3}  {}", entry.position, entry.time, harmless(&entry.actor));
+    if entry.outcome != AuditOutcome::Applied {
+        text += &format!("  NOT APPLIED ({})", word(entry.outcome));
+    }
+    if entry.change_count > 1 {
+        text += &format!("  {}", count(entry.change_count, "change"));
+    }
+    if let Some(reason) = &entry.reason {
+        text += &format!("  {reason:?}");
+    }
+    for lines in
+        [asked(entry).take(most + 1).collect(), done(entry).take(most + 1).collect::<Vec<_>>()]
+    {
+        for (index, line) in lines.iter().enumerate() {
+            text += &format!("\n    {}", if index < most { line } else { "and more" });
+        }
+    }
+    text
+}
+
+pub(super) fn write_rows(file: &mut csv::Writer<impl Write>, entry: &AuditEntry) -> Result<()> {
+    let mut row = [
+        entry.position.to_string(),
+        entry.time.to_string(),
+        entry.in_force_by.map(|time| time.to_string()).unwrap_or_default(),
+        inert(&entry.actor),
+        inert(entry.id.as_deref().unwrap_or_default()),
+        inert(entry.reason.as_deref().unwrap_or_default()),
+        word(entry.outcome),
+        String::new(),
+        entry.hash.clone(),
+    ];
+    let mut lines = asked(entry).chain(done(entry));
+    for line in std::iter::once(lines.next().unwrap_or_default()).chain(lines) {
+        row[7] = line;
+        file.write_record(&row)?;
+    }
+    Ok(())
+}
+
+/// A cell that a spreadsheet will not run as a formula.
+fn inert(text: &str) -> String {
+    let quote = if text.starts_with(['=', '+', '-', '@', '\t', '\r']) { "'" } else { "" };
+    format!("{quote}{text}")
+}
+
+fn asked(entry: &AuditEntry) -> impl Iterator<Item = String> {
+    entry.administration.iter().map(administration).chain(entry.changes.iter().map(change))
+}
+
+fn done(entry: &AuditEntry) -> impl Iterator<Item = String> {
+    entry.effects.iter().flatten().map(|Effect { added, fact, names }| {
+        phrase(&format!("{} {}", if *added { "added" } else { "removed" }, word(fact)), names)
+    })
+}
+
+/// A change as the command that would make it.
+fn change(change: &Change) -> String {
+    match change {
+        Change::Grant { subject, action, resource, expires_at } => {
+            let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
+            phrase("grant", [subject, action, resource]) + &until
+        }
+        Change::Revoke { subject, action, resource } => {
+            phrase("revoke", [subject, action, resource])
+        }
+        Change::RevokeAll { subject } => phrase("revoke-all", [subject]),
+        Change::Suspend { subject } => phrase("suspend", [subject]),
+        Change::Resume { subject } => phrase("resume", [subject]),
+        Change::Join { subject, group } => phrase("join", [subject, group]),
+        Change::Leave { subject, group } => phrase("leave", [subject, group]),
+        Change::DefineRole { role, actions } => {
+            phrase("define-role", [role].into_iter().chain(actions))
+        }
+        Change::SetParent { resource, parent } => phrase("set-parent", [resource, parent]),
+        Change::UnsetParent { resource, parent } => phrase("unset-parent", [resource, parent]),
+    }
+}
+
+fn administration(deed: &Administration) -> String {
+    match deed {
+        Administration::Rights(RightsChange::Appoint { name, rights }) => {
+            format!("{}: {}", phrase("appoint", [name]), spell(rights))
+        }
+        Administration::Rights(RightsChange::Dismiss { name }) => phrase("dismiss", [name]),
+        Administration::Rights(RightsChange::RevokeToken { name, id }) => {
+            format!("{} {id}", phrase("revoke-token", [name]))
+        }
+        Administration::IssueToken { name, expires_at } => {
+            format!("{} until {expires_at:.0}", phrase("issue-token", [name]))
+        }
+        Administration::Trim { before } => format!("trim before {before:.0}"),
+    }
+}
+
+fn phrase<'a>(verb: &str, names: impl IntoIterator<Item = &'a Name>) -> String {
+    names.into_iter().fold(verb.to_owned(), |phrase, name| phrase + " " + &harmless(name))
+}

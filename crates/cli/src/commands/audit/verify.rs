@@ -1,0 +1,66 @@
+//! `inforce audit verify`: every node recomputes its own copy of the chain, and they must agree.
+
+use anyhow::{Context, Result, ensure};
+use inforce_api::Verification;
+use inforce_api::client::Client;
+use inforce_protocol::Position;
+use serde_json::json;
+
+use crate::connection::Connection;
+use crate::output::{Output, count};
+
+/// Check that no entry of the trail has been altered, removed or reordered, on any node
+///
+/// It prints an anchor. Keep that where the nodes' administrators cannot change it, and pass it to
+/// a later run: then not even all the nodes together can rewrite what came before it unnoticed.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce audit verify --cluster demo
+  inforce audit verify --anchor \"$(cat anchor.txt)\" --cluster demo")]
+pub(super) struct Args {
+    /// What an earlier run printed, which must still be in the chain.
+    #[arg(long, value_name = "POSITION:HASH", value_parser = anchor)]
+    anchor: Option<(Position, String)>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(super) async fn run(args: Args, output: Output) -> Result<()> {
+    let client = args.connection.client()?;
+    if let Some((position, hash)) = args.anchor {
+        let found = intact(&client, 0, Some(position)).await?;
+        ensure!(
+            found.hash == hash,
+            "the trail has been rewritten at or before position {position}"
+        );
+    }
+    let first = intact(&client, 0, None).await?;
+    for node in 1..client.urls().len() {
+        let (other, urls) = (intact(&client, node, Some(first.position)).await?, client.urls());
+        ensure!(other.hash == first.hash, "{} and {} have different trails", urls[0], urls[node]);
+    }
+    let (nodes, anchor) = (client.urls().len(), format!("{}:{}", first.position, first.hash));
+    let text = format!(
+        "the chain of {} entries is intact on {}\nanchor: {anchor}",
+        first.entries,
+        count(nodes, "node")
+    );
+    output.show(&json!({"entries": first.entries, "nodes": nodes, "anchor": anchor}), text)
+}
+
+async fn intact(client: &Client, node: usize, through: Option<Position>) -> Result<Verification> {
+    let url = &client.urls()[node];
+    let found =
+        client.only(node).verify_audit(through).await.with_context(|| format!("at {url}"))?;
+    let faults = found.faults.join("\n");
+    ensure!(
+        faults.is_empty(),
+        "{url} is fetching these from its peers; verify again later:\n{faults}"
+    );
+    Ok(found)
+}
+
+fn anchor(text: &str) -> Result<(Position, String)> {
+    let (position, hash) = text.split_once(':').context("an anchor is POSITION:HASH")?;
+    Ok((Position(position.parse()?), hash.to_owned()))
+}

@@ -1,0 +1,268 @@
+//! The audit trail tells who did what, outlives the log and any minority of disks, and has no gaps.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use inforce_api::{AuditQuery, ProblemKind, Timestamp, WriteRequest};
+use inforce_fleet::Node;
+use inforce_protocol::Position;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, PATIENCE, eventually, reader};
+
+impl Cluster {
+    async fn compacting() -> Self {
+        let flags = ["--snapshot-every", "10"].map(String::from).into();
+        Self::start_with(|config| config.node_args = flags).await
+    }
+
+    async fn audit(&self, flags: &str) -> Vec<Value> {
+        let lines = self.inforce(&format!("audit {flags} --json")).run().await.succeeded();
+        lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    async fn run_all(&self, lines: &[&str]) {
+        for line in lines {
+            self.inforce(line).run().await.succeeded();
+        }
+    }
+
+    /// Writes enough to seal a volume, and then for the log to be compacted past it.
+    async fn seal_a_volume(&self) {
+        self.write((0..9_000).map(|subject| reader(format!("{subject:01000}")).revoke())).await;
+        for subject in 0..60 {
+            self.write([reader(subject).revoke()]).await;
+        }
+    }
+
+    async fn verified(&self) -> bool {
+        self.inforce("audit verify").run().await.code == Some(0)
+    }
+}
+
+fn files(node: &Node, extension: &str) -> Vec<PathBuf> {
+    let files =
+        fs::read_dir(node.data.join("audit")).into_iter().flatten().map(|it| it.unwrap().path());
+    files.filter(|file| file.extension().is_some_and(|it| it == extension)).collect()
+}
+
+/// A time that is after every entry so far, and before every later one.
+async fn moment() -> Timestamp {
+    sleep(Duration::from_millis(2)).await;
+    let now = Timestamp::now();
+    sleep(Duration::from_millis(2)).await;
+    now
+}
+
+#[tokio::test]
+async fn an_entry_says_who_when_why_and_what_really_changed() {
+    let cluster = Cluster::start(1).await;
+    let token = cluster.appoint("maria", "--change").await;
+    cluster.run_all(&["grant ana read ward/4", "join ana nurses", "grant bo read ward/5"]).await;
+    let before = moment().await;
+    let offboard = || {
+        cluster.inforce("revoke-all ana --reason left --id 7 --json").env("INFORCE_TOKEN", &token)
+    };
+    let reply = offboard().run().await.json();
+    offboard().run().await.succeeded();
+
+    let [entry] = cluster.audit("--actor maria").await.try_into().unwrap();
+    assert_eq!(
+        [&entry["position"], &entry["id"], &entry["reason"]],
+        [&reply["position"], &json!("7"), &json!("left")]
+    );
+    assert_eq!(entry["changes"], json!([{"op": "revoke_all", "subject": "ana"}]));
+    let removed = json!([
+        {"added": false, "fact": "grant", "names": ["ana", "read", "ward/4"]},
+        {"added": false, "fact": "membership", "names": ["ana", "nurses"]},
+    ]);
+    assert_eq!(entry["effects"], removed);
+    let time = |field: &str| entry[field].as_str().unwrap().parse::<Timestamp>().unwrap();
+    assert!(before < time("time") && time("time") <= time("in_force_by"));
+
+    let filters = [
+        ("--subject ana".to_owned(), 3),
+        ("--subject nurses".to_owned(), 2),
+        ("--subject maria".to_owned(), 2),
+        ("--resource ward/4".to_owned(), 2),
+        ("--subject bo --resource ward/4".to_owned(), 0),
+        (format!("--subject ana --since {before}"), 1),
+        (format!("--subject ana --until {before}"), 2),
+        ("--limit 4".to_owned(), 4),
+    ];
+    for (flags, entries) in filters {
+        assert_eq!(cluster.audit(&flags).await.len(), entries, "{flags}");
+    }
+    cluster.inforce("audit").run().await.ended(0, "removed membership ana nurses");
+}
+
+#[tokio::test]
+async fn a_hostile_name_or_reason_commands_neither_a_terminal_nor_a_spreadsheet() {
+    let cluster = Cluster::start(0).await;
+    cluster.inforce("grant \u{1b}[2J read ward/4 --reason =1+1").run().await.succeeded();
+    let shown = cluster.inforce("audit").run().await.succeeded();
+    assert!(shown.contains(r#"grant "\u{1b}[2J" read"#), "{shown}");
+    let exported = cluster.inforce("audit export").run().await.succeeded();
+    assert!(
+        exported.starts_with("position,") && exported.contains(",'=1+1,applied,"),
+        "{exported}"
+    );
+}
+
+#[tokio::test]
+async fn the_trail_tells_who_could_open_a_chart_at_any_time_and_why() {
+    let cluster = Cluster::compacting().await;
+    let story: [(&[&str], &str); 6] = [
+        (&["define-role carer read", "set-parent chart/1 ward/4", "join ana nurses"], "no grant"),
+        (&["grant nurses carer ward/4"], "by the grant nurses carer ward/4"),
+        (&["join nurses agency", "suspend agency"], "agency is suspended"),
+        (&["resume agency", "grant nurses carer ward/4"], "ana is in nurses"),
+        (&["revoke-all ana", "define-role carer"], "no grant"),
+        (&["grant ana read chart/1 --expires 5s"], "by the grant ana read chart/1"),
+    ];
+    let mut answers = vec![(moment().await, "no grant")];
+    for (lines, answer) in story {
+        cluster.run_all(lines).await;
+        answers.push((moment().await, answer));
+    }
+    eventually("the grant expires", async || !cluster.audit("--actor inforce").await.is_empty())
+        .await;
+    answers.push((moment().await, "no grant"));
+    cluster.seal_a_volume().await;
+    for (at, answer) in answers {
+        cluster
+            .inforce(&format!("audit explain ana read chart/1 --at {at}"))
+            .run()
+            .await
+            .ended(0, answer);
+    }
+}
+
+#[tokio::test]
+async fn the_trail_outlives_compaction_and_the_loss_of_every_disk_in_turn() {
+    let cluster = Cluster::compacting().await;
+    cluster.run_all(&["grant ana read ward/4 --reason first"]).await;
+    cluster.seal_a_volume().await;
+    let anchor = cluster.inforce("audit verify --json").run().await.json()["anchor"].take();
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        node.kill();
+        node.wipe().unwrap();
+        cluster.seal_a_volume().await;
+        node.start().unwrap();
+        cluster.wait_for_node(index).await.unwrap();
+        eventually("the node has fetched its volumes", async || cluster.verified().await).await;
+    }
+    let [first] = cluster.audit("--subject ana").await.try_into().unwrap();
+    assert_eq!(first["reason"], "first");
+    let anchor = anchor.as_str().unwrap();
+    cluster
+        .inforce(&format!("audit verify --anchor {anchor}"))
+        .run()
+        .await
+        .ended(0, "intact on 3 nodes");
+    cluster.inforce(&format!("audit verify --anchor {anchor}0")).run().await.ended(1, "rewritten");
+}
+
+#[tokio::test]
+async fn an_altered_volume_is_reported_kept_as_evidence_and_replaced() {
+    let cluster = Cluster::compacting().await;
+    cluster.seal_a_volume().await;
+    assert!(cluster.verified().await);
+    let node = &cluster.nodes()[1];
+    let volume = files(node, "volume").pop().unwrap();
+    let whole = fs::read(&volume).unwrap();
+    // One byte of the filter, and then one of the records.
+    for place in [20, whole.len() - 20] {
+        let mut altered = whole.clone();
+        altered[place] ^= 1;
+        fs::write(&volume, &altered).unwrap();
+        cluster.inforce("audit verify").run().await.ended(1, "altered");
+        eventually("the volume is back", async || cluster.verified().await).await;
+        assert!(fs::read(&volume).unwrap() == whole);
+        assert!(fs::read(volume.with_extension("altered")).unwrap() == altered);
+    }
+}
+
+#[tokio::test]
+async fn trimming_deletes_old_volumes_and_then_no_question_about_them_is_guessed_at() {
+    let cluster = Cluster::compacting().await;
+    let long_ago = moment().await;
+    cluster.run_all(&["grant ana read ward/4"]).await;
+    cluster.seal_a_volume().await;
+    let before = moment().await;
+    cluster.inforce("audit trim --before 2999-01-01T00:00:00Z").run().await.ended(2, "future");
+    let before_the_refusal = format!("audit trim --before {before}");
+    cluster.run_all(&[&before_the_refusal, "revoke ana read ward/4"]).await;
+
+    assert!(cluster.verified().await);
+    assert!(cluster.nodes().iter().all(|node| files(node, "volume").is_empty()));
+    assert_eq!(cluster.audit("--subject ana").await.len(), 1);
+    let explain =
+        async |at| cluster.inforce(&format!("audit explain ana read ward/4 --at {at}")).run().await;
+    explain(before).await.ended(0, "allowed");
+    explain(long_ago).await.ended(1, "trimmed");
+    cluster.inforce("watch --after 0").run().await.ended(1, "trimmed");
+}
+
+#[tokio::test]
+async fn a_watch_sees_each_change_once_and_in_order_while_nodes_die_and_freeze() {
+    let cluster = Cluster::compacting().await;
+    let mut written = vec![cluster.write([reader("first").grant()]).await.position];
+    cluster.seal_a_volume().await;
+    let history = AuditQuery {
+        oldest_first: true,
+        after: Some(written[0]),
+        changes_each: Some(0),
+        ..AuditQuery::default()
+    };
+    written
+        .extend(cluster.client.audit(&history).await.unwrap().entries.iter().map(|it| it.position));
+    assert_eq!(written.len(), 62);
+
+    let mut watch = cluster.inforce("watch --after 0 --json").spawn();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let mut seen = Vec::new();
+    for (round, node) in cluster.nodes().iter().enumerate() {
+        for subject in 0..40 {
+            if subject == 20 {
+                if round == 1 { node.freeze() } else { node.kill() }
+            }
+            written.push(cluster.write([reader(subject).grant()]).await.position);
+        }
+        while seen.len() < written.len() {
+            let line = timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+            seen.push(Position(
+                serde_json::from_str::<Value>(&line).unwrap()["position"].as_u64().unwrap(),
+            ));
+        }
+        assert_eq!(seen, written);
+        if round == 1 {
+            node.thaw()
+        } else {
+            node.start().unwrap()
+        }
+        cluster.wait_for_node(round).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_watch_shows_only_what_applied_and_ends_with_its_watchers_dismissal() {
+    let cluster = Cluster::start(0).await;
+    let auditor = cluster.client_with(&cluster.appoint("auditor", "--read").await);
+    let mut watch = auditor.watch(None).await.unwrap();
+    let request = WriteRequest::new(vec![reader("ana").grant()]);
+    let conflict = WriteRequest { changes: vec![reader("bo").grant()], ..request.clone() };
+    let first = cluster.client.write(&request).await.unwrap();
+    cluster.client.write(&request).await.unwrap();
+    cluster.client.write(&conflict).await.unwrap_err();
+    let second = cluster.write([reader("cy").grant()]).await;
+    assert_eq!(watch.next().await.unwrap().position, first.position);
+    assert_eq!(watch.next().await.unwrap().position, second.position);
+
+    cluster.run_all(&["admin dismiss auditor", "grant secret read ward/4"]).await;
+    assert_eq!(watch.next().await.unwrap_err().kind(), Some(ProblemKind::Unauthenticated));
+    cluster.inforce("watch --after 99999").run().await.ended(2, "another cluster");
+}

@@ -1,0 +1,130 @@
+//! Administrators who sign in at an OpenID Connect provider.
+
+use std::sync::{Arc, Mutex};
+
+use axum::routing::get;
+use axum::{Json, Router};
+use inforce_api::{AuditQuery, ProblemKind, Timestamp, WriteRequest};
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::harness::{Cluster, eventually, reader};
+
+const AUDIENCE: &str = "inforce";
+
+struct Provider {
+    issuer: String,
+    published: Arc<Mutex<Value>>,
+}
+
+struct Key(&'static str, EncodingKey);
+
+impl Key {
+    fn new(id: &'static str) -> Self {
+        let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+        Self(id, EncodingKey::from_ec_der(&pair.serialize_der()))
+    }
+
+    fn sign(&self, algorithm: Algorithm, claims: &Value) -> String {
+        let mut header = Header::new(algorithm);
+        header.kid = Some(self.0.to_owned());
+        jsonwebtoken::encode(&header, claims, &self.1).unwrap()
+    }
+}
+
+impl Provider {
+    async fn start() -> (Self, Cluster) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let issuer = format!("http://{}", listener.local_addr().unwrap());
+        let published = Arc::new(Mutex::new(Value::Null));
+        let (discovery, keys) = (json!({"jwks_uri": format!("{issuer}/keys")}), published.clone());
+        let router = Router::new()
+            .route("/.well-known/openid-configuration", get(Json(discovery)))
+            .route("/keys", get(async move || Json(keys.lock().unwrap().clone())));
+        tokio::spawn(axum::serve(listener, router).into_future());
+
+        let flags =
+            ["--oidc-issuer", &issuer, "--oidc-audience", AUDIENCE].map(String::from).into();
+        let cluster = Cluster::start_with(|config| config.node_args = flags).await;
+        cluster.inforce("admin appoint maria --change").run().await.succeeded();
+        (Self { issuer, published }, cluster)
+    }
+
+    /// Publishes `key` alone, beside one of a kind that nobody knows.
+    fn publish(&self, key: &Key) {
+        let mut public = Jwk::from_encoding_key(&key.1, Algorithm::ES256).unwrap();
+        public.common.key_id = Some(key.0.to_owned());
+        *self.published.lock().unwrap() = json!({"keys": [{"kty": "future"}, public]});
+    }
+
+    /// The claims of a good token for maria, with these changed. A null removes one.
+    fn claims(&self, changed: Value) -> Value {
+        let exp = Timestamp::now().as_second() + 600;
+        let mut claims =
+            json!({"iss": self.issuer, "aud": [AUDIENCE, "mail"], "sub": "maria", "exp": exp});
+        let map = claims.as_object_mut().unwrap();
+        map.extend(changed.as_object().unwrap().clone());
+        map.retain(|_, claim| !claim.is_null());
+        claims
+    }
+}
+
+async fn refusal(cluster: &Cluster, token: &str) -> Option<ProblemKind> {
+    let request = WriteRequest::new(vec![reader("ana").grant()]);
+    Some(cluster.client_with(token).write_once(0, &request).await.err()?.kind().unwrap())
+}
+
+#[tokio::test]
+async fn only_a_current_token_that_the_provider_signed_for_this_service_gets_in() {
+    use ProblemKind::{Forbidden, Unauthenticated};
+    let ((provider, cluster), key) = (Provider::start().await, Key::new("one"));
+    provider.publish(&key);
+    let signed = |changed| key.sign(Algorithm::ES256, &provider.claims(changed));
+    let (good, now) = (signed(json!({})), Timestamp::now().as_second());
+    assert_eq!(refusal(&cluster, &good).await, None);
+    assert_eq!(
+        cluster.client.audit(&AuditQuery::default()).await.unwrap().entries[0].actor.as_str(),
+        "maria"
+    );
+
+    let (claims, shared) =
+        (provider.claims(json!({})), EncodingKey::from_secret(b"a public key").unwrap());
+    // The header is {"alg":"none"}.
+    let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", good.split('.').nth(1).unwrap());
+    let cases = [
+        (signed(json!({"exp": now - 1})), Unauthenticated),
+        (signed(json!({"exp": null})), Unauthenticated),
+        (signed(json!({"nbf": now + 300})), Unauthenticated),
+        (signed(json!({"aud": "mail"})), Unauthenticated),
+        (signed(json!({"aud": null})), Unauthenticated),
+        (signed(json!({"iss": "https://elsewhere.example"})), Unauthenticated),
+        (signed(json!({"sub": null})), Unauthenticated),
+        (Key::new("one").sign(Algorithm::ES256, &claims), Unauthenticated),
+        (Key("one", shared).sign(Algorithm::HS256, &claims), Unauthenticated),
+        (unsigned, Unauthenticated),
+        (signed(json!({"sub": "a-nurse"})), Forbidden),
+        (signed(json!({"sub": "root"})), Forbidden),
+    ];
+    for (case, (token, kind)) in cases.into_iter().enumerate() {
+        assert_eq!(refusal(&cluster, &token).await, Some(kind), "case {case}");
+    }
+    cluster.inforce("admin dismiss maria").run().await.succeeded();
+    assert_eq!(refusal(&cluster, &good).await, Some(Forbidden));
+}
+
+#[tokio::test]
+async fn a_provider_that_comes_up_late_or_changes_its_key_needs_no_restart() {
+    let (provider, cluster) = Provider::start().await;
+    let keys = [Key::new("old"), Key::new("new")];
+    let [old, new] =
+        keys.each_ref().map(|key| key.sign(Algorithm::ES256, &provider.claims(json!({}))));
+    assert_eq!(refusal(&cluster, &old).await, Some(ProblemKind::Unavailable));
+
+    for (key, token) in keys.iter().zip([&old, &new]) {
+        provider.publish(key);
+        eventually("the key is fetched", async || refusal(&cluster, token).await.is_none()).await;
+    }
+    assert_eq!(refusal(&cluster, &old).await, Some(ProblemKind::Unauthenticated));
+}

@@ -1,0 +1,320 @@
+//! Nobody gets in where they do not belong.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use inforce_api::client::Client;
+use inforce_api::{
+    AuditOutcome, AuditQuery, Change, Grant, Outcome, ProblemKind, Timestamp, TokenRequest,
+    WriteRequest,
+};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::{Cluster, eventually, http, reader, reply};
+
+impl Cluster {
+    /// Appoints `name` with the rights that these flags give, and returns a token of theirs.
+    pub(crate) async fn appoint(&self, name: &str, flags: &str) -> String {
+        self.inforce(&format!("admin appoint {name} {flags}")).run().await.succeeded();
+        let issued = self.inforce(&format!("admin issue-token {name}")).run().await;
+        issued.succeeded().trim().to_owned()
+    }
+
+    pub(crate) fn client_with(&self, token: &str) -> Client {
+        Client::new(self.nodes().iter().map(|node| &node.url), token).unwrap()
+    }
+
+    /// The status of the reply to a request under `token`, once the node has heard of the token.
+    async fn status_for(&self, token: &str, method: Method, path: &str) -> u16 {
+        self.client.only(0).write(&WriteRequest::new(Vec::new())).await.unwrap();
+        let request = http(method, format!("{}{path}", self.nodes()[0].url)).bearer_auth(token);
+        request.send().await.unwrap().status().as_u16()
+    }
+}
+
+async fn refusal(client: &Client, change: Change) -> Option<ProblemKind> {
+    let error = client.write(&WriteRequest::new(vec![change])).await.err()?;
+    assert_eq!(error.outcome(), Outcome::NotApplied);
+    error.kind()
+}
+
+/// Every method and path of the API, with the parameters that it requires.
+async fn endpoints(cluster: &Cluster) -> Vec<(Method, String)> {
+    let (_, document) = reply(cluster.http(0, Method::GET, "/v1/openapi.json")).await;
+    let mut endpoints = Vec::new();
+    for (path, methods) in document["paths"].as_object().unwrap() {
+        for (method, operation) in methods.as_object().unwrap() {
+            let parameters = operation["parameters"].as_array().into_iter().flatten();
+            let required = parameters.filter(|it| it["required"] == true && it["in"] == "query");
+            let query = required.map(|it| match it["name"].as_str().unwrap() {
+                "at" => "at=2030-01-01T00:00:00Z".to_owned(),
+                name => format!("{name}=subject"),
+            });
+            let query = query.collect::<Vec<_>>().join("&");
+            endpoints.push((method.to_uppercase().parse().unwrap(), format!("{path}?{query}")));
+        }
+    }
+    endpoints
+}
+
+#[tokio::test]
+async fn every_endpoint_needs_a_token_and_a_right_unless_it_is_listed_here() {
+    const OPEN: [&str; 3] = ["/healthz?", "/readyz?", "/metrics?"];
+    const FOR_ANY_ADMINISTRATOR: [&str; 2] = ["/v1/status?", "/v1/whoami?"];
+    let cluster = Cluster::start(0).await;
+    let rightless = cluster.appoint("nobody", "").await;
+    let forged = format!("{}{}", &rightless[..rightless.len() - 64], "0".repeat(64));
+    let endpoints = endpoints(&cluster).await;
+    assert!(endpoints.len() > 15);
+    for (method, path) in endpoints {
+        let (stranger, administrator) = match path.as_str() {
+            open if OPEN.contains(&open) => (200, 200),
+            any if FOR_ANY_ADMINISTRATOR.contains(&any) => (401, 200),
+            _ => (401, 403),
+        };
+        for (token, status) in
+            [("wrong", stranger), (&forged, stranger), (&rightless, administrator)]
+        {
+            assert_eq!(
+                cluster.status_for(token, method.clone(), &path).await,
+                status,
+                "{method} {path}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_right_opens_its_own_doors_and_no_others() {
+    let cluster = Cluster::start(0).await;
+    let doors = [
+        ("--read", Method::GET, "/v1/export"),
+        ("--change", Method::POST, "/v1/changes"),
+        ("--operate", Method::POST, "/v1/tokens"),
+    ];
+    for (held, ..) in &doors {
+        let token = cluster.appoint("maria", held).await;
+        for (needed, method, path) in doors.clone() {
+            let status = cluster.status_for(&token, method, path).await;
+            assert_eq!(status == 403, *held != needed, "{held} at {path}: {status}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_ward_manager_changes_only_what_is_under_the_ward() {
+    let cluster = Cluster::start(0).await;
+    cluster.inforce("set-parent chart/1 ward/4").run().await.succeeded();
+    cluster.inforce("set-parent chart/2 ward/5").run().await.succeeded();
+    let token = cluster.appoint("maria", "--change-under ward/4").await;
+    let maria = async |line| cluster.inforce(line).env("INFORCE_TOKEN", &token).run().await;
+
+    for line in ["grant ana read ward/4", "grant bo read chart/1", "revoke ana read ward/4"] {
+        maria(line).await.succeeded();
+    }
+    let beyond = [
+        "grant ana read chart/2",
+        "grant ana read ward/40",
+        "set-parent chart/2 ward/4",
+        "set-parent unheard-of ward/4",
+        "set-parent ward/4 ward/5",
+        "join ana surgeons",
+        "define-role read delete",
+        "suspend bo",
+        "resume bo",
+        "revoke-all bo",
+    ];
+    for line in beyond {
+        maria(line).await.ended(1, "not within the resources");
+    }
+    let [inside, outside] =
+        ["ward/4", "ward/5"].map(|ward| Grant::new("cy", "read", ward).unwrap());
+    let mixed = json!({"id": "1", "changes": [inside.grant(), outside.grant()]});
+    let probe = json!({"must": "exist", "subject": "cy", "action": "read", "resource": "ward/5"});
+    for request in [mixed, json!({"id": "2", "preconditions": [probe], "changes": []})] {
+        let refused =
+            cluster.client_with(&token).write(&serde_json::from_value(request).unwrap()).await;
+        assert_eq!(refused.unwrap_err().kind(), Some(ProblemKind::Forbidden));
+    }
+    assert_eq!(cluster.export().await, ["bo,read,chart/1"]);
+}
+
+#[tokio::test]
+async fn a_write_in_flight_does_not_land_after_its_senders_dismissal() {
+    let cluster = Cluster::start(0).await;
+    let token = cluster.appoint("mallory", "--change").await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/whoami").await, 200);
+
+    // The node asks for the body only once it has admitted the sender.
+    let body = serde_json::to_string(&WriteRequest::new(vec![reader("mallory").grant()])).unwrap();
+    let head = format!(
+        "POST /v1/changes HTTP/1.1\r\nauthorization: Bearer {token}\r\nconnection: close\r\n\
+         expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut stream = TcpStream::connect(&cluster.nodes()[0].url["http://".len()..]).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut admitted = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    stream.read_exact(&mut admitted).await.unwrap();
+    assert!(admitted.starts_with(b"HTTP/1.1 100"));
+
+    cluster.inforce("admin dismiss mallory").run().await.succeeded();
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 401") && reply.contains("not_applied"), "{reply}");
+    assert!(cluster.export().await.is_empty());
+    let attempt = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries.remove(0);
+    assert_eq!((attempt.actor.as_str(), attempt.outcome), ("mallory", AuditOutcome::Forbidden));
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_shows_nothing_to_a_token_that_was_revoked_meanwhile() {
+    let cluster = Cluster::start_with(|config| config.proxied_nodes = true).await;
+    let token = cluster.appoint("mallory", "--read").await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/export").await, 200);
+    cluster.network().set_around("node-1", inforce_fleet::Flow::Cut);
+    cluster.inforce("admin dismiss mallory").run().await.succeeded();
+
+    let export =
+        http(Method::GET, format!("{}/v1/export", cluster.nodes()[0].url)).bearer_auth(&token);
+    assert_eq!(export.send().await.unwrap().status(), 503);
+}
+
+#[tokio::test]
+async fn a_token_stops_when_it_expires_is_revoked_or_its_holder_is_dismissed() {
+    let cluster = Cluster::start(0).await;
+    let [revoked, kept] =
+        [cluster.appoint("maria", "--change").await, cluster.appoint("maria", "--change").await];
+    let expires_at = Timestamp::now() + Duration::from_secs(5);
+    let request = TokenRequest { name: "maria".parse().unwrap(), expires_at, reason: None };
+    let brief = cluster.client.issue_token(&request).await.unwrap().token;
+    let refused =
+        async |token: &str| refusal(&cluster.client_with(token), reader("ana").grant()).await;
+    assert_eq!(refused(&brief).await, None);
+
+    let id = revoked.split('_').nth(1).unwrap();
+    cluster.inforce(&format!("admin revoke-token maria {id}")).run().await.succeeded();
+    assert_eq!(refused(&revoked).await, Some(ProblemKind::Unauthenticated));
+    eventually("the token has expired", async || Timestamp::now() > expires_at).await;
+    assert_eq!(refused(&brief).await, Some(ProblemKind::Unauthenticated));
+    assert_eq!(refused(&kept).await, None);
+
+    cluster.inforce("admin dismiss maria").run().await.succeeded();
+    cluster.inforce("admin appoint maria --change").run().await.succeeded();
+    assert_eq!(refused(&kept).await, Some(ProblemKind::Unauthenticated));
+}
+
+#[tokio::test]
+async fn a_late_retry_of_an_appointment_does_not_undo_a_dismissal() {
+    let cluster = Cluster::start(0).await;
+    let appoint =
+        async || cluster.inforce("admin appoint maria --change --id a --json").run().await.json();
+    let first = appoint().await;
+    cluster.inforce("admin dismiss maria").run().await.succeeded();
+    assert_eq!(appoint().await["position"], first["position"]);
+    assert_eq!(
+        cluster.inforce("admin list --json").run().await.json()["administrators"],
+        json!([])
+    );
+    cluster.inforce("admin appoint maria --operate --id a").run().await.ended(1, "used before");
+}
+
+#[tokio::test]
+async fn the_register_refuses_what_would_mislead() {
+    let cluster = Cluster::start(0).await;
+    cluster.appoint("maria", "--read").await;
+    let cases = [
+        ("admin appoint root --read", 2, "reserved"),
+        ("admin appoint inforce --change", 2, "reserved"),
+        ("admin dismiss marai", 1, "no such administrator"),
+        ("admin revoke-token maria 1", 1, "no such token"),
+        ("admin issue-token marai", 1, "no such administrator"),
+        ("admin issue-token maria --expires 2years", 2, "within 366 days"),
+    ];
+    for (line, code, words) in cases {
+        cluster.inforce(line).run().await.ended(code, words);
+    }
+}
+
+#[tokio::test]
+async fn one_administrators_flood_is_turned_away_and_nobody_elses_requests_are() {
+    let flags = ["--requests-per-second", "1"].map(String::from).into();
+    let cluster = Cluster::start_with(|config| config.node_args = flags).await;
+    let (flooder, other) =
+        (cluster.appoint("script", "").await, cluster.appoint("maria", "").await);
+    let whoami = async |token: &str| cluster.status_for(token, Method::GET, "/v1/whoami").await;
+    assert_eq!(whoami(&flooder).await, 200);
+    eventually("the flood is turned away", async || whoami(&flooder).await == 429).await;
+    assert_eq!((whoami(&other).await, whoami(cluster.token()).await), (200, 200));
+}
+
+fn files_holding(secret: &str, path: &Path) -> Vec<String> {
+    if let Ok(folder) = fs::read_dir(path) {
+        return folder.flatten().flat_map(|file| files_holding(secret, &file.path())).collect();
+    }
+    let holds = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(secret);
+    holds.then(|| path.display().to_string()).into_iter().collect()
+}
+
+#[tokio::test]
+async fn no_secret_reaches_a_disk_a_log_an_argument_list_or_an_error() {
+    let cluster = Cluster::start(1).await;
+    let token = cluster.appoint("maria", "--read").await;
+    let mut said = String::new();
+    for token in [&token, &format!("{token}0"), &format!("{}0", cluster.token())] {
+        let ran = cluster.inforce("grant ana read ward/4").env("INFORCE_TOKEN", token).run().await;
+        said += &ran.stderr;
+    }
+    for line in ["admin list --json", "audit --json", "status --json"] {
+        said += &cluster.inforce(line).run().await.succeeded();
+    }
+    let secret = token.rsplit('_').next().unwrap();
+    assert!(!said.contains(secret) && !said.contains(cluster.token()), "{said}");
+    assert_eq!(files_holding(secret, cluster.dir()), [""; 0]);
+    for node in cluster.nodes() {
+        let arguments = format!("/proc/{}/cmdline", node.pid().unwrap());
+        for place in [&node.data, node.log(), Path::new(&arguments)] {
+            assert_eq!(files_holding(cluster.token(), place), [""; 0]);
+        }
+    }
+    assert!(!files_holding(cluster.token(), cluster.dir()).is_empty(), "the search finds nothing");
+}
+
+#[tokio::test]
+async fn rights_and_tokens_outlive_a_snapshot_and_a_restart_of_every_node() {
+    let flags = ["--snapshot-every", "5"].map(String::from).into();
+    let cluster = Cluster::start_with(|config| config.node_args = flags).await;
+    let token = cluster.appoint("maria", "--change-under ward/4").await;
+    for subject in 0..30 {
+        cluster.write([reader(subject).grant()]).await;
+    }
+    for node in cluster.nodes() {
+        node.kill();
+    }
+    for node in cluster.nodes() {
+        node.start().unwrap();
+    }
+    let you: Value =
+        cluster.inforce("admin whoami --json").env("INFORCE_TOKEN", &token).run().await.json();
+    assert_eq!(
+        (&you["name"], &you["rights"]["change_under"]),
+        (&json!("maria"), &json!(["ward/4"]))
+    );
+}
+
+#[tokio::test]
+async fn only_the_agent_writes_the_region_and_only_its_group_reads_it() {
+    let cluster = Cluster::start(1).await;
+    let region = fs::metadata(&cluster.server(0).cache).unwrap();
+    let agent = fs::metadata(&cluster.server(0).data).unwrap();
+    assert_eq!(
+        (region.mode() & 0o777, region.uid(), region.gid()),
+        (0o640, agent.uid(), agent.gid())
+    );
+}
