@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt::Debug;
 use std::io::Write;
 use std::iter::successors;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
 use inforce_protocol::Position;
@@ -14,7 +14,7 @@ use crate::edge::Key;
 use crate::layout::record::Record;
 use crate::layout::state::State;
 use crate::layout::tables::Hash;
-use crate::region::Region;
+use crate::region::{Address, Region};
 use crate::snapshot::{self, Scope};
 use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteError};
 
@@ -23,6 +23,10 @@ const MAX_PREFETCH: usize = 96;
 
 /// For each space, a number above every id that has been used.
 pub(crate) type IdLimits = [u32; Space::ALL.len()];
+
+/// Where a pin found the records that have been replaced since. A busy id gains a version with
+/// every batch, and an export that searched them all for each of its grants would never finish.
+type Shortcuts = Mutex<HashMap<(Space, Id), Address>>;
 
 /// The state at one position, kept intact while the writer goes on.
 ///
@@ -33,6 +37,7 @@ pub struct Pinned {
     /// The writer holds a clone, and so can tell when the last pin is gone.
     pub(crate) position: Arc<Position>,
     pub(crate) id_limits: IdLimits,
+    pub(crate) shortcuts: Arc<Shortcuts>,
 }
 
 impl Pinned {
@@ -43,7 +48,8 @@ impl Pinned {
 
     /// Reads the pinned state.
     pub fn view(&self) -> View<'_> {
-        View::new(&self.region, *self.position, self.id_limits)
+        let view = View::new(&self.region, *self.position, self.id_limits);
+        View { shortcuts: Some(&self.shortcuts), ..view }
     }
 
     /// Writes what a cache needs, for [`Writer::load`](crate::Writer::load).
@@ -66,11 +72,12 @@ impl Pinned {
 pub struct View<'a> {
     state: State<'a>,
     id_limits: IdLimits,
+    shortcuts: Option<&'a Shortcuts>,
 }
 
 impl<'a> View<'a> {
     pub(crate) fn new(region: &'a Region, position: Position, id_limits: IdLimits) -> Self {
-        Self { state: intact(State::at(region, position)), id_limits }
+        Self { state: intact(State::at(region, position)), id_limits, shortcuts: None }
     }
 
     /// The position of the state.
@@ -188,7 +195,17 @@ impl<'a> View<'a> {
     }
 
     fn record(self, space: Space, id: Id) -> Option<Record<'a>> {
-        intact(self.state.record(space, id))
+        let Some(shortcuts) = self.shortcuts else { return intact(self.state.record(space, id)) };
+        let head = Some(intact(self.state.heads(space)).get(id)).filter(|&head| head != 0)?;
+        let newest = intact(Record::read(self.state.region, head, space, id));
+        if newest.position <= self.position() {
+            return Some(newest);
+        }
+        let mut shortcuts = shortcuts.lock().unwrap_or_else(PoisonError::into_inner);
+        let at = shortcuts.entry((space, id)).or_insert(newest.previous);
+        let record = intact(self.state.record_from(*at, space, id));
+        *at = record.map_or(0, |record| record.at);
+        record
     }
 }
 

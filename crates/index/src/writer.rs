@@ -117,7 +117,8 @@ impl Writer {
     pub fn pin(&self) -> Pinned {
         let position = Arc::new(self.position);
         self.pins.lock().unwrap_or_else(PoisonError::into_inner).push(Arc::clone(&position));
-        Pinned { region: Arc::clone(&self.region), position, id_limits: self.store.id_limits() }
+        let (region, id_limits) = (Arc::clone(&self.region), self.store.id_limits());
+        Pinned { region, position, id_limits, shortcuts: Arc::default() }
     }
 
     /// The handle that sets this region's deadline.

@@ -18,6 +18,7 @@ use crate::{Id, Relation, Space};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {
+    pub(crate) at: Address,
     pub(crate) position: Position,
     pub(crate) previous: Address,
     pub(crate) name: StoredName<'a>,
@@ -40,6 +41,7 @@ impl<'a> Record<'a> {
         let length = (link >> 32) as usize;
         let (words, sets) = rest.split_at_checked(length.div_ceil(8)).ok_or(Damaged)?;
         Ok(Self {
+            at,
             position: Position(position.get()),
             previous: link as Address,
             name: StoredName { length, words },

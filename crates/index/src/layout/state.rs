@@ -7,8 +7,8 @@ use super::set::Keys;
 use super::tables::{Extent, Hash, Heads, Names};
 use crate::edge::Key;
 use crate::error::Damaged;
-use crate::region::Region;
 use crate::region::header::Header;
+use crate::region::{Address, Region};
 use crate::{Id, Relation, Space};
 
 /// What it reads is right for as long as the horizon has not passed its position.
@@ -65,7 +65,17 @@ impl<'a> State<'a> {
     /// The record that `id` had at this position, if it had ever had one.
     #[inline]
     pub(crate) fn record(self, space: Space, id: Id) -> Result<Option<Record<'a>>, Damaged> {
-        let mut at = self.heads(space)?.get(id);
+        self.record_from(self.heads(space)?.get(id), space, id)
+    }
+
+    /// The same, searching back from the version at `at`.
+    #[inline]
+    pub(crate) fn record_from(
+        self,
+        mut at: Address,
+        space: Space,
+        id: Id,
+    ) -> Result<Option<Record<'a>>, Damaged> {
         let mut newer = Position(u64::MAX);
         while at != 0 {
             let record = Record::read(self.region, at, space, id)?;

@@ -52,7 +52,7 @@ impl<'b> Rewriter<'_, 'b> {
         let (mut old_name, mut old_sets) = (StoredName::default(), Sets::default());
         if previous != 0 {
             let old = Record::read(region, previous, space, id)?;
-            self.batch.garbage.retire(Extent { at: previous, words: old.size as u32 });
+            self.batch.garbage.retire(Extent { at: old.at, words: old.size as u32 });
             (old_name, old_sets) = (old.name, old.sets());
         }
         let mut new_name = None;

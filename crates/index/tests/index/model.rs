@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::history::History;
 use crate::twin::Twin;
-use crate::{apply, check, open_writer, snapshot};
+use crate::{ana_reads_chart, apply, check, open_writer, snapshot};
 
 const SEEDS: u64 = 40;
 
@@ -180,5 +180,18 @@ fn a_huge_set_agrees_with_a_plain_one() {
             assert!(writer.view().all_edges(Relation::Grants).eq(twin.edges.iter().copied()));
             assert!(writer.view().edges_from(start).eq(twin.edges.range(start..).copied()));
         }
+    }
+}
+
+/// An export asks for a popular resource's name once for each holder, while every new holder adds a
+/// version. Walking back through them each time would take this test hours.
+#[test]
+fn a_pin_is_not_slowed_by_the_versions_written_since() {
+    let mut writer = open_writer(None);
+    apply(&mut writer, &ana_reads_chart(true));
+    let pinned = writer.pin();
+    (0..100_000).for_each(|_| apply(&mut writer, &ana_reads_chart(false)));
+    for _ in 0..1_000_000 {
+        assert!(pinned.view().contains(Edge::grant(Id(0), Id(0), Id(0))));
     }
 }
