@@ -3,7 +3,10 @@
 //! The reader is strict, which the `csv` crate's cannot be: that one makes a name of whatever
 //! follows an unclosed quote, and miscounts lines after a CRLF or a blank one.
 
+use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read, Write};
+
+use memchr::{memchr, memchr_iter, memchr2_iter};
 
 use crate::{Grant, Name};
 
@@ -41,7 +44,7 @@ impl<R: Read> GrantsReader<R> {
         let mut reader = Self { file, row: Vec::new(), line: 1, lines_read: 0, bytes_read: 0 };
         reader.advance()?;
         let header = reader.row.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&reader.row);
-        if parse(header).ok() != Grant::new(HEADER[0], HEADER[1], HEADER[2]).ok() {
+        if !parse(header).is_ok_and(|names| names == HEADER) {
             return Err(reader.bad(format!("the header must be `{}`", HEADER.join(","))));
         }
         Ok(reader)
@@ -52,6 +55,16 @@ impl<R: Read> GrantsReader<R> {
         self.bytes_read
     }
 
+    /// Checks up to `most` rows without making grants of them, and says how many there were.
+    pub fn pass_over(&mut self, most: u64) -> Result<u64, BadRow> {
+        let mut rows = 0;
+        while rows < most && self.advance()? {
+            parse(&self.row).map_err(|why| self.bad(why))?;
+            rows += 1;
+        }
+        Ok(rows)
+    }
+
     /// Moves to the next row that is not blank, and says whether there was one.
     fn advance(&mut self) -> Result<bool, BadRow> {
         loop {
@@ -60,7 +73,7 @@ impl<R: Read> GrantsReader<R> {
             if !self.read_line()? {
                 return Ok(false);
             }
-            while self.row.iter().filter(|&&byte| byte == b'"').count() % 2 == 1 {
+            while memchr_iter(b'"', &self.row).count() % 2 == 1 {
                 if !self.read_line()? {
                     return Err(self.bad("a quote is never closed"));
                 }
@@ -85,7 +98,8 @@ impl<R: Read> GrantsReader<R> {
     }
 
     fn grant(&self) -> Result<Grant, BadRow> {
-        parse(&self.row).map_err(|why| self.bad(why))
+        let [subject, action, resource] = parse(&self.row).map_err(|why| self.bad(why))?;
+        Grant::new(&subject, &action, &resource).map_err(|why| self.bad(why))
     }
 
     fn bad(&self, why: impl ToString) -> BadRow {
@@ -93,31 +107,36 @@ impl<R: Read> GrantsReader<R> {
     }
 }
 
-fn parse(row: &[u8]) -> Result<Grant, String> {
-    let row = str::from_utf8(row).map_err(|_| "the row is not UTF-8")?;
+/// The three names of a row, each of them valid.
+fn parse(row: &[u8]) -> Result<[Cow<'_, str>; 3], String> {
+    let text = str::from_utf8(row).map_err(|_| "the row is not UTF-8")?;
     let mut quoted = false;
-    let mut fields = row.split(|character| {
-        quoted ^= character == '"';
-        character == ',' && !quoted
+    let mut commas = memchr2_iter(b',', b'"', row).filter(|&at| {
+        quoted ^= row[at] == b'"';
+        row[at] == b',' && !quoted
     });
-    let fields: [_; 4] = std::array::from_fn(|_| fields.next());
-    let [Some(subject), Some(action), Some(resource), None] = fields else {
+    let [Some(first), Some(second), None] = std::array::from_fn(|_| commas.next()) else {
         return Err("a row must have exactly 3 fields".into());
     };
     let name =
         |field, column: usize| name(field).map_err(|why| format!("{}: {why}", HEADER[column]));
-    Ok(Grant { subject: name(subject, 0)?, action: name(action, 1)?, resource: name(resource, 2)? })
+    Ok([
+        name(&text[..first], 0)?,
+        name(&text[first + 1..second], 1)?,
+        name(&text[second + 1..], 2)?,
+    ])
 }
 
-fn name(field: &str) -> Result<Name, String> {
+fn name(field: &str) -> Result<Cow<'_, str>, String> {
     let name = match field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(inner) if !inner.replace("\"\"", "").contains('"') => {
-            Name::new(inner.replace("\"\"", "\""))
+            Cow::Owned(inner.replace("\"\"", "\""))
         }
-        None if !field.contains('"') => Name::new(field),
+        None if memchr(b'"', field.as_bytes()).is_none() => Cow::Borrowed(field),
         _ => return Err("a name with a quote in it must be quoted, and that quote doubled".into()),
     };
-    name.map_err(|error| error.to_string())
+    Name::check(&name).map_err(|error| error.to_string())?;
+    Ok(name)
 }
 
 impl<R: Read> Iterator for GrantsReader<R> {

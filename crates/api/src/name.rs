@@ -42,11 +42,16 @@ macro_rules! text {
             /// Validates `text`.
             pub fn new(text: impl Into<Box<str>>) -> Result<Self, BadText> {
                 let text = text.into();
+                Self::check(&text).map(|()| Self(text))
+            }
+
+            /// Says whether `text` is valid, without copying it.
+            pub fn check(text: &str) -> Result<(), BadText> {
                 if !($min..=$max).contains(&text.len()) {
                     let actual = text.len();
                     return Err(BadText::Length { what: $what, min: $min, max: $max, actual });
                 }
-                if text.contains('\0') { Err(BadText::Nul($what)) } else { Ok(Self(text)) }
+                memchr::memchr(0, text.as_bytes()).map_or(Ok(()), |_| Err(BadText::Nul($what)))
             }
 
             /// The text itself.

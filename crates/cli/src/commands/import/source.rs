@@ -35,8 +35,7 @@ impl Source {
         let mut file = open_seekable(path)?;
         bar.set_length(file.metadata()?.len());
         let mut digesting = Digesting(bar.wrap_read(&file), blake3::Hasher::new());
-        let mut rows = GrantsReader::new(&mut digesting)?;
-        let grants = rows.try_fold(0, |grants, row| row.map(|_| grants + 1))?;
+        let grants = GrantsReader::new(&mut digesting)?.pass_over(u64::MAX)?;
         let digest = digesting.1.finalize();
         file.rewind()?;
         Ok(Self { file, grants, digest })
@@ -66,8 +65,9 @@ impl Source {
 }
 
 fn cut(file: File, skipped: u64, deliver: impl Fn(Batch) -> Result<()>) -> Result<()> {
-    let mut rows = GrantsReader::new(file)?.skip(usize::try_from(skipped)?).peekable();
-    let mut end = skipped;
+    let mut rows = GrantsReader::new(file)?;
+    let mut end = rows.pass_over(skipped)?;
+    let mut rows = rows.peekable();
     while rows.peek().is_some() {
         let (mut changes, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_NAME_BYTES && changes.len() < BATCH_GRANTS {
