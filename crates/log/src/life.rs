@@ -11,6 +11,7 @@ use inforce_protocol::{NodeName, Position};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Notify;
 
 use crate::disk::{Disk, Folder, off_thread};
 use crate::error::Halt;
@@ -41,6 +42,7 @@ pub(crate) struct Life {
     pub(crate) changing: Arc<tokio::sync::Mutex<()>>,
     /// Held from seeing that every log is empty until this one no longer is (D3).
     pub(crate) founding: tokio::sync::Mutex<()>,
+    pub(crate) leader_hung_up: Notify,
     phase: Mutex<Phase>,
 }
 
@@ -62,6 +64,7 @@ impl Life {
             installing: tokio::sync::Mutex::default(),
             changing: Arc::default(),
             founding: tokio::sync::Mutex::default(),
+            leader_hung_up: Notify::new(),
             phase: Mutex::default(),
         })
     }
@@ -99,7 +102,7 @@ impl Life {
         let raft = engine::start(self, disk.clone(), machine).await?;
         let raft = self.raft.get_or_init(|| raft);
         self.enter(Phase::Running);
-        engine::tend(self, raft, &disk).await
+        Err(engine::tend(self, raft, &disk).await)
     }
 
     pub(crate) fn disk(&self) -> Option<Disk> {

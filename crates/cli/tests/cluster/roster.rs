@@ -101,6 +101,21 @@ async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_foll
 }
 
 #[tokio::test]
+async fn broken_connections_to_a_live_leader_cause_no_election() {
+    let cluster = Cluster::start_with(|config| config.proxied_nodes = true).await;
+    let leader = cluster.leader().await.unwrap();
+    let term = cluster.client.status().await.unwrap().term;
+    let resets = cluster.under_load(async |load| {
+        for _ in 0..5 {
+            cluster.network().reset(&leader.name);
+            load.goes_on().await;
+        }
+    });
+    resets.await;
+    assert_eq!(cluster.client.status().await.unwrap().term, term);
+}
+
+#[tokio::test]
 async fn nothing_that_would_leave_the_caches_without_a_majority_goes_ahead() {
     let cluster = start(3, 1).await;
     let briefly = |line: &str| cluster.inforce(&format!("{line} --wait-up-to 1s")).run();

@@ -4,6 +4,7 @@ mod applier;
 mod compaction;
 mod network;
 mod storage;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
 
 pub(crate) use self::applier::Applier;
@@ -20,7 +22,7 @@ use self::network::Network;
 use crate::disk::Disk;
 use crate::life::Life;
 use crate::order::Leader;
-use crate::types::{Raft, node_address};
+use crate::types::{Raft, Types, node_address};
 use crate::{Machine, Stopped};
 
 const HEARTBEAT_MS: u64 = 50;
@@ -67,8 +69,13 @@ pub(crate) async fn start(
     Raft::new(life.name, config, Network(life.clone()), disk, applier).await.map_err(failed)
 }
 
-/// Follows the leader and compacts the log, for as long as Raft runs.
-pub(crate) async fn tend(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infallible, Stopped> {
+/// Does what Raft leaves to its owner, for as long as it runs.
+pub(crate) async fn tend(life: &Life, raft: &Raft, disk: &Disk) -> Stopped {
+    let Err(fatal) = tokio::try_join!(keep_house(life, raft, disk), succession::watch(life, raft));
+    failed(fatal)
+}
+
+async fn keep_house(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
     let compaction = Compaction::new(life.config.snapshot_every);
     let mut changes = raft.server_metrics();
     let mut ticks = tokio::time::interval(TICK);
@@ -78,8 +85,8 @@ pub(crate) async fn tend(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infall
             Ok(()) = changes.changed() => {}
             _ = ticks.tick() => {
                 // Raft's metrics stay healthy after its task has panicked; a question does not.
-                raft.is_initialized().await.map_err(failed)?;
-                compaction.step(raft, disk).await.map_err(failed)?;
+                raft.is_initialized().await?;
+                compaction.step(raft, disk).await?;
                 life.finish_abandoned_change(raft);
             }
         }

@@ -1,0 +1,63 @@
+//! Replaces a leader whose process has ended at once, instead of after an election timeout.
+//!
+//! A frozen or unreachable leader is known only by its silence, but a dead one hangs up and then
+//! refuses to be called. A follower that sees this stops shielding it from rivals, and stands. A
+//! false alarm deposes nobody: the pre-vote fails unless a majority has come to the same view.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use inforce_protocol::NodeName;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{sleep, timeout};
+
+use crate::life::Life;
+use crate::net::{Reply, Request};
+use crate::types::{Raft, Types, node_address};
+
+/// A refusal takes one round trip. Anything slower is left to the election timeout.
+const REFUSAL_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Time for the other followers to notice too.
+const FIRST_TURN: Duration = Duration::from_millis(10);
+
+/// The followers stand in the order of their names, this far apart, so as not to split the vote.
+const TURN: Duration = Duration::from_millis(40);
+
+impl Life {
+    /// Notes that a connection from `peer` has ended.
+    pub(crate) fn hung_up(&self, peer: NodeName) {
+        if self.router.leader() == Some(peer) {
+            self.leader_hung_up.notify_one();
+        }
+    }
+}
+
+pub(super) async fn watch(life: &Life, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
+    loop {
+        life.leader_hung_up.notified().await;
+        let metrics = raft.metrics().borrow_watched().clone();
+        let members = &metrics.membership_config;
+        let leader = members.nodes().find(|(name, _)| Some(**name) == metrics.current_leader);
+        let Some(leader) = leader.map(node_address).filter(|it| it.name != life.name) else {
+            continue;
+        };
+        let asked = timeout(REFUSAL_PATIENCE, life.line(leader.clone()).call(Request::Report));
+        match asked.await {
+            Ok(Ok(Reply::Report(report))) if report.leads => continue,
+            Err(_) => continue,
+            Ok(_) => {}
+        }
+        // openraft's word for "this leader has resigned". Naming it as its own heir elects nobody.
+        let resignation = TransferLeaderRequest::new(metrics.vote, leader.name, None);
+        _ = raft.handle_transfer_leader(resignation).await?;
+
+        let ahead = members.voter_ids().filter(|it| *it < life.name && *it != leader.name);
+        sleep(FIRST_TURN + TURN * ahead.count() as u32).await;
+        if raft.metrics().borrow_watched().vote == metrics.vote {
+            raft.trigger().elect(true).await?;
+        }
+    }
+}
