@@ -50,16 +50,17 @@ pub(crate) fn build(volume: &Volume) -> Vec<u64> {
     filter
 }
 
+/// A grant's action is left out: nobody looks for it, and every volume has the same few.
 fn each_name(record: &Record<'_>, mut visit: impl FnMut(&str)) {
     visit(record.request.actor);
     administrator(record).into_iter().for_each(&mut visit);
     for op in &record.request.changes {
         match *op {
             Op::RevokeAll { subject } => visit(subject),
-            _ => op.fact().iter().flat_map(|(fact, _)| fact.names()).for_each(&mut visit),
+            _ => op.fact().iter().flat_map(|(fact, _)| [fact.from, fact.to]).for_each(&mut visit),
         }
     }
-    record.implied.iter().flat_map(|(fact, _)| fact.names()).for_each(visit);
+    record.implied.iter().flat_map(|(fact, _)| [fact.from, fact.to]).for_each(visit);
 }
 
 /// The administrator whom a record is about.

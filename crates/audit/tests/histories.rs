@@ -1,0 +1,226 @@
+//! Random histories, whose trail must tell what the ledger said at the time.
+
+use std::path::Path;
+
+use inforce_api::{
+    Administration, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest, time,
+};
+use inforce_audit::{Archive, Deed, Event, ReadError, Reader, Scribe, Sighting, Trail};
+use inforce_ledger::{Ledger, Request};
+use inforce_protocol::Position;
+use inforce_rights::{Act, Actor};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const NAMES: u32 = 4;
+const STEPS: u64 = 60;
+
+/// A volume ends with the day, so this makes one of every eight steps.
+const STEP_MS: u64 = 3 * 3_600_000;
+
+struct World {
+    ledger: Ledger,
+    scribe: Scribe,
+    archive: Archive,
+    /// The answer to every check, at each position.
+    answers: Vec<Vec<Verdict>>,
+}
+
+fn name(number: u32) -> Name {
+    Name::new(format!("name-{number}")).unwrap()
+}
+
+fn checks() -> impl Iterator<Item = Grant> {
+    (0..NAMES.pow(3)).map(|number| {
+        let [subject, action, resource] =
+            [0, 1, 2].map(|digit| name(number / NAMES.pow(digit) % NAMES));
+        Grant { subject, action, resource }
+    })
+}
+
+fn change(random: &mut StdRng, now_ms: u64) -> Change {
+    let [subject, action, resource] = std::array::from_fn(|_| name(random.random_range(0..NAMES)));
+    let expires_at = Some(time(now_ms + random.random_range(0..4) * STEP_MS));
+    match random.random_range(0..16) {
+        0..3 => Change::Grant { subject, action, resource, expires_at: None },
+        3..5 => Change::Grant { subject, action, resource, expires_at },
+        5 => Change::Revoke { subject, action, resource },
+        6 => Change::RevokeAll { subject },
+        7 => Change::Suspend { subject },
+        8..11 => Change::Resume { subject },
+        11 => Change::Join { subject, group: action },
+        12 => Change::Leave { subject, group: action },
+        13 => Change::DefineRole { role: subject, actions: vec![action, resource] },
+        14 => Change::SetParent { resource, parent: action },
+        _ => Change::UnsetParent { resource, parent: action },
+    }
+}
+
+impl World {
+    fn live(seed: u64, dir: &Path) -> Self {
+        let (mut random, (scribe, archive)) =
+            (StdRng::seed_from_u64(seed), Scribe::start(dir).unwrap());
+        let answers = vec![checks().map(|_| Verdict::Deny).collect()];
+        let mut world = Self { ledger: Ledger::new().unwrap(), scribe, archive, answers };
+        for step in 1..=STEPS {
+            let (position, now_ms) = (Position(step), step * STEP_MS);
+            let deed = if step % 5 == 0 {
+                world.ledger.expire(position, now_ms).unwrap();
+                Deed::Expiry(world.ledger.take_effects())
+            } else {
+                let changes = (0..random.random_range(0..6)).map(|_| change(&mut random, now_ms));
+                let request = WriteRequest {
+                    id: step.to_string().parse().unwrap(),
+                    ..WriteRequest::new(changes.collect())
+                };
+                let request = Request::new(&request, "root");
+                world.ledger.apply(position, now_ms, &request).unwrap();
+                Deed::Write(request.encode().into(), world.ledger.take_effects())
+            };
+            world.record(step, deed);
+            let now = world.ledger.pin();
+            world
+                .answers
+                .push(checks().map(|check| now.explain(&check).unwrap().decision).collect());
+        }
+        world
+    }
+
+    /// Each position is seen in force a millisecond after it, and that is told two steps later.
+    fn record(&self, step: u64, deed: Deed) {
+        let (position, seen) = (Position(step), step.saturating_sub(2));
+        let in_force = Sighting { position: Position(seen), unix_ms: seen * STEP_MS + 1 };
+        let event = Event {
+            position,
+            unix_ms: step * STEP_MS,
+            in_force,
+            outcome: AuditOutcome::Applied,
+            deed,
+        };
+        self.scribe.record(vec![event], position);
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.scribe.copy()().unwrap().write(&mut bytes).unwrap();
+        bytes
+    }
+
+    fn trail(&self) -> Reader {
+        // A copy waits for all that was handed over before it.
+        self.snapshot();
+        self.archive.latest()
+    }
+
+    fn assert_remembers(&self, trail: &Reader, step: u64) {
+        let (present, at) = (self.ledger.pin(), time(step * STEP_MS + 1));
+        // A fifth of the checks at each step, and another fifth at the next.
+        let checks = checks().zip(&self.answers[step as usize]).skip(step as usize % 5).step_by(5);
+        for (check, &answer) in checks {
+            let past = trail.explain_at(&check, at, &present).unwrap();
+            assert_eq!((past.position, past.decision), (Position(step), answer), "{check:?}");
+        }
+    }
+}
+
+#[test]
+fn the_past_is_what_the_ledger_said_at_the_time() {
+    let mut allowed = 0;
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let dir = tempfile::tempdir().unwrap();
+        let world = World::live(seed, dir.path());
+        let trail = world.trail();
+        (0..=STEPS).for_each(|step| world.assert_remembers(&trail, step));
+        allowed += world.answers.iter().flatten().filter(|&&it| it == Verdict::Allow).count();
+    }
+    assert!(allowed > 5_000, "only {allowed} checks were allowed");
+}
+
+#[test]
+fn trimming_costs_only_the_answers_before_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let world = World::live(1, dir.path());
+    let deed = Administration::Trim { before: time(30 * STEP_MS) };
+    let act = Act { actor: Actor::root(), id: None, reason: None, deed, secret_hash: None };
+    world.record(STEPS + 1, Deed::Act(Box::new(act)));
+
+    let trail = world.trail();
+    let found = trail.verify(Position::ZERO, trail.position()).unwrap();
+    assert_eq!(
+        (found.trimmed_through.0, found.entries, found.faults),
+        (23, STEPS + 1 - 23, vec![])
+    );
+    (23..=STEPS).for_each(|step| world.assert_remembers(&trail, step));
+    let too_early =
+        trail.explain_at(&checks().next().unwrap(), time(22 * STEP_MS), &world.ledger.pin());
+    assert!(matches!(too_early, Err(ReadError::Trimmed(_))));
+}
+
+#[test]
+fn pages_of_any_size_in_either_order_hold_each_match_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let trail = World::live(2, dir.path()).trail();
+    let all = trail.search(&AuditQuery::default()).unwrap().entries;
+    assert!(all.iter().map(|entry| entry.position.0).eq((1..=STEPS).rev()));
+    for entry in &all[2..] {
+        let in_force_ms = inforce_api::unix_ms(entry.in_force_by.unwrap());
+        // The last of a volume are told of by the next, which tells of them all at once.
+        assert!((1..=1 + STEP_MS).contains(&(in_force_ms - entry.position.0 * STEP_MS)));
+    }
+
+    let query = AuditQuery { subject: Some(name(1)), ..AuditQuery::default() };
+    let mut matches = trail.search(&query).unwrap().entries;
+    assert!((10..all.len()).contains(&matches.len()));
+    for oldest_first in [false, true] {
+        for size in [1, 3, 8] {
+            let mut query =
+                AuditQuery { oldest_first, limit: size.try_into().unwrap(), ..query.clone() };
+            let mut paged = Vec::new();
+            while query.after.is_some() || paged.is_empty() {
+                let page = trail.search(&query).unwrap();
+                paged.extend(page.entries);
+                query.after = page.next;
+            }
+            assert_eq!(paged, matches);
+        }
+        matches.reverse();
+    }
+}
+
+#[test]
+fn a_snapshot_says_which_volumes_to_fetch_and_no_other_will_do() {
+    let dirs: [_; 3] = std::array::from_fn(|_| tempfile::tempdir().unwrap());
+    let (world, other) = (World::live(3, dirs[0].path()), World::live(4, dirs[1].path()));
+    let (scribe, archive) = Scribe::start(dirs[2].path()).unwrap();
+    let missing_after = |snapshot: Vec<u8>| {
+        scribe.replace(Trail::read(&snapshot[..]).unwrap());
+        scribe.copy()().unwrap();
+        archive.latest().missing().unwrap()
+    };
+    let (foreign, missing) = (missing_after(other.snapshot()), missing_after(world.snapshot()));
+    assert_eq!(missing.len(), 7);
+    assert!(matches!(archive.latest().search(&AuditQuery::default()), Err(ReadError::Volume(..))));
+
+    for (spine, foreign) in missing.iter().zip(&foreign) {
+        let file = world.archive.shelf().lend(spine).unwrap();
+        archive.shelf().accept(spine, &other.archive.shelf().lend(foreign).unwrap()).unwrap_err();
+        for length in 0..file.len() - 1 {
+            archive.shelf().accept(spine, &file[..length]).unwrap_err();
+        }
+        archive.shelf().accept(spine, &file).unwrap();
+    }
+    let verify = |trail: Reader| trail.verify(Position::ZERO, Position(STEPS)).unwrap();
+    assert_eq!(verify(archive.latest()), verify(world.trail()));
+}
+
+#[test]
+fn a_trail_that_cannot_be_written_fails_the_snapshot_that_would_drop_its_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let world = World::live(5, dir.path());
+    world.snapshot();
+    dir.close().unwrap();
+    world.record(2 * STEPS, Deed::Expiry(Default::default()));
+    let failure = world.scribe.copy()().err().unwrap().to_string();
+    assert!(failure.starts_with("cannot write the audit trail: No such file"), "{failure}");
+}
