@@ -76,11 +76,12 @@ impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        match &api.token {
-            Some(token) if !token.matches(inforce_http::bearer(&request.headers)?) => {
-                Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"))
-            }
-            _ => Ok(Self),
+        if let Some(token) = &api.token
+            && !token.matches(inforce_http::bearer(&request.headers)?)
+        {
+            return Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"));
         }
+        inforce_http::recognize(request);
+        Ok(Self)
     }
 }

@@ -13,6 +13,9 @@ use tokio::time::{Instant, timeout_at};
 /// Parsing this much takes some tens of microseconds, which an async thread can spare.
 const SMALL_BYTES: usize = 16 << 10;
 
+/// What a request takes in memory beyond its body: its stream, its task and its place in a queue.
+const REQUEST_BYTES: usize = 4 << 10;
+
 /// A body may pause for this long, and must otherwise keep up [`MIN_BYTES_PER_SECOND`].
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: u32 = 64 << 10;
@@ -23,18 +26,27 @@ const PARSERS: usize = 2;
 /// The reader of one kind of body, and the memory that such bodies share.
 pub struct Bodies {
     max_bytes: usize,
-    memory: Arc<Semaphore>,
+    /// For requests and the start of their bodies, so that large ones cannot keep an urgent
+    /// revocation out.
+    small: Arc<Semaphore>,
+    /// For the rest of their bodies.
+    large: Arc<Semaphore>,
     parsers: Arc<Semaphore>,
 }
 
 /// A body's share of the memory. Keep it for as long as what was made of the body.
-pub struct Held(OwnedSemaphorePermit);
+pub struct Held {
+    small: OwnedSemaphorePermit,
+    large: OwnedSemaphorePermit,
+}
 
 impl Bodies {
-    /// Reads bodies of up to `max_bytes` each, and `total_bytes` together.
+    /// Reads bodies of up to `max_bytes` each, and `total_bytes` together, for small ones and again
+    /// for large ones.
     pub fn new(max_bytes: usize, total_bytes: usize) -> Self {
-        let [memory, parsers] = [total_bytes, PARSERS].map(Semaphore::new).map(Arc::new);
-        Self { max_bytes, memory, parsers }
+        let [small, large, parsers] =
+            [total_bytes, total_bytes, PARSERS].map(Semaphore::new).map(Arc::new);
+        Self { max_bytes, small, large, parsers }
     }
 
     /// Reads and parses a body.
@@ -69,10 +81,13 @@ impl Bodies {
     /// Memory is taken as bytes arrive, so that a client cannot reserve it by promising them.
     async fn bytes(&self, body: Body) -> Result<(Vec<u8>, Held), Problem> {
         let mut body = Paced { body, due: Instant::now() + MAX_PAUSE };
-        let (mut bytes, mut held) = (Vec::new(), self.hold(0, 0)?);
+        let (mut bytes, mut held) = (Vec::new(), self.take(REQUEST_BYTES, 0)?);
         while let Some(chunk) = body.next().await? {
             match self.hold(bytes.len(), chunk.len()) {
-                Ok(more) => held.0.merge(more.0),
+                Ok(Held { small, large }) => {
+                    held.small.merge(small);
+                    held.large.merge(large);
+                }
                 Err(problem) => {
                     drop((bytes, held));
                     body.discard(self.max_bytes).await;
@@ -84,17 +99,23 @@ impl Bodies {
         Ok((bytes, held))
     }
 
-    /// Never waits: bodies that each held a part and waited for the rest would wait for ever.
     fn hold(&self, held: usize, more: usize) -> Result<Held, Problem> {
         if held + more > self.max_bytes {
             let detail = format!("a body may be at most {} bytes", self.max_bytes);
             return Err(Problem::new(ProblemKind::TooLarge, detail));
         }
-        // Small bodies go free, so that large ones cannot keep an urgent revocation out.
-        let charge = (held + more).saturating_sub(SMALL_BYTES.max(held));
-        let memory = Arc::clone(&self.memory).try_acquire_many_owned(charge as u32);
-        let full = "too many large requests are in progress: try again shortly";
-        memory.map(Held).map_err(|_| Problem::new(ProblemKind::Overloaded, full))
+        let small = SMALL_BYTES.saturating_sub(held).min(more);
+        self.take(small, more - small)
+    }
+
+    /// Never waits: bodies that each held a part and waited for the rest would wait for ever.
+    fn take(&self, small: usize, large: usize) -> Result<Held, Problem> {
+        let take = |pool: &Arc<Semaphore>, bytes| {
+            let full =
+                |_| Problem::new(ProblemKind::Overloaded, "too many requests are in progress");
+            Arc::clone(pool).try_acquire_many_owned(bytes as u32).map_err(full)
+        };
+        Ok(Held { small: take(&self.small, small)?, large: take(&self.large, large)? })
     }
 }
 

@@ -12,6 +12,7 @@ mod secret;
 mod server;
 mod tls;
 
+pub use activity::recognize;
 pub use body::{Bodies, Held};
 pub use listener::{Endpoint, ListenError, Listener};
 pub use routes::{Failures, Path, Query, finish};

@@ -1,4 +1,4 @@
-//! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each until it falls idle.
+//! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each while it is welcome.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use axum::Router;
 use http_body_util::BodyExt;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -74,7 +76,7 @@ impl Server {
         let Some(tls) = tls else { return self.converse(stream, &activity).await };
         let stream = tokio::select! {
             stream = tls.accept(stream) => stream,
-            () = activity.idle(&self.places) => return,
+            () = activity.unwelcome(&self.places) => return,
         };
         if let Ok(stream) = stream {
             self.converse(stream, &activity).await;
@@ -86,8 +88,9 @@ impl Server {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let service = service_fn(|request| {
-            let (handling, activity) = (activity.handle(), activity.clone());
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(activity.clone());
+            let (handling, activity) = (activity.handle(request.version()), activity.clone());
             let reply = self.router.call(request);
             async move {
                 let reply = reply.await?;
@@ -104,7 +107,7 @@ impl Server {
         for _ in 0..2 {
             tokio::select! {
                 _ = connection.as_mut() => return,
-                () = activity.idle(&self.places) => connection.as_mut().graceful_shutdown(),
+                () = activity.unwelcome(&self.places) => connection.as_mut().graceful_shutdown(),
             }
         }
     }

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::request::Parts;
 use axum::routing::post;
 use axum::{Json, Router};
 use futures_util::future::try_join_all;
@@ -34,7 +35,10 @@ where
     F: Future<Output = Result<(), Problem>> + Send,
 {
     let (listener, url) = listen(None);
-    let write = async move |Json(request)| write(request).await.map(|()| Json(REPLY));
+    let write = async move |head: Parts, Json(request)| {
+        inforce_http::recognize(&head);
+        write(request).await.map(|()| Json(REPLY))
+    };
     tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(write))));
     url
 }

@@ -81,6 +81,50 @@ async fn connections_that_send_no_request_make_way_for_one_that_does() {
     assert!(reply.ends_with("\r\n3"), "{reply}");
 }
 
+#[tokio::test]
+async fn strangers_cannot_keep_their_places_by_keeping_busy() {
+    let address = serve();
+    for _ in 0..CONNECTIONS {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        tokio::spawn(async move {
+            while stream.write_all(b"GET /nowhere HTTP/1.1\r\n\r\n").await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    let request = request("POST /length", "\"abc\"");
+    timeout(Duration::from_secs(10), exchange(address, &request)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_pile_up_replies_that_it_never_reads() {
+    let stream = TcpStream::connect(serve()).await.unwrap();
+    let handshake = h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(stream);
+    let (mut client, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    let mut unread = Vec::new();
+    let request = || axum::http::Request::get("http://node/v1/openapi.json").body(()).unwrap();
+    while let Ok((reply, _)) = client.send_request(request(), true)
+        && let Ok(reply) = reply.await
+    {
+        unread.push(reply);
+        assert!(unread.len() < 1_000);
+    }
+    assert!(unread.len() > 50);
+}
+
+#[tokio::test]
+async fn small_requests_are_bounded_in_number() {
+    let bodies = Bodies::new(MAX_BYTES, MAX_BYTES);
+    let mut in_progress = Vec::new();
+    while let Ok(request) = bodies.json::<String>(text(10).into()).await {
+        in_progress.push(request);
+        assert!(in_progress.len() < 1_000);
+    }
+    in_progress.pop();
+    bodies.json::<String>(text(10).into()).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn headers_that_trickle_in_do_not_keep_a_connection_open() {
     let mut stream = TcpStream::connect(serve()).await.unwrap();

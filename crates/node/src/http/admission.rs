@@ -44,16 +44,17 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let token = inforce_http::bearer(&request.headers)?;
-        if api.access.root.matches(token) {
-            return Ok(Self(Actor::root()));
-        }
         let actor = match (Presented::parse(token), &api.access.provider) {
+            _ if api.access.root.matches(token) => Actor::root(),
             (Some(token), _) => api.identify(&token)?,
             (None, Some(provider)) => provider.identify(token).await?,
             (None, None) => return Err(Refusal::BadToken.into()),
         };
-        api.pace
-            .charge(&actor.name, Duration::from_secs(1) / api.access.requests_per_second.get())?;
+        inforce_http::recognize(request);
+        if actor.credential != Credential::Root {
+            let cost = Duration::from_secs(1) / api.access.requests_per_second.get();
+            api.pace.charge(&actor.name, cost)?;
+        }
         Ok(Self(actor))
     }
 }
