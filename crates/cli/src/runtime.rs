@@ -15,6 +15,9 @@ use crate::output::Output;
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const PREDECESSOR_POLL: Duration = Duration::from_millis(5);
 
+/// openraft warns at every retry to a node that is down. The log says that once, in its own words.
+const USUAL_LOGS: &str = "warn,inforce=info,openraft=error";
+
 /// Runs `work` on this thread alone.
 pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -44,7 +47,7 @@ pub(crate) fn become_member(output: Output) -> Result<()> {
         print(panic);
         std::process::abort();
     }));
-    let filter = std::env::var("INFORCE_LOG").unwrap_or_else(|_| "warn,inforce=info".to_owned());
+    let filter = std::env::var("INFORCE_LOG").unwrap_or_else(|_| USUAL_LOGS.to_owned());
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter)?)
         .log_internal_errors(false)

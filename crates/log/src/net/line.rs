@@ -73,16 +73,21 @@ async fn operate(
     purpose: Purpose,
     mut queue: mpsc::Receiver<Call>,
 ) {
+    let mut told = None;
     while let Some(first) = queue.recv().await {
         let reason = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
             Ok(Ok(link)) => {
                 let Err(error) = converse(link, first, &mut queue).await;
                 tracing::debug!(%peer, %error, "a connection has ended");
+                told = None;
                 continue;
             }
             Ok(Err(error)) => error.to_string(),
             Err(_) => format!("no connection to {} within {DIAL_TIMEOUT:?}", peer.address),
         };
+        if told.replace(reason.clone()).as_ref() != Some(&reason) {
+            tracing::warn!(%peer, reason, "cannot reach a node");
+        }
         let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_CALLS);
         for (_, caller) in std::iter::once(first).chain(waiting) {
             _ = caller.send(Err(CallError::NotSent(reason.clone())));

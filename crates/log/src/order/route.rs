@@ -21,7 +21,7 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 const BUSY_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A leader that hands over still answers what it had taken, and is given this long to do so.
-const LAST_WORDS: Duration = Duration::from_millis(100);
+const LAST_WORDS: Duration = Duration::from_millis(50);
 
 /// A refused order is tried again when the leader changes, or after a pause that doubles.
 const RETRY_PAUSE: std::ops::Range<Duration> = Duration::from_millis(5)..Duration::from_millis(160);
