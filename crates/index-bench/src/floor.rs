@@ -1,6 +1,6 @@
 //! The bare floor: every grant as one key in a plain hash table, with a fast unkeyed hash.
 //!
-//! It knows no groups, positions or other processes, and takes ten times the memory.
+//! It knows no groups, positions or other processes, and takes about ten times the memory.
 
 use foldhash::HashSet;
 use inforce_index::{Space, boottime};

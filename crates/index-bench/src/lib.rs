@@ -25,8 +25,8 @@ use crate::server::Server;
 
 /// Measure one server's index at full size: memory, checks, changes and restarts.
 ///
-/// At the default size it takes about two minutes and 8 GB, most of that for the plain hash table
-/// that it is compared with.
+/// At the default size it takes about two minutes and several gigabytes, mostly for the plain hash
+/// table that it is compared with.
 #[derive(Debug, clap::Args)]
 #[command(args_override_self = true)]
 pub struct Args {
