@@ -61,6 +61,8 @@ twelve, against 45.1 MB freshly loaded.
   reckoned with snapshots, which read each record once. An export reads a resource's name once for each holder, and
   on a node a popular resource gains a version with every grant. With 100,000 later versions one lookup took over a
   millisecond. A pin now remembers where it found such records. We found this by rereading, not by a test.
+- **The deadline had no checksum**, though the position and every record did, so one flipped bit could revive a lapsed cache.
+  The damage tests missed it because their region answered for ever. We saw it while writing down their limits.
 - **The loom test of reuse could not fail.** We removed the horizon check to see, and it passed: the heap had not yet come
   round to the freed record. It now asserts that the reuse happened. Our first repair raced four more batches and took 155 s.
 - **"Growth stalls nobody" is half true.** Checks go on, but the writer rehashes in one go: 46 to 101 ms at 1.5 million names,

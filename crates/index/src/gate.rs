@@ -36,7 +36,7 @@ impl Gate {
     /// visible to every worker by the time this returns.
     pub fn set_deadline(&self, deadline: Moment) {
         self.0.unless_closed(|header, _| {
-            header.deadline().publish(deadline.0);
+            header.publish_deadline(deadline);
             before_reporting();
         });
     }
@@ -89,7 +89,7 @@ impl Drop for Ownership {
 /// Zeroes the deadline, so that the caller may say that it has left (C5).
 pub(crate) fn shut(header: Header) {
     header.reason().set(Reason::Closed as u64);
-    header.deadline().publish(Moment::ZERO.0);
+    header.publish_deadline(Moment::ZERO);
     before_reporting();
 }
 

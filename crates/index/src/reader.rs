@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use inforce_protocol::{Incarnation, Moment, Origin, Position};
+use inforce_protocol::{Incarnation, Origin, Position};
 use rustix::fs::{Mode, OFlags};
 
 use crate::layout::state::State;
@@ -115,7 +115,7 @@ impl Reader {
 #[inline]
 fn current_position(header: Header) -> Result<Position, ReadError> {
     let now = boottime();
-    let deadline = Moment(header.deadline().acquire());
+    let deadline = header.deadline()?;
     if now >= deadline {
         return Err(ReadError::Lapsed(gate::reason(header)));
     }

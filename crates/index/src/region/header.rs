@@ -1,6 +1,6 @@
 //! The first words of a region: a label that never changes, and the few words that do.
 
-use inforce_protocol::{Incarnation, Origin, Position};
+use inforce_protocol::{Incarnation, Moment, Origin, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FileId;
@@ -13,7 +13,7 @@ use crate::{OpenError, Space};
 const MAGIC: u64 = u64::from_le_bytes(*b"inforce\0");
 
 /// Changes with anything that would make one release misread another's region.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 
 const LABEL_WORDS: usize = 11;
 const CHECKSUM: usize = LABEL_WORDS;
@@ -25,8 +25,9 @@ const HEADS: usize = 24;
 const NAMES: usize = HEADS + Space::ALL.len();
 pub(crate) const HEADER_WORDS: usize = 32;
 
-/// A position shares its word with a checksum, so that one store publishes both. The other 48
-/// bits last nine years at a million positions a second.
+/// The position and the deadline each share their word with a checksum, so that one store
+/// publishes both. The other 48 bits last nine years at a million positions a second, and hold a
+/// deadline rounded down by at most 66 µs.
 const GUARD_BITS: u32 = 16;
 pub(crate) const MAX_POSITION: Position = Position(u64::MAX >> GUARD_BITS);
 
@@ -68,6 +69,7 @@ impl<'a> Header<'a> {
         self.0.iter().zip(words).for_each(|(word, value)| word.set(value));
         self.0[CHECKSUM].set(checksum(words));
         self.publish_position(Position::ZERO);
+        self.publish_deadline(Moment::ZERO);
     }
 
     pub(super) fn label(self) -> Result<Label, OpenError> {
@@ -89,8 +91,13 @@ impl<'a> Header<'a> {
     }
 
     /// The moment from which checks refuse.
-    pub(crate) fn deadline(self) -> &'a Word {
-        &self.0[DEADLINE]
+    #[inline]
+    pub(crate) fn deadline(self) -> Result<Moment, Damaged> {
+        unguarded(self.0[DEADLINE].acquire()).map(|coarse| Moment(coarse << GUARD_BITS))
+    }
+
+    pub(crate) fn publish_deadline(self, deadline: Moment) {
+        self.0[DEADLINE].publish(guarded(deadline.0 >> GUARD_BITS));
     }
 
     /// Why checks refuse, when they do. Only ever an explanation.
@@ -115,20 +122,24 @@ impl<'a> Header<'a> {
 
     #[inline]
     pub(crate) fn position(self) -> Result<Position, Damaged> {
-        let word = self.0[POSITION].acquire();
-        let position = Position(word >> GUARD_BITS);
-        if guarded(position) == word { Ok(position) } else { Err(Damaged) }
+        unguarded(self.0[POSITION].acquire()).map(Position)
     }
 
     pub(crate) fn publish_position(self, position: Position) {
-        self.0[POSITION].publish(guarded(position));
+        self.0[POSITION].publish(guarded(position.0));
     }
 }
 
 #[inline]
-fn guarded(position: Position) -> u64 {
-    let guard = (position.0 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - GUARD_BITS);
-    position.0 << GUARD_BITS | guard
+fn guarded(value: u64) -> u64 {
+    let guard = (value + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - GUARD_BITS);
+    value << GUARD_BITS | guard
+}
+
+#[inline]
+fn unguarded(word: u64) -> Result<u64, Damaged> {
+    let value = word >> GUARD_BITS;
+    if guarded(value) == word { Ok(value) } else { Err(Damaged) }
 }
 
 fn checksum(words: [u64; LABEL_WORDS]) -> u64 {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use inforce_index::{OpenError, ReadError, Reader, Writer};
+use inforce_index::{OpenError, ReadError, Reader, Writer, boottime};
 use rand::RngExt;
 
 use crate::history::History;
@@ -17,7 +17,7 @@ struct Victim {
     file: File,
     intact: Vec<u8>,
     questions: Vec<([String; 3], bool)>,
-    _owner: (Writer, tempfile::TempDir),
+    owner: (Writer, tempfile::TempDir),
 }
 
 impl Victim {
@@ -34,7 +34,7 @@ impl Victim {
         let questions = questions.collect();
         let file = File::options().write(true).open(&place).unwrap();
         let intact = std::fs::read(&place).unwrap();
-        Self { history, place, file, intact, questions, _owner: (writer, folder) }
+        Self { history, place, file, intact, questions, owner: (writer, folder) }
     }
 
     /// Runs `test` while `bytes` lie at `offset`.
@@ -91,7 +91,7 @@ fn random_damage_never_allows() {
 fn no_flipped_bit_of_the_header_allows() {
     const LABEL_BYTES: usize = 96;
     let victim = Victim::new(1);
-    for (offset, bit) in (0..256).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
+    for (offset, bit) in header_bits() {
         victim.with(offset, &[victim.intact[offset] ^ 1 << bit], || {
             let opened = Reader::open(&victim.place);
             assert_eq!(opened.is_err(), offset < LABEL_BYTES, "byte {offset}");
@@ -118,4 +118,21 @@ fn a_file_that_was_cut_short_raises_no_signal() {
     // The writer closes its region when it is dropped, and needs a header for that.
     victim.file.write_all_at(&victim.intact, 0).unwrap();
     assert!(refusals > 0);
+}
+
+#[test]
+fn no_flipped_bit_of_the_header_revives_a_lapsed_region() {
+    let mut victim = Victim::new(1);
+    victim.owner.0.gate().set_deadline(boottime());
+    victim.intact = std::fs::read(&victim.place).unwrap();
+    let reader = Reader::open(&victim.place).unwrap();
+    for (offset, bit) in header_bits() {
+        let flipped = [victim.intact[offset] ^ 1 << bit];
+        let answer = victim.with(offset, &flipped, || reader.check(&[], &mut []));
+        assert!(answer.is_err(), "byte {offset}, bit {bit}");
+    }
+}
+
+fn header_bits() -> impl Iterator<Item = (usize, u8)> {
+    (0..256).flat_map(|offset| (0..8).map(move |bit| (offset, bit)))
 }
