@@ -2,10 +2,12 @@
 
 mod cutter;
 mod followers;
+mod pacing;
 mod snapshots;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use inforce_link::Frame;
 use inforce_protocol::Position;
@@ -14,6 +16,7 @@ use tokio::sync::watch;
 
 pub(crate) use self::cutter::Cutter;
 pub(crate) use self::followers::serve_follower;
+use self::pacing::Pacing;
 pub(crate) use self::snapshots::Snapshots;
 
 /// How much of the log a cache can miss and still need no snapshot: hours, at 500 changes a second.
@@ -22,19 +25,24 @@ const WINDOW_BYTES: usize = 256 << 20;
 /// Long deltas and snapshots go in parts of this size.
 const PART_BYTES: usize = 64 << 10;
 
-/// The frames of one range: its parts, if it is long, and then the range itself.
-type Frames = Box<[Frame]>;
+/// One range, ready to be sent.
+struct Cut {
+    at: Instant,
+    /// Its parts, if it is long, and then the range itself.
+    frames: Box<[Frame]>,
+}
 
 /// The recent ranges. Every follower watches them.
 pub(crate) struct Feed {
-    window: watch::Sender<Window<Frames>>,
+    window: watch::Sender<Window<Cut>>,
+    pacing: Pacing,
 }
 
 impl Feed {
     /// An empty feed, and the cutter that fills it.
     pub(crate) fn start() -> io::Result<(Arc<Self>, Cutter)> {
         let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
-        let feed = Arc::new(Self { window });
+        let feed = Arc::new(Self { window, pacing: Pacing::default() });
         Ok((Arc::clone(&feed), Cutter::start(feed)?))
     }
 

@@ -1,13 +1,12 @@
 //! Cutting the applied log into ranges, at a pace that the fleet can take.
 //!
-//! A range costs every follower a wake-up, whatever it holds. So after one range the next waits a
-//! while, in proportion to the followers: batches grow under load, and a lone write goes at once.
+//! After one range the next waits a while, so batches grow under load and a lone write goes at once.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use inforce_index::Delta;
@@ -15,10 +14,7 @@ use inforce_link::Frame;
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Head, Range};
 
-use super::{Feed, Frames, PART_BYTES, WINDOW_BYTES};
-
-/// The least time between two ranges, for each follower.
-const PAUSE_PER_FOLLOWER: Duration = Duration::from_micros(25);
+use super::{Cut, Feed, PART_BYTES, WINDOW_BYTES};
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
 const QUEUE: usize = 1024;
@@ -73,7 +69,7 @@ impl Uncut {
                 self.take(step);
             }
             self.cut();
-            due = Instant::now() + PAUSE_PER_FOLLOWER.saturating_mul(self.feed.followers() as u32);
+            due = Instant::now() + self.feed.pacing.pause(self.feed.followers());
         }
     }
 
@@ -96,13 +92,14 @@ impl Uncut {
             let delta = Bytes::from(std::mem::take(&mut self.delta).encode());
             let frames = frames(self.upto.range_since(&self.from, delta));
             let bytes = RANGE_OVERHEAD + frames.iter().map(Frame::size).sum::<usize>();
-            self.feed.window.send_modify(|window| window.push(upto, frames, bytes));
+            let cut = Cut { at: Instant::now(), frames };
+            self.feed.window.send_modify(|window| window.push(upto, cut, bytes));
             self.from = self.upto.clone();
         }
     }
 }
 
-fn frames(mut range: Range) -> Frames {
+fn frames(mut range: Range) -> Box<[Frame]> {
     let mut frames = Vec::new();
     while range.delta.len() > PART_BYTES {
         frames.push(Frame::encode(&FromFeeder::Part(range.delta.split_to(PART_BYTES))));

@@ -1,15 +1,16 @@
 //! One cache's feed link: ranges go out from its own position on, and reports come back.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_link::{Frame, Link, LinkError, Receiver, Sender};
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, Report, ToFeeder};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Feed, Frames};
+use super::Cut;
+use super::pacing::Stopwatch;
 use crate::Node;
-use crate::leases::Leases;
 
 /// A cache that is catching up gets this many ranges in one write.
 const RANGES_A_WRITE: usize = 256;
@@ -25,52 +26,64 @@ pub(crate) async fn serve_follower(
     link: Link,
 ) -> Result<(), LinkError> {
     node.leases.report(Report::Applied(incarnation, applied));
+    let follower = Follower { node, incarnation, stopwatch: Mutex::default() };
     let (sender, receiver) = link.split();
     tokio::select! {
-        ended = send_ranges(&node.feed, applied.position, sender) => ended,
-        ended = hear_reports(&node.leases, incarnation, receiver) => ended,
+        ended = follower.send_ranges(applied.position, sender) => ended,
+        ended = follower.hear_reports(receiver) => ended,
     }
 }
 
-async fn send_ranges(feed: &Feed, mut sent: Position, mut link: Sender) -> Result<(), LinkError> {
-    let mut window = feed.window.subscribe();
-    let mut frames = Vec::new();
-    loop {
-        let Some(upto) = next_frames(&window.borrow_and_update(), sent, &mut frames) else {
-            return link.send(&FromFeeder::Compacted).await;
-        };
-        if upto == sent {
-            window.changed().await.map_err(|_| LinkError::Closed)?;
-        } else {
-            timeout(STALLED, link.send_frames(&frames))
-                .await
-                .map_err(|_| LinkError::TimedOut)??;
-            sent = upto;
+struct Follower {
+    node: Node,
+    incarnation: Incarnation,
+    stopwatch: Mutex<Stopwatch>,
+}
+
+impl Follower {
+    async fn send_ranges(&self, mut sent: Position, mut link: Sender) -> Result<(), LinkError> {
+        let mut window = self.node.feed.window.subscribe();
+        let mut frames = Vec::new();
+        loop {
+            let next = next_frames(&window.borrow_and_update(), sent, &mut frames);
+            match next {
+                Next::Compacted => return link.send(&FromFeeder::Compacted).await,
+                Next::Nothing => window.changed().await.map_err(|_| LinkError::Closed)?,
+                Next::Frames { upto, cut_at } => {
+                    self.stopwatch.lock().start(upto, cut_at);
+                    timeout(STALLED, link.send_frames(&frames))
+                        .await
+                        .map_err(|_| LinkError::TimedOut)??;
+                    sent = upto;
+                }
+            }
         }
     }
+
+    async fn hear_reports(&self, mut link: Receiver) -> Result<(), LinkError> {
+        while let ToFeeder::Applied(mark) = link.receive().await? {
+            self.node.leases.report(Report::Applied(self.incarnation, mark));
+            if let Some(queued) = self.stopwatch.lock().stop(mark.position) {
+                self.node.feed.pacing.observe(queued, self.node.feed.followers());
+            }
+        }
+        Ok(())
+    }
 }
 
-/// Replaces `frames` with those that follow `sent`, and returns the position that they lead to.
-fn next_frames(
-    window: &Window<Frames>,
-    mut sent: Position,
-    frames: &mut Vec<Frame>,
-) -> Option<Position> {
+/// What the window has for a follower.
+enum Next {
+    Compacted,
+    Nothing,
+    Frames { upto: Position, cut_at: Instant },
+}
+
+/// Replaces `frames` with those that follow `sent`.
+fn next_frames(window: &Window<Cut>, sent: Position, frames: &mut Vec<Frame>) -> Next {
     frames.clear();
-    for (upto, range) in window.after(sent)?.take(RANGES_A_WRITE) {
-        frames.extend_from_slice(range);
-        sent = upto;
-    }
-    Some(sent)
-}
-
-async fn hear_reports(
-    leases: &Leases,
-    incarnation: Incarnation,
-    mut link: Receiver,
-) -> Result<(), LinkError> {
-    while let ToFeeder::Applied(mark) = link.receive().await? {
-        leases.report(Report::Applied(incarnation, mark));
-    }
-    Ok(())
+    let Some(ranges) = window.after(sent) else { return Next::Compacted };
+    ranges.take(RANGES_A_WRITE).fold(Next::Nothing, |_, (upto, cut)| {
+        frames.extend_from_slice(&cut.frames);
+        Next::Frames { upto, cut_at: cut.at }
+    })
 }
