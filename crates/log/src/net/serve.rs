@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures_util::StreamExt;
 use inforce_link::{Link, Purpose, Receiver};
 use tokio::sync::mpsc;
 
@@ -11,6 +13,7 @@ use super::wire::{self, Numbered, WireError};
 use super::{BATCH_BYTES, MAX_CALLS, Reply, Request};
 use crate::backup::Upload;
 use crate::life::Life;
+use crate::order::Order;
 use crate::repair::Piece;
 
 /// Answers the calls on `link` until it fails.
@@ -30,6 +33,18 @@ pub(crate) async fn serve(
     }
 }
 
+/// A call that is owed a reply, for which there is room.
+struct Caller {
+    number: u64,
+    slot: mpsc::OwnedPermit<Numbered<Reply>>,
+}
+
+impl Caller {
+    fn tell(self, reply: Option<Reply>) {
+        self.slot.send((self.number, reply.unwrap_or(Reply::Unavailable)));
+    }
+}
+
 struct Connection {
     life: Arc<Life>,
     purpose: Purpose,
@@ -46,14 +61,32 @@ impl Connection {
         replies: mpsc::Sender<Numbered<Reply>>,
     ) -> Result<Infallible, WireError> {
         loop {
+            let (mut commands, mut callers) = (Vec::new(), Vec::new());
             for (number, request) in wire::receive(&mut receiver).await? {
                 let slot = replies.clone().reserve_owned().await.map_err(|_| WireError::HungUp)?;
-                let connection = self.clone();
-                tokio::spawn(async move {
-                    let reply = connection.answer(request).await;
-                    slot.send((number, reply.unwrap_or(Reply::Unavailable)));
-                });
+                let caller = Caller { number, slot };
+                match request {
+                    Request::Order(Order::Append(command)) if self.purpose == Purpose::Raft => {
+                        commands.push(command);
+                        callers.push(caller);
+                    }
+                    request => {
+                        let connection = self.clone();
+                        tokio::spawn(async move { caller.tell(connection.answer(request).await) });
+                    }
+                }
             }
+            if !commands.is_empty() {
+                tokio::spawn(self.clone().append_all(commands, callers));
+            }
+        }
+    }
+
+    /// In a burst, a task for each proposal would be most of the work of the leader's thread.
+    async fn append_all(self: Arc<Self>, commands: Vec<Option<Bytes>>, callers: Vec<Caller>) {
+        let mut outcomes = self.life.append_all(commands).await;
+        for caller in callers {
+            caller.tell(outcomes.next().await.map(Reply::Obeyed));
         }
     }
 

@@ -2,8 +2,10 @@
 
 use std::time::UNIX_EPOCH;
 
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, StreamExt};
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::raft::ClientWriteResponse;
+use openraft::raft::{ClientWriteResponse, WriteOption};
 
 use super::{Done, Order};
 use crate::ProposeError::{NotApplied, Unknown};
@@ -18,14 +20,36 @@ impl Life {
         let raft = self.raft.get().ok_or(NotApplied)?;
         match order {
             Order::Append(command) => {
-                let stamp = Stamp { life: self.id, unix_ms: unix_ms() };
-                done(raft.client_write(Proposal { stamp, command }).await)
+                done(raft.client_write(Proposal { stamp: self.stamp(), command }).await)
             }
             Order::Change { change, basis } => {
                 Box::pin(self.change_members(raft, change, basis)).await
             }
             Order::HandOver(from) => Box::pin(self.hand_over(raft, from)).await,
         }
+    }
+
+    /// Appends each of `commands`, and yields their outcomes in order. If Raft stops, it ends early.
+    pub(crate) async fn append_all(
+        &self,
+        commands: Vec<Option<Bytes>>,
+    ) -> BoxStream<'static, Result<Done, ChangeError>> {
+        let Some(raft) = self.raft.get() else {
+            return stream::repeat_with(|| Err(NotApplied.into())).boxed();
+        };
+        let stamp = self.stamp();
+        let proposals = commands.into_iter().map(|command| Proposal { stamp, command });
+        let outcomes = raft.client_write_many(proposals, WriteOption::default()).await;
+        let outcomes = stream::iter(outcomes).flatten().map(|outcome| match outcome {
+            Ok(Ok(written)) => Ok(Done { id: Some(written.log_id), reply: written.response }),
+            Ok(Err(error)) => Err(undone(error)),
+            Err(_) => Err(Unknown.into()),
+        });
+        outcomes.boxed()
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { life: self.id, unix_ms: unix_ms() }
     }
 }
 
@@ -34,14 +58,19 @@ pub(crate) fn unix_ms() -> u64 {
 }
 
 pub(super) fn done(written: Written) -> Result<Done, ChangeError> {
-    match written.map_err(RaftError::into_api_error) {
+    match written {
         Ok(written) => Ok(Done { id: Some(written.log_id), reply: written.data }),
+        Err(RaftError::APIError(error)) => Err(undone(error)),
+        Err(RaftError::Fatal(_)) => Err(Unknown.into()),
+    }
+}
+
+fn undone(error: ClientWriteError<Types>) -> ChangeError {
+    match error {
         // openraft says this only of a proposal that it has not appended.
-        Err(Some(ClientWriteError::ForwardToLeader(_))) => Err(NotApplied.into()),
-        Err(Some(ClientWriteError::PreconditionFailed(_))) => Err(ChangeError::Overtaken),
-        Err(Some(ClientWriteError::ChangeMembershipError(refusal))) => {
-            Err(ChangeError::Refused(refusal.to_string()))
-        }
-        Err(Some(ClientWriteError::LogEntryDiscarded(_)) | None) => Err(Unknown.into()),
+        ClientWriteError::ForwardToLeader(_) => NotApplied.into(),
+        ClientWriteError::LogEntryDiscarded(_) => Unknown.into(),
+        ClientWriteError::PreconditionFailed(_) => ChangeError::Overtaken,
+        ClientWriteError::ChangeMembershipError(why) => ChangeError::Refused(why.to_string()),
     }
 }
