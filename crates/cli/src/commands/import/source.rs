@@ -10,7 +10,7 @@ use inforce_api::{Change, GrantsReader, MAX_REQUEST_BYTES};
 use tokio::sync::mpsc;
 
 /// Far below what a request may hold, so that a revocation never waits long behind a batch.
-const BATCH_GRANTS: usize = 50_000;
+const BATCH_GRANTS: usize = 20_000;
 
 /// JSON spends at most six bytes on a byte of a name, and under a hundred on the rest of a grant.
 const BATCH_NAME_BYTES: usize = 8 << 20;
