@@ -21,3 +21,12 @@ The tests are in `crates/cli/tests/cluster`. None of these gave a wrong answer.
 | --- | --- | --- |
 | With one of two servers frozen, `status` said that nobody was delaying writes while a write waited. It judged caches by the fleet's pace, which by design slows when more than a quarter lag. | It names every leaseholder that the node's own log has been ahead of for 100 ms. | `the_longest_lease_keeps_the_promised_bound_and_status_names_the_culprit` |
 | A node started just after `kill -9` of its predecessor found the port still held, and exited: in 8 of 12 runs on a busy machine. | Nodes and agents wait up to 3 s for their ports, and a node 1 s for its folder's lock. | `a_member_started_while_its_predecessor_is_still_dying_waits_for_it` |
+
+## By `inforce verify`, in the fencing policy
+
+The tests are in `crates/protocol/tests/protocol/recoveries.rs`. Neither gave a wrong answer.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out` |
+| After all nodes had restarted, two caches that needed a snapshot held leases that they could not use, and writes waited 1 s for them. With no peers yet, nobody was behind. | A cache that holds no lease gets none while it is behind the log and not gaining. | `a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with` |

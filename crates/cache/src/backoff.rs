@@ -6,6 +6,9 @@ use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::NodeAddress;
 use tokio::time::{sleep, timeout};
 
+/// One node being down is no reason to wait before trying the next.
+pub(crate) const FAILURES_BEFORE_PAUSING: u32 = 2;
+
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
@@ -19,7 +22,7 @@ pub(crate) async fn dial(
     purpose: Purpose,
     failures: u32,
 ) -> Result<Link, LinkError> {
-    if let Some(doublings) = failures.checked_sub(2) {
+    if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_PAUSING) {
         sleep(jittered(
             FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PAUSE),
         ))

@@ -10,12 +10,12 @@ use inforce_protocol::{Membership, NodeAddress, NodeName, Position, ToFeeder};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
-use crate::CacheError;
 use crate::checkpoint::Checkpoints;
 use crate::feed_link::{self, FeedLink};
 use crate::lease_links::{self, LeaseLinks};
 use crate::lives::Lives;
 use crate::state::State;
+use crate::{CacheError, backoff};
 
 /// A delta up to this size takes a millisecond or two, and is applied on the spot. A longer one
 /// goes to another thread, so that renewals do not wait for it.
@@ -122,7 +122,11 @@ impl<'a> Life<'a> {
 
     fn on_lease_event(&mut self, node: NodeName, event: lease_links::Event) {
         match event {
-            lease_links::Event::Opened => self.follower.connected(boottime(), node),
+            lease_links::Event::Opened => {
+                // A node is back, so the next feeder need not wait out the pause that failures built up.
+                self.feed_failures = 0;
+                self.follower.connected(boottime(), node);
+            }
             lease_links::Event::Reply(reply) => self.follower.lease_reply(boottime(), node, reply),
             lease_links::Event::Closed => self.follower.disconnected(node),
         }
@@ -135,7 +139,10 @@ impl<'a> Life<'a> {
                 self.follower.range(boottime(), range);
             }
             Some(feed_link::Event::Stirred) => self.follower.feed_stirred(),
-            Some(feed_link::Event::Compacted(node)) => self.follower.compacted(boottime(), node),
+            Some(feed_link::Event::Compacted(node)) => {
+                self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_PAUSING);
+                self.follower.compacted(boottime(), node);
+            }
             None => {
                 self.feed = None;
                 self.feed_failures = self.feed_failures.saturating_add(1);

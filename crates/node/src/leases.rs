@@ -50,6 +50,11 @@ pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases
 }
 
 impl Leases {
+    /// The node is about to apply the log up to `position`.
+    pub(crate) fn expect(&self, position: Position) {
+        self.grantor.lock().expect(clock::now(), position);
+    }
+
     /// The node has applied the log up to `head`.
     pub(crate) fn advance(&self, head: &Head, rosters: &Rosters) {
         self.tally.lock().advance(head.history.clone(), rosters);

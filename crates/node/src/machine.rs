@@ -51,6 +51,7 @@ pub(crate) struct Machine {
 
 impl inforce_log::Machine for Machine {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+        self.leases.expect(entries.last().map_or(Position::ZERO, |entry| entry.position));
         let mut state = self.state.lock();
         let mut consequences = Consequences::default();
         let replies = entries

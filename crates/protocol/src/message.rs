@@ -44,6 +44,9 @@ pub struct LeaseReply {
     pub floor: Result<Mark, Withheld>,
     /// What the node has applied, by which a cache notices that it is being left behind.
     pub latest: Mark,
+    /// The cache is on its way to being fenced out. The fault may be its feeder's, which only it
+    /// can put right.
+    pub warning: bool,
 }
 
 /// Why a node grants no lease.

@@ -95,10 +95,12 @@ impl Follower {
         let round = self.length.get() / ROUNDS_PER_LEASE;
         self.next_round = now + round;
         if self.applying.is_some() {
-            self.feeders.stir();
+            self.feeders.keep_busy();
         }
-        let better =
-            self.feeders.review(now, round, self.head.history.position(), &self.progress());
+        let (applied, nodes) = (self.head.history.position(), self.progress());
+        let warned = self.nodes.values().any(Leases::has_warned);
+        let better = (warned.then(|| self.feeders.heed_warning(now, &nodes)).flatten())
+            .or_else(|| self.feeders.review(now, round, applied, &nodes));
         self.follow(better);
         for (&node, leases) in &mut self.nodes {
             leases.start_round();
@@ -139,7 +141,7 @@ impl Follower {
 
     /// Part of a long range has arrived.
     pub fn feed_stirred(&mut self) {
-        self.feeders.stir();
+        self.feeders.keep_busy();
     }
 
     /// C1: applies a range that continues the state, ignores a duplicate, and fetches a gap.

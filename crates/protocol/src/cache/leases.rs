@@ -81,6 +81,11 @@ impl Leases {
         self.last_reply.map(|reply| reply.floor)
     }
 
+    /// Whether the node's last answer said that the cache is late.
+    pub(super) fn has_warned(&self) -> bool {
+        self.asked.is_none() && self.last_reply.is_some_and(|reply| reply.warning)
+    }
+
     /// How far the node has applied the log, if it is up and has answered all that it was asked.
     pub(super) fn latest(&self) -> Option<Position> {
         let reply = self.last_reply.filter(|reply| reply.floor != Err(Withheld::Starting))?;

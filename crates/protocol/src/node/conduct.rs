@@ -15,6 +15,9 @@ const PROBATION: Duration = Duration::from_secs(3);
 /// A cache may be late for one part in this many of its time, for ever.
 const FORGIVEN_ONE_IN: u32 = 32;
 
+/// A cache is warned once it owes this fraction of a lease, a sixth of its limit.
+const WARNING_ONE_IN: u32 = 4;
+
 /// One cache's record of lateness.
 #[derive(Debug, Default)]
 pub(super) struct Conduct {
@@ -35,6 +38,12 @@ impl Conduct {
         if self.debt == limit {
             self.fenced_until = now + PROBATION;
         }
+    }
+
+    /// Whether it has been late just now, and for long enough that it should do something.
+    pub(super) fn deserves_warning(&self, now: Moment, lease: LeaseLength) -> bool {
+        let a_while = lease.get() / WARNING_ONE_IN;
+        self.debt > a_while && now.since(self.charged_at) < a_while
     }
 
     pub(super) fn is_fenced_out(&self, now: Moment) -> bool {

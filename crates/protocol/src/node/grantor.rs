@@ -52,8 +52,14 @@ impl Grantor {
         }
     }
 
+    /// The node is about to apply the log up to `position`, which may take a while.
+    pub fn expect(&mut self, now: Moment, position: Position) {
+        self.pace.offer(now, position);
+    }
+
     /// The node has applied the log up to the end of `history`.
     pub fn advance(&mut self, now: Moment, history: History) {
+        self.expect(now, history.position());
         self.applied.raise(now, now, history.position());
         self.history = history;
     }
@@ -86,7 +92,8 @@ impl Grantor {
             record.grant(now, name, floor.position, length);
             Ok(floor)
         });
-        LeaseReply { incarnation, id, floor, latest: self.history.mark() }
+        let warning = self.records.get(&incarnation).is_some_and(|it| it.deserves_warning(now));
+        LeaseReply { incarnation, id, floor, latest: self.history.mark(), warning }
     }
 
     /// Takes note of a report, from the cache itself or passed on by another node.
@@ -146,7 +153,7 @@ impl Grantor {
             }
         }
         self.leaseholders = reported.len() as u32;
-        self.pace.observe(now, &mut reported, &self.applied);
+        self.pace.observe(now, &mut reported);
     }
 
     /// How many caches held a lease from this node at the last survey.

@@ -3,6 +3,8 @@
 //! When most of the fleet lags, the fault is not theirs. The pace then slows with them, nobody is
 //! late, and the writers wait instead.
 
+use std::time::Duration;
+
 use super::timeline::Timeline;
 use crate::{LeaseLength, Moment, Position};
 
@@ -20,17 +22,28 @@ const PATIENCE_ONE_IN: u32 = 8;
 /// When each position falls due, given how fast the leaseholders applied it.
 #[derive(Debug, Default)]
 pub(super) struct Pace {
+    /// When this node *began* on each position. Nodes differ by as much as a heavy batch takes, and
+    /// their caches with them, so that time has to count towards the slack.
+    offered: Timeline,
     due: Timeline,
 }
 
 impl Pace {
-    /// Takes note of what the leaseholders have `reported`. `applied` is the node's own progress.
-    pub(super) fn observe(&mut self, now: Moment, reported: &mut [Position], applied: &Timeline) {
+    pub(super) fn offer(&mut self, now: Moment, position: Position) {
+        self.offered.raise(now, now, position);
+    }
+
+    pub(super) fn offered_ago(&self, now: Moment, age: Duration) -> Position {
+        self.offered.ago(now, age)
+    }
+
+    /// Takes note of what the leaseholders have `reported`.
+    pub(super) fn observe(&mut self, now: Moment, reported: &mut [Position]) {
         let Some(last) = reported.len().checked_sub(1) else { return };
         let stragglers = (reported.len() / STRAGGLERS_ONE_IN).max(1).min(last);
         let (_, &mut reached, _) = reported.select_nth_unstable(stragglers);
-        if let Some(available) = applied.passed(reached.previous()) {
-            self.due.raise(now, now + now.since(available) * SLACK_FACTOR, reached);
+        if let Some(offered) = self.offered.passed(reached.previous()) {
+            self.due.raise(now, now + now.since(offered) * SLACK_FACTOR, reached);
         }
     }
 

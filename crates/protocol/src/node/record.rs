@@ -38,6 +38,8 @@ pub(super) struct Record {
     reported: Mark,
     /// How much of its reports matches this node's history (H1).
     applied: Position,
+    /// When one report last went beyond another.
+    advanced_at: Option<Moment>,
     leases: Vec<Granted>,
     left: bool,
     heard_at: Moment,
@@ -83,6 +85,10 @@ impl Record {
         self.client.is_some()
     }
 
+    pub(super) fn deserves_warning(&self, now: Moment) -> bool {
+        self.client.as_ref().is_some_and(|it| it.conduct.deserves_warning(now, it.length))
+    }
+
     pub(super) fn holds_lease(&self, now: Moment) -> bool {
         self.unexpired(now).next().is_some()
     }
@@ -94,6 +100,7 @@ impl Record {
             client.conduct.charge(now, since, client.length);
         }
         if mark.position > self.reported.position {
+            self.advanced_at = (self.reported != Mark::default()).then_some(now);
             self.reported = mark;
         }
         self.applied = self.applied.max(history.shared_with(mark));
@@ -141,7 +148,7 @@ impl Record {
             Err(Withheld::Left)
         } else if fenced_out || held >= MAX_LEASES {
             Err(Withheld::FencedOut)
-        } else if held == 0 && pace.late_since(now, self.applied, length).is_some() {
+        } else if held == 0 && self.would_only_delay(now, length, pace) {
             Err(Withheld::Behind)
         } else {
             Ok(())
@@ -198,6 +205,14 @@ impl Record {
             lease_left,
             silent_for,
         })
+    }
+
+    /// Whether it is behind its peers, or, since it may have none yet, behind the log and not
+    /// gaining on it. One that is gaining is let in, so that writers slow down for a slow fleet.
+    fn would_only_delay(&self, now: Moment, length: LeaseLength, pace: &Pace) -> bool {
+        let gaining = self.advanced_at.is_some_and(|at| now.since(at) < length.get());
+        let stuck = !gaining && self.applied < pace.offered_ago(now, length.get() / 2);
+        stuck || pace.late_since(now, self.applied, length).is_some()
     }
 
     fn unexpired(&self, now: Moment) -> impl Iterator<Item = &Granted> {

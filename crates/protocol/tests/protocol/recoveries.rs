@@ -1,4 +1,4 @@
-//! Ways in which the simulation once found a cache stuck, or a slow one let in again.
+//! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
 use inforce_protocol::cache::{Effect, Reload};
 use inforce_protocol::{Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
@@ -74,4 +74,34 @@ fn set_the_pace(stage: &mut Stage, position: usize) {
         grantor.request(stage.now, server("pharmacy"), request).floor.unwrap();
         grantor.survey(stage.now);
     }
+}
+
+/// Its feeder answers in time and has the log, but the data and the reports crawl.
+#[test]
+fn a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out() {
+    let mut stage = Stage::new();
+    stage.renew();
+    let first = stage.cache.feeder();
+    for behind in 1..6 {
+        let position = stage.commit().0 as usize;
+        set_the_pace(&mut stage, position);
+        stage.wait(ROUND);
+        stage.feed(stage.range(behind - 1, behind));
+        stage.renew();
+        assert!(stage.check().is_some(), "it is not fenced out");
+        if stage.cache.feeder() != first {
+            return;
+        }
+    }
+    panic!("it kept the slow feeder");
+}
+
+/// After all nodes have restarted there are no peers to be behind.
+#[test]
+fn a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with() {
+    let mut stage = Stage::new();
+    let position = stage.commit();
+    stage.wait(LEASE);
+    assert!(stage.grant().iter().all(|(_, reply)| reply.floor == Err(Withheld::Behind)));
+    assert_eq!(stage.in_force(), position);
 }
