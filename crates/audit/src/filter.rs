@@ -2,8 +2,8 @@
 //!
 //! All the bits of one name are in one word, so asking costs one small read of the file.
 
-use inforce_api::{Administration, RightsChange};
-use inforce_ledger::Op;
+use inforce_api::{Administration, FactKind, RightsChange};
+use inforce_ledger::{Fact, Op};
 
 use crate::record::Record;
 use crate::volume::Volume;
@@ -19,6 +19,13 @@ pub(crate) struct Probe(u64);
 impl Probe {
     pub(crate) fn of(name: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+    }
+
+    /// The facts of one kind that start from a name. A busy chart is granted on in every volume,
+    /// but is moved in few.
+    pub(crate) fn start(kind: FactKind, from: &str) -> Self {
+        // For a grant this is the probe of its subject, so the commonest fact adds nothing.
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(from.as_bytes(), kind as u64))
     }
 
     /// Which of `words` holds its bits.
@@ -38,7 +45,7 @@ impl Probe {
 pub(crate) fn build(volume: &Volume) -> Vec<u64> {
     let mut probes = Vec::new();
     for linked in &volume.records {
-        each_name(&linked.record(), |name| probes.push(Probe::of(name)));
+        add_probes(&linked.record(), &mut probes);
     }
     probes.sort_unstable();
     probes.dedup();
@@ -51,16 +58,19 @@ pub(crate) fn build(volume: &Volume) -> Vec<u64> {
 }
 
 /// A grant's action is left out: nobody looks for it, and every volume has the same few.
-fn each_name(record: &Record<'_>, mut visit: impl FnMut(&str)) {
-    visit(record.request.actor);
-    administrator(record).into_iter().for_each(&mut visit);
+fn add_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
+    let of_fact = |&(Fact { kind, from, to, .. }, _): &(Fact<&str>, bool)| {
+        [Probe::of(from), Probe::of(to), Probe::start(kind, from)]
+    };
+    probes.push(Probe::of(record.request.actor));
+    probes.extend(administrator(record).map(Probe::of));
     for op in &record.request.changes {
         match *op {
-            Op::RevokeAll { subject } => visit(subject),
-            _ => op.fact().iter().flat_map(|(fact, _)| [fact.from, fact.to]).for_each(&mut visit),
+            Op::RevokeAll { subject } => probes.push(Probe::of(subject)),
+            _ => probes.extend(op.fact().iter().flat_map(of_fact)),
         }
     }
-    record.implied.iter().flat_map(|(fact, _)| [fact.from, fact.to]).for_each(visit);
+    probes.extend(record.implied.iter().flat_map(of_fact));
 }
 
 /// The administrator whom a record is about.

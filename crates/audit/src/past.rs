@@ -68,7 +68,7 @@ impl Reader {
             wanted.iter().flat_map(|&(kind, from)| present.facts(kind, from)).collect();
         for spine in self.spines(position, present.position()).rev() {
             let may_mention = self.filter(spine);
-            if !wanted.iter().any(|(_, from)| may_mention(Probe::of(from))) {
+            if !wanted.iter().any(|&(kind, from)| may_mention(Probe::start(kind, from))) {
                 continue;
             }
             for linked in self.volume(spine)?.between(position, present.position()).iter().rev() {
