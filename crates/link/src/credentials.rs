@@ -102,8 +102,8 @@ impl Credentials {
     }
 }
 
-/// A peer's right to be heard, which ends when its certificate is revoked.
-#[derive(Debug)]
+/// A peer's right to be heard and to be told things, which ends when its certificate is revoked.
+#[derive(Clone, Debug)]
 pub(crate) struct Admission {
     credentials: Credentials,
     peer: Identity,

@@ -37,7 +37,7 @@ impl Link {
         let outgoing = purpose.frame_limit(admission.host());
         let incoming = purpose.frame_limit(admission.peer());
         Ok(Self {
-            sender: Sender::new(write, session.clone(), outgoing),
+            sender: Sender::new(write, session.clone(), outgoing, admission.clone()),
             receiver: Receiver::new(read, session, incoming, admission)?,
         })
     }

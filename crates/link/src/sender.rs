@@ -10,6 +10,7 @@ use rustls::Connection;
 use serde::Serialize;
 use tokio::net::tcp::OwnedWriteHalf;
 
+use crate::credentials::Admission;
 use crate::link::Session;
 use crate::{Frame, LinkError};
 
@@ -22,13 +23,19 @@ pub struct Sender {
     pub(crate) socket: OwnedWriteHalf,
     session: Session,
     limit: usize,
+    admission: Admission,
     /// Encrypted a little at a time, so that a frame sent to many slow peers is in memory once.
     queued: VecDeque<Bytes>,
 }
 
 impl Sender {
-    pub(crate) fn new(socket: OwnedWriteHalf, session: Session, limit: usize) -> Self {
-        Self { socket, session, limit, queued: VecDeque::new() }
+    pub(crate) fn new(
+        socket: OwnedWriteHalf,
+        session: Session,
+        limit: usize,
+        admission: Admission,
+    ) -> Self {
+        Self { socket, session, limit, admission, queued: VecDeque::new() }
     }
 
     /// Sends one message, and returns once the kernel has it.
@@ -46,6 +53,7 @@ impl Sender {
         if let Some(bytes) = frames.iter().map(Frame::size).find(|&bytes| bytes > self.limit) {
             return Err(LinkError::TooLarge { bytes, limit: self.limit });
         }
+        self.admission.confirm()?;
         self.queued.extend(frames.iter().map(|frame| frame.0.clone()));
         Ok(poll_fn(|context| self.poll_flush(context)).await?)
     }

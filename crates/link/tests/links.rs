@@ -153,8 +153,11 @@ async fn revoking_ends_open_links_and_renewing_needs_no_restart() {
     world.authority.revoke(&world.tls(CACHE).join(CERT_FILE)).unwrap();
     world.authority.publish_revocations(&world.tls(NODE)).unwrap();
     tokio::time::sleep(NOTICE).await;
-    dialed.unwrap().send(&1_u8).await.unwrap();
-    assert!(matches!(accepted.unwrap().2.receive::<u8>().await, Err(LinkError::Revoked)));
+    let (mut dialed, mut accepted) = (dialed.unwrap(), accepted.unwrap().2);
+    // A thief who only listens must not go on being fed.
+    assert!(matches!(accepted.send(&1_u8).await, Err(LinkError::Revoked)));
+    dialed.send(&1_u8).await.unwrap();
+    assert!(matches!(accepted.receive::<u8>().await, Err(LinkError::Revoked)));
     assert!(matches!(connect(&cache, &node, Purpose::Lease).await.1, Err(LinkError::Revoked)));
 
     world.member(CACHE);
