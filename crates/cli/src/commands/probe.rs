@@ -24,9 +24,9 @@ const CANARY_LIFETIME: Duration = Duration::from_secs(60 * 60);
 
 /// Keep changing a canary grant, and raise the alarm at any stale answer
 ///
-/// Run it on a server. Each round grants the subject inforce-probe a fresh resource and revokes it
-/// again, and checks the server's cache the moment that each change is acknowledged. A stale answer
-/// ends the probe with exit code 1; refusals and failed writes are reported, and it goes on.
+/// Run it on a server. Each round grants a made-up subject the canary and revokes it again, and
+/// checks the server's cache the moment that each change is acknowledged. A stale answer ends the
+/// probe with exit code 1; refusals and failed writes are reported, and it goes on.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce probe --cluster demo --rounds 10
@@ -35,7 +35,7 @@ pub(crate) struct Args {
     /// The regions to check [default: those of every server in --cluster]
     #[arg(long = "cache", value_name = "PATH", value_delimiter = ',')]
     caches: Vec<PathBuf>,
-    /// The resource that the canaries go under, which the token must be allowed to change.
+    /// The resource to grant. The token needs no right but --change-under this.
     #[arg(long, value_name = "RESOURCE", default_value = "inforce-probe")]
     canary: Name,
     /// The time between rounds.
@@ -98,10 +98,10 @@ fn regions(args: &Args) -> Result<Vec<PathBuf>> {
 }
 
 impl Probe {
-    /// Each round has its own canary, so a write of unknown outcome cannot land in a later one.
-    async fn round(&mut self, under: &Name) -> Result<()> {
-        let resource = format!("{under}/{}", inforce_api::RequestId::random());
-        let canary = Grant::new(SUBJECT, ACTION, &resource).context(BadInput)?;
+    /// Each round has its own subject, so a write of unknown outcome cannot land in a later one.
+    async fn round(&mut self, resource: &Name) -> Result<()> {
+        let subject = format!("{SUBJECT}-{}", inforce_api::RequestId::random());
+        let canary = Grant::new(&subject, ACTION, resource)?;
         let Grant { subject, action, resource } = canary.clone();
         let expires_at = Some(Timestamp::now() + CANARY_LIFETIME);
         let granted = self.write(Change::Grant { subject, action, resource, expires_at }).await?;

@@ -39,7 +39,10 @@ async fn the_doctor_names_each_ailment() {
 #[tokio::test]
 async fn the_probe_takes_refusals_calmly_and_leaves_no_canary() {
     let cluster = Cluster::start(2).await;
-    let probe = async || cluster.inforce("probe --rounds 3 --every 10ms").run().await;
+    cluster.inforce("admin appoint probe --change-under inforce-probe").run().await.succeeded();
+    let token = cluster.inforce("admin issue-token probe").run().await.succeeded();
+    let probe =
+        || cluster.inforce("probe --rounds 3 --every 10ms").env("INFORCE_TOKEN", &token).run();
     probe().await.ended(0, "2 right, 0 refused");
     cluster.server(0).freeze();
     probe().await.ended(0, "1 right, 1 refused");
