@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, PATIENCE, eventually, http, reader, reply};
+use crate::harness::{Cluster, PATIENCE, eventually, http, inforce, reader, reply};
 
 /// Starts `member` again, with its HTTP port at `endpoint` and these further flags.
 async fn move_port(member: &Process, endpoint: &str, flags: &[&str]) {
@@ -50,9 +50,8 @@ async fn a_node_serves_beyond_loopback_only_over_tls() {
 
     move_port(node, &everywhere, &[&tls[0], &tls[1]]).await;
     let url = node.url.replace("http:", "https:");
-    let grant =
-        cluster.inforce(&format!("grant ana read ward/4 --url {url} --ca-file {authority}"));
-    grant.run().await.succeeded();
+    let grant = inforce(&format!("grant ana read ward/4 --url {url} --ca-file {authority}"));
+    grant.env("INFORCE_TOKEN", cluster.token()).run().await.succeeded();
     assert!(cluster.http(0, Method::GET, "/healthz").send().await.is_err());
 }
 
