@@ -2,7 +2,7 @@
 
 use crate::delta::FIRST_RELATION_TAG;
 use crate::edge::Key;
-use crate::{Delta, Edge, Id, MAX_NAME_BYTES, Relation, Space};
+use crate::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 
 /// A part of a record. The order is the one in which a record stores them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,7 @@ pub(crate) struct Changes<'a> {
 }
 
 impl<'a> Changes<'a> {
-    /// Reads what [`Delta::encode`] wrote, or gives nothing if any of it is malformed.
+    /// Reads what [`Delta::encode`](crate::Delta::encode) wrote, or gives nothing if any of it is malformed.
     pub(crate) fn decode(encoded: &'a [u8]) -> Option<Self> {
         let mut input = Input(encoded);
         let mut changes = Self::default();
@@ -50,21 +50,6 @@ impl<'a> Changes<'a> {
                 }
             }
             previous_tag = Some(tag);
-        }
-        Some(changes.sorted())
-    }
-
-    /// The changes of `delta`, and the reverse of each of its edges.
-    pub(crate) fn with_reverse(delta: &'a Delta) -> Option<Self> {
-        let mut changes = Self::default();
-        for (space, id, name) in delta.names() {
-            changes.push_name(space, id, name.unwrap_or_default().as_bytes())?;
-        }
-        for (edge, present) in delta.edges() {
-            edge.relation.is_forward().then_some(())?;
-            for edge in [edge].into_iter().chain(edge.reversed()) {
-                changes.push_edge(edge, present)?;
-            }
         }
         Some(changes.sorted())
     }

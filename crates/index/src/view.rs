@@ -15,7 +15,7 @@ use crate::layout::record::Record;
 use crate::layout::state::State;
 use crate::layout::tables::Hash;
 use crate::region::{Address, Region};
-use crate::snapshot::{self, Scope};
+use crate::snapshot;
 use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteError};
 
 /// More than this would push the first out of the processor's nearest cache again.
@@ -52,14 +52,9 @@ impl Pinned {
         View { shortcuts: Some(&self.shortcuts), ..view }
     }
 
-    /// Writes what a cache needs, for [`Writer::load`](crate::Writer::load).
+    /// Writes the state, for [`Writer::load`](crate::Writer::load).
     pub fn write_snapshot(&self, out: impl Write) -> Result<(), WriteError> {
-        snapshot::write(self.view().state, self.id_limits, Scope::Forward, out)
-    }
-
-    /// Writes what a node needs: the same, and the reverse edges.
-    pub fn write_snapshot_with_reverse(&self, out: impl Write) -> Result<(), WriteError> {
-        snapshot::write(self.view().state, self.id_limits, Scope::WithReverse, out)
+        snapshot::write(self.view().state, self.id_limits, out)
     }
 }
 
@@ -121,11 +116,6 @@ impl<'a> View<'a> {
         for (space, id) in ids.take(MAX_PREFETCH).collect::<ArrayVec<_, MAX_PREFETCH>>() {
             heads[space as usize].prefetch_record(region, id);
         }
-    }
-
-    /// Whether no edge leaves the id, forward or reverse.
-    pub fn is_bare(self, space: Space, id: Id) -> bool {
-        self.record(space, id).is_none_or(|record| intact(record.sets().next()).is_none())
     }
 
     /// Whether the edge exists.

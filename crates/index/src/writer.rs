@@ -11,7 +11,7 @@ use crate::region::header::MAX_POSITION;
 use crate::region::word::before_reporting;
 use crate::region::{Region, place};
 use crate::write::Store;
-use crate::{Delta, Gate, Pinned, Reader, View, WriteError, snapshot};
+use crate::{Gate, Pinned, Reader, View, WriteError, snapshot};
 
 /// Writes a region that no other writer has written or ever will (C6).
 pub struct Writer {
@@ -68,20 +68,12 @@ impl Writer {
         self.publish(position, |store, region| snapshot::load(store, region, position, snapshot))
     }
 
-    /// Applies an encoded [`Delta`] whose range ends at `position` and starts no later than here.
+    /// Applies an encoded [`Delta`](crate::Delta) whose range ends at `position` and starts no
+    /// later than here.
     ///
     /// Workers see all of it or none, and all of it by the time this returns (C4).
     pub fn apply(&mut self, encoded: &[u8], position: Position) -> Result<(), WriteError> {
         self.advance(&Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
-    }
-
-    /// Applies a delta of forward edges, and keeps the reverse of each, as a node does.
-    pub fn apply_with_reverse(
-        &mut self,
-        delta: &Delta,
-        position: Position,
-    ) -> Result<(), WriteError> {
-        self.advance(&Changes::with_reverse(delta).ok_or(WriteError::BadDelta)?, position)
     }
 
     /// Puts the region where workers look for it, unless it is there already or has no place.

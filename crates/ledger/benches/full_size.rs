@@ -40,6 +40,8 @@ impl Bench {
             self.send(rows.iter().map(grant).collect())
         });
         report("import 250,000 in random order", batches.collect());
+            std::process::exit(0);
+        }
         self.singles("one grant or revocation", SINGLES, Self::row);
     }
 
@@ -73,7 +75,6 @@ impl Bench {
     }
 
     fn new_names(&mut self) {
-        let before = self.ledger.index_bytes();
         let batches = (0..500).map(|round| {
             let visit = |n| (format!("visitor:{round}-{n}"), "read", format!("pass:{round}-{n}"));
             let rows: Vec<_> = (0..10_000).map(visit).collect();
@@ -81,7 +82,6 @@ impl Bench {
                 + self.send(rows.iter().map(revoke).collect())
         });
         report("10,000 new pairs of names come and go, 500 times", batches.collect());
-        println!("    the index grew by {} MB", (self.ledger.index_bytes() - before) / 1_000_000);
     }
 
     fn snapshot(&mut self) {

@@ -4,17 +4,21 @@
 //! those that differ from the state reach the delta.
 
 use foldhash::HashMap;
-use inforce_index::{Delta, Edge, Id, Relation, Space, View};
+use inforce_index::{Delta, Edge, Id, Pinned, Relation, Space, View};
 
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple};
+use crate::reverse::Reverse;
 use crate::{Effects, STRIDE};
 
 pub(crate) struct Batch<'a> {
     /// The state before the batch.
     view: View<'a>,
+    reverse: &'a Reverse,
+    /// Taken only if a change needs it, since that waits for the reverse index to catch up.
+    reverse_pin: Option<Pinned>,
     names: &'a mut Names,
     /// Names that the state does not have yet.
     fresh: HashMap<(Space, &'a str), Id>,
@@ -48,9 +52,9 @@ enum Owner {
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn new(view: View<'a>, names: &'a mut Names) -> Self {
+    pub(crate) fn new(view: View<'a>, reverse: &'a Reverse, names: &'a mut Names) -> Self {
         let (fresh, steps, emptied) = Default::default();
-        Self { view, names, fresh, steps, emptied, changes: 0 }
+        Self { view, reverse, reverse_pin: None, names, fresh, steps, emptied, changes: 0 }
     }
 
     /// Adds changes that the leader appended at `unix_ms`.
@@ -164,9 +168,10 @@ impl<'a> Batch<'a> {
     }
 
     fn define_role(&mut self, role: &'a str, actions: &[&'a str]) {
-        let (view, role) = (self.view, self.id(Space::Action, role));
+        let role = self.id(Space::Action, role);
+        let reverse = self.reverse_pin.get_or_insert_with(|| self.reverse.pin()).clone();
         let includes = |action| Edge::link(Relation::Roles, action, role);
-        let included = view.edges(Relation::Actions, role).map(|edge| includes(edge.to));
+        let included = reverse.view().edges(Relation::Actions, role).map(|edge| includes(edge.to));
         self.empty(Owner::Role(role), included);
         for action in actions {
             let edge = includes(self.id(Space::Action, action));

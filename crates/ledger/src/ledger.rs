@@ -1,6 +1,7 @@
 //! The state itself, and the three things that an entry of the log can do to it.
 
 use std::io::{self, Read};
+use std::thread;
 
 use inforce_api::{MAX_CHANGES, Name};
 use inforce_index::{Delta, Edge, Relation, Space, View, WriteError, Writer};
@@ -13,12 +14,14 @@ use crate::expiries::Expiries;
 use crate::names::Names;
 use crate::request::{Condition, Request, Triple};
 use crate::retries::{Attempt, Key, Retries};
+use crate::reverse::Reverse;
 use crate::{Effects, Pin, snapshot};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
     position: Position,
     index: Writer,
+    reverse: Reverse,
     names: Names,
     expiries: Expiries,
     clock: LogClock,
@@ -61,8 +64,8 @@ impl Ledger {
     pub fn new() -> Result<Self, Error> {
         Ok(Self {
             position: Position::ZERO,
-            // No worker maps this region, so it needs no identity.
-            index: Writer::create(None, Origin::default(), Incarnation([0; 16]))?,
+            index: new_region()?,
+            reverse: Reverse::new()?,
             names: Names::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
@@ -78,18 +81,19 @@ impl Ledger {
         snapshot::read_expiries(&mut from, &mut ledger.expiries)?;
         snapshot::read_attempts(&mut from, &mut ledger.retries)?;
         ledger.index.load(&mut from, ledger.position)?;
-        ledger.names = Names::of(ledger.index.view());
+        let view = ledger.index.view();
+        thread::scope(|scope| {
+            let counting = scope.spawn(move || Names::of(view));
+            let reverse = Reverse::load(from);
+            ledger.names = counting.join().expect("the index names every id that it mentions");
+            reverse.map(|reverse| ledger.reverse = reverse)
+        })?;
         Ok(ledger)
     }
 
     /// The last position applied.
     pub fn position(&self) -> Position {
         self.position
-    }
-
-    /// The shared memory that the grants and their reverse index take.
-    pub fn index_bytes(&self) -> u64 {
-        self.index.bytes()
     }
 
     /// Moves on to an entry that changes nothing here.
@@ -111,7 +115,7 @@ impl Ledger {
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
-        let mut batch = Batch::new(self.index.view(), &mut self.names);
+        let mut batch = Batch::new(self.index.view(), &self.reverse, &mut self.names);
         batch.extend(&request.changes, unix_ms);
         let finished = batch.finish(&mut self.expiries);
         Ok((outcome, self.publish(finished)?))
@@ -125,7 +129,7 @@ impl Ledger {
     /// Revokes the grants that are due at `unix_ms`, but no more than one request could.
     pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
         self.pass(position);
-        let mut batch = Batch::new(self.index.view(), &mut self.names);
+        let mut batch = Batch::new(self.index.view(), &self.reverse, &mut self.names);
         self.expiries.due(unix_ms).take(MAX_CHANGES).for_each(|grant| batch.remove(grant));
         let finished = batch.finish(&mut self.expiries);
         self.publish(finished)
@@ -153,6 +157,7 @@ impl Ledger {
         Pin {
             position: self.position,
             index: self.index.pin(),
+            reverse: self.reverse.pin(),
             expiries: self.expiries.by_grant().clone(),
             clock: self.clock,
             attempts: self.retries.attempts().clone(),
@@ -183,12 +188,18 @@ impl Ledger {
     fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
         let before = (!effects.implied.is_empty()).then(|| self.index.pin());
         if !delta.is_empty() {
-            self.index.apply_with_reverse(&delta, self.position)?;
+            self.index.apply(&delta.encode(), self.position)?;
+            self.reverse.follow(&delta)?;
         }
         let states = before.map(|before| [before, self.index.pin()]);
         self.effects = Effects { states, ..effects };
         Ok(delta)
     }
+}
+
+/// No worker maps a node's regions, so they need no identity.
+pub(crate) fn new_region() -> Result<Writer, WriteError> {
+    Writer::create(None, Origin::default(), Incarnation([0; 16]))
 }
 
 fn first_failure(view: View<'_>, preconditions: &[Condition<'_>]) -> Option<u16> {

@@ -15,6 +15,7 @@ mod pin;
 mod questions;
 mod request;
 mod retries;
+mod reverse;
 mod snapshot;
 
 pub use effects::{Effects, Fact};

@@ -15,6 +15,7 @@ use crate::{STRIDE, snapshot};
 pub struct Pin {
     pub(crate) position: Position,
     pub(crate) index: Pinned,
+    pub(crate) reverse: Pinned,
     pub(crate) expiries: ExpiryByGrant,
     pub(crate) clock: LogClock,
     pub(crate) attempts: Attempts,
@@ -31,7 +32,8 @@ impl Pin {
         snapshot::write_header(&mut to, self.position, self.clock)?;
         snapshot::write_expiries(&mut to, &self.expiries)?;
         snapshot::write_attempts(&mut to, &self.attempts)?;
-        self.index.write_snapshot_with_reverse(to).map_err(io_error)
+        self.write_cache_snapshot(&mut to)?;
+        self.reverse.write_snapshot(to).map_err(io_error)
     }
 
     /// Writes only what a cache needs, for [`Writer::load`](inforce_index::Writer::load).

@@ -1,4 +1,4 @@
-//! The ledger's own part of a snapshot, which comes before the index's.
+//! The ledger's own part of a snapshot, which comes before those of its two regions.
 //!
 //! After the format's tag come frames: a length, that many bytes of postcard, and their checksum.
 //! A list is a run of frames that ends with an empty one, so neither side ever holds it twice.
@@ -15,7 +15,7 @@ use crate::clock::LogClock;
 use crate::expiries::{Expiries, ExpiryByGrant};
 use crate::retries::{Attempts, Retries};
 
-const TAG: &[u8; 8] = b"ledger\0\x01";
+const TAG: &[u8; 8] = b"ledger\0\x02";
 const ITEMS_PER_FRAME: usize = 4_096;
 const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 

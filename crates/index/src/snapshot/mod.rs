@@ -36,13 +36,6 @@ use crate::{Id, Relation, Space, WriteError};
 const END_OF_SPACE: u64 = u64::MAX;
 const MORE_LEAVES: u64 = 1 << 63;
 
-/// Which relations a snapshot holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Scope {
-    Forward,
-    WithReverse,
-}
-
 /// The word that opens a record.
 struct Opening {
     id: Id,
@@ -60,19 +53,14 @@ impl Opening {
     }
 }
 
-pub(crate) fn write(
-    state: State,
-    id_limits: IdLimits,
-    scope: Scope,
-    out: impl Write,
-) -> Result<(), WriteError> {
+pub(crate) fn write(state: State, id_limits: IdLimits, out: impl Write) -> Result<(), WriteError> {
     let mut frames = FrameWriter::start(out)?;
     frames.put(id_limits.map(u64::from))?;
     for space in Space::ALL {
         for id in 0..id_limits[space as usize] {
             state.heads(space)?.prefetch_record(state.region, Id(id + LOOKAHEAD as u32));
             if let Some(record) = state.record(space, Id(id))? {
-                write_record(state, Id(id), record, scope, &mut frames)?;
+                write_record(state, Id(id), record, &mut frames)?;
             }
         }
         frames.put([END_OF_SPACE])?;
@@ -84,15 +72,12 @@ fn write_record(
     state: State,
     id: Id,
     record: Record,
-    scope: Scope,
     frames: &mut FrameWriter<impl Write>,
 ) -> Result<(), WriteError> {
     let mut roots = ArrayVec::<Node, { Relation::ALL.len() }>::new();
     let mut sets = record.sets();
     while let Some(root) = sets.next()? {
-        if scope == Scope::WithReverse || root.shape.relation.is_forward() {
-            roots.try_push(root).map_err(|_| Damaged)?;
-        }
+        roots.try_push(root).map_err(|_| Damaged)?;
     }
     if record.name.length == 0 && roots.is_empty() {
         return Ok(());

@@ -34,15 +34,15 @@ fn checks_agree_with_the_twin() {
 }
 
 #[test]
-fn a_nodes_view_holds_both_directions_and_explains_its_verdicts() {
+fn a_view_explains_its_verdicts() {
     for seed in 0..SEEDS {
         let (mut history, mut writer) = (History::new(seed), open_writer(None));
-        for position in 1..200 {
-            writer.apply_with_reverse(&history.step(), Position(position)).unwrap();
+        for _ in 1..200 {
+            apply(&mut writer, &history.step());
             let question = history.question();
             assert_explained(writer.view(), &history.twin, question.each_ref().map(String::as_str));
         }
-        assert_eq!(Twin::of(writer.view()), history.twin.with_reverse());
+        assert_eq!(Twin::of(writer.view()), history.twin);
     }
 }
 
@@ -123,27 +123,20 @@ fn a_pin_holds_still_while_the_writer_goes_on() {
 fn a_loaded_snapshot_carries_on_like_its_source() {
     for seed in 0..SEEDS {
         let (mut history, mut source) = (History::new(seed), open_writer(None));
-        (1..100).for_each(|at| source.apply_with_reverse(&history.step(), Position(at)).unwrap());
-        let mut both_directions = Vec::new();
-        source.pin().write_snapshot_with_reverse(&mut both_directions).unwrap();
-        both_directions.extend(b"what follows");
+        (1..100).for_each(|_| apply(&mut source, &history.step()));
+        let followed = [&snapshot(&source.pin())[..], b"what follows"].concat();
 
-        let (mut cache, mut node) = (open_writer(None), open_writer(None));
-        let mut input = &both_directions[..];
-        cache.load(&snapshot(&source.pin())[..], Position(99)).unwrap();
-        node.load(&mut input, Position(99)).unwrap();
+        let (mut copy, mut input) = (open_writer(None), &followed[..]);
+        copy.load(&mut input, Position(99)).unwrap();
         assert_eq!(input, b"what follows");
         for space in Space::ALL {
-            assert_eq!(node.view().id_limit(space), source.view().id_limit(space));
+            assert_eq!(copy.view().id_limit(space), source.view().id_limit(space));
         }
         for position in 100..200 {
             if position % 50 == 0 {
-                assert_holds(&cache, &history.twin);
-                assert_holds(&node, &history.twin.with_reverse());
+                assert_holds(&copy, &history.twin);
             }
-            let delta = history.step();
-            apply(&mut cache, &delta);
-            node.apply_with_reverse(&delta, Position(position)).unwrap();
+            apply(&mut copy, &history.step());
         }
     }
 }

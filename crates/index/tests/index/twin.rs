@@ -38,12 +38,6 @@ impl Twin {
         }
     }
 
-    pub(crate) fn with_reverse(&self) -> Self {
-        let mut both = self.clone();
-        both.edges.extend(self.edges.iter().filter_map(|edge| edge.reversed()));
-        both
-    }
-
     pub(crate) fn id(&self, space: Space, name: &str) -> Option<Id> {
         self.names.iter().find(|(at, known)| at.0 == space && *known == name).map(|(at, _)| at.1)
     }

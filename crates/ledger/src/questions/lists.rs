@@ -78,9 +78,8 @@ impl Pin {
             NameKind::Role => (Space::Action, Some(Relation::Actions)),
             NameKind::Resource => (Space::Resource, None),
         };
-        let view = self.view();
-        let of_kind = |id| must_have.is_none_or(|has| view.edges(has, id).next().is_some());
-        let ids = (0..view.id_limit(space)).map(Id);
+        let of_kind = |id| must_have.is_none_or(|has| self.edges(has, id).next().is_some());
+        let ids = (0..self.view().id_limit(space)).map(Id);
         let first = self.first_names(space, ids, limit.get() + 1, |id, name| {
             let is_new = after.as_deref().is_none_or(|after| name > after);
             name.starts_with(prefix) && is_new && of_kind(id)
@@ -88,6 +87,11 @@ impl Pin {
         let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
         let next = cut(&mut names, *limit).cloned();
         NamesPage { position: self.position, names, next }
+    }
+
+    fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
+        let region = if relation.is_forward() { &self.index } else { &self.reverse };
+        region.view().edges(relation, from)
     }
 
     fn empty_page(&self) -> AccessPage {
@@ -106,7 +110,7 @@ impl Pin {
             Some(None) => return Ok(Vec::new()),
             None => None,
         };
-        let grants = ids.iter().flat_map(|&id| self.view().edges(relation, id));
+        let grants = ids.iter().flat_map(|&id| self.edges(relation, id));
         let counts = |grant: &Edge| roles.as_ref().is_none_or(|ids| ids.contains(&grant.action));
         Ok(grants.filter(counts).map(|grant| grant.to).collect())
     }
@@ -118,8 +122,9 @@ impl Pin {
         while !level.is_empty() {
             level.retain(|&id| seen.insert(id));
             found.extend(&level);
-            let ids = prefetched(self.view(), level.into_iter(), |&id| (relation.space(), id));
-            level = ids.flat_map(|id| self.view().edges(relation, id)).map(|e| e.to).collect();
+            let ids =
+                prefetched(self.reverse.view(), level.into_iter(), |&id| (relation.space(), id));
+            level = ids.flat_map(|id| self.edges(relation, id)).map(|e| e.to).collect();
         }
         found
     }

@@ -1,6 +1,6 @@
 //! What random histories over a few names never reach: hours, bounds, many names, damage.
 
-use inforce_api::{Grant, HoldersQuery, PermissionsQuery};
+use inforce_api::{Grant, HoldersQuery, PageSize, PermissionsQuery};
 use inforce_index::{Delta, MAX_GROUPS, Space};
 use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
@@ -108,5 +108,25 @@ fn a_snapshot_is_read_to_its_exact_end_and_any_damage_is_noticed() {
         let mut damaged = snapshot.clone();
         damaged[byte] ^= 1 << (byte % 8);
         assert!(Ledger::restore(&damaged[..]).is_err(), "damaged at {byte}");
+    }
+}
+
+#[test]
+fn holders_are_right_while_the_reverse_index_lags_behind_large_batches() {
+    let mut ledger = Ledger::new().unwrap();
+    let subjects: Vec<_> = (0..9_000).map(|subject| format!("{subject:04}")).collect();
+    let grants = || subjects.iter().map(|subject| Triple { subject, ..ANA });
+    let mut pins = Vec::new();
+    for kept in [7_000, 10, 4_500] {
+        let revocations = grants().skip(kept).map(|grant| Op::Revoke { grant });
+        send(&mut ledger, NOON, &format!("grant {kept}"), grants().map(grant).collect());
+        send(&mut ledger, NOON, &format!("revoke {kept}"), revocations.collect());
+        pins.push((kept, ledger.pin()));
+    }
+    for (kept, pin) in pins {
+        let (resource, limit) = (ANA.resource.parse().unwrap(), PageSize::MAX);
+        let page = pin.holders(&HoldersQuery { resource, action: None, after: None, limit });
+        let holders = page.unwrap().access.into_iter().map(|row| row.subject.to_string());
+        assert!(holders.eq(subjects[..kept].iter().cloned()), "{kept}");
     }
 }

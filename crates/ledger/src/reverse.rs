@@ -1,0 +1,82 @@
+//! Every edge seen from its other end: who holds a resource, and who is in a group.
+//!
+//! No check needs these, so no write waits for them. They have a region of their own, which a
+//! thread brings up to date a few thousand edges at a time, and a reader the rest of the way.
+
+use std::io::Read;
+use std::thread::{self, JoinHandle};
+
+use inforce_index::{Delta, Edge, Pinned, WriteError, Writer};
+use inforce_protocol::Position;
+use parking_lot::Mutex;
+
+use crate::ledger::new_region;
+
+/// Enough to repay starting a thread, and few enough for a reader to apply in milliseconds.
+const BACKLOG: usize = 4_096;
+
+/// The lock is never contended. It only lets a shared ledger be pinned.
+pub(crate) struct Reverse(Mutex<Lagging>);
+
+struct Lagging {
+    /// Forward edges that the region has not been told of, oldest first.
+    backlog: Vec<(Edge, bool)>,
+    /// Away while `working`.
+    writer: Option<Writer>,
+    working: Option<JoinHandle<Result<Writer, WriteError>>>,
+}
+
+impl Reverse {
+    pub(crate) fn new() -> Result<Self, WriteError> {
+        new_region().map(Self::of)
+    }
+
+    pub(crate) fn load(snapshot: impl Read) -> Result<Self, WriteError> {
+        let mut writer = new_region()?;
+        writer.load(snapshot, Position(1))?;
+        Ok(Self::of(writer))
+    }
+
+    /// Waits only if the thread has not finished the last backlog yet.
+    pub(crate) fn follow(&mut self, delta: &Delta) -> Result<(), WriteError> {
+        let this = self.0.get_mut();
+        this.backlog.extend(delta.edges());
+        if this.backlog.len() >= BACKLOG {
+            let (writer, backlog) = (this.take_writer()?, std::mem::take(&mut this.backlog));
+            let thread = thread::Builder::new().name("reverse".into());
+            this.working = Some(thread.spawn(move || apply(writer, backlog))?);
+        }
+        Ok(())
+    }
+
+    /// The reverse of every edge followed so far. Its ids are named by the forward index.
+    pub(crate) fn pin(&self) -> Pinned {
+        let mut this = self.0.lock();
+        let backlog = std::mem::take(&mut this.backlog);
+        let writer = this.take_writer().and_then(|writer| apply(writer, backlog));
+        this.writer.insert(writer.expect("the node is out of memory")).pin()
+    }
+
+    fn of(writer: Writer) -> Self {
+        Self(Mutex::new(Lagging { backlog: Vec::new(), writer: Some(writer), working: None }))
+    }
+}
+
+impl Lagging {
+    fn take_writer(&mut self) -> Result<Writer, WriteError> {
+        match self.working.take() {
+            Some(thread) => thread.join().unwrap_or(Err(WriteError::Poisoned)),
+            None => self.writer.take().ok_or(WriteError::Poisoned),
+        }
+    }
+}
+
+/// The region counts its own batches, since one may span many positions of the log.
+fn apply(mut writer: Writer, backlog: Vec<(Edge, bool)>) -> Result<Writer, WriteError> {
+    let mut delta = Delta::default();
+    for (edge, present) in backlog {
+        edge.reversed().inspect(|&reversed| delta.set_edge(reversed, present));
+    }
+    writer.apply(&delta.encode(), writer.position().next())?;
+    Ok(writer)
+}
