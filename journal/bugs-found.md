@@ -30,3 +30,11 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`. Neither gave a 
 | --- | --- | --- |
 | With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out` |
 | After all nodes had restarted, two caches that needed a snapshot held leases that they could not use, and writes waited 1 s for them. With no peers yet, nobody was behind. | A cache that holds no lease gets none while it is behind the log and not gaining. | `a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with` |
+
+## By the log's own tests
+
+The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| A cluster of one node that was idle for a second refused every write from then on. A leader is doubted once no majority has answered it for that long, and a lone voter has nobody to hear from. | A lone voter is never doubted. | `an_idle_leader_is_not_taken_for_an_isolated_one` |

@@ -98,7 +98,10 @@ fn leader(raft: &Raft) -> Option<Leader> {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
     let name = metrics.current_leader?;
-    let silence = if name == metrics.id {
+    let silence = if metrics.membership_config.voter_ids().eq([metrics.id]) {
+        // A lone voter is its own majority, and hears from nobody.
+        Duration::ZERO
+    } else if name == metrics.id {
         metrics.last_quorum_acked.map(|at| at.elapsed()).unwrap_or_default()
     } else {
         metrics.last_leader_contact?.elapsed()

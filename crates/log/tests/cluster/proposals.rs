@@ -78,6 +78,16 @@ async fn the_log_is_compacted_and_a_restart_reads_the_snapshot() {
 }
 
 #[tokio::test]
+async fn an_idle_leader_is_not_taken_for_an_isolated_one() {
+    for size in [1, 3] {
+        let cluster = Cluster::start(size, None).await;
+        cluster.write(0, 1).await;
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        cluster.write(cluster.leader(0).await, 1).await;
+    }
+}
+
+#[tokio::test]
 async fn a_folder_serves_one_node_at_a_time() {
     let cluster = Cluster::start(1, None).await;
     let twin = Log::start(cluster.config(0), List::default()).unwrap();
