@@ -66,6 +66,25 @@ async fn every_node_is_replaced_whether_it_leads_or_is_dead() {
 }
 
 #[tokio::test]
+async fn a_member_moves_to_another_address() {
+    let cluster = start(3, 1).await;
+    let (nodes, to) = (cluster.nodes(), &cluster.nodes()[3].address.address);
+    let refused = cluster.under_load(async |_| {
+        nodes[2].kill();
+        nodes[2].edit_argv(|argv| {
+            let listen = argv.iter().position(|word| word == "--listen").unwrap();
+            argv[listen + 1].clone_from(to);
+        });
+        nodes[2].start().unwrap();
+        roster(&cluster, &format!("add node-3={to}")).await;
+        cluster.inforce("drain node-1").run().await.succeeded();
+        nodes[0].kill();
+        sleep(2 * LEASE).await;
+    });
+    assert_eq!(refused.await, 0);
+}
+
+#[tokio::test]
 async fn a_rolling_restart_of_five_refuses_no_check_and_fails_no_write() {
     let cluster = start(5, 0).await;
     let refused = cluster.under_load(async |_| {
