@@ -11,6 +11,7 @@ mod clock;
 mod data;
 mod floor;
 mod histogram;
+mod hostile;
 mod load;
 mod local;
 mod news;

@@ -13,10 +13,11 @@ use tokio::runtime::Runtime;
 
 use crate::load::Load;
 use crate::report::{Format, Output, Report};
+use crate::scenario::Scenario;
 use crate::servers::{Servers, Site};
 use crate::size::Size;
 use crate::traffic::Traffic;
-use crate::{Machine, Programme};
+use crate::{Machine, Programme, hostile};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -55,11 +56,18 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     for &scenario in &args.programme.scenarios {
         let nodes = leader_first(&runtime, &fleet)?;
         let nodes: Vec<&Process> = nodes.iter().map(|node| &***node).collect();
-        let (writes, checks) = thread::scope(|scope| {
-            let writes = scope.spawn(|| load.play(scenario));
-            let checks = servers.play(scenario, &cues, &nodes);
-            (writes.join().expect("the load does not panic"), checks)
-        });
+        let play = || {
+            thread::scope(|scope| {
+                let writes = scope.spawn(|| load.play(scenario));
+                let checks = servers.play(scenario, &cues, &nodes);
+                (writes.join().expect("the load does not panic"), checks)
+            })
+        };
+        let (writes, checks) = if scenario == Scenario::Hostile {
+            hostile::during(&fleet, size.length, play)?
+        } else {
+            play()
+        };
         report.add(scenario, &writes?, &checks?)?;
     }
     report.finish()

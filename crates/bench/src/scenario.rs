@@ -48,6 +48,8 @@ pub(crate) enum Scenario {
     LeaderFrozen,
     /// 5,000 changes a second
     Flood,
+    /// Clients that stall, guess tokens and send malformed bodies, on every node
+    Hostile,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -101,7 +103,7 @@ impl Scenario {
 
     /// Whether the fleet's nodes or bare processes must be on the driver's machine.
     pub(crate) fn needs_one_machine(self) -> bool {
-        matches!(self, Self::Floor | Self::LeaderKilled | Self::LeaderFrozen)
+        matches!(self, Self::Floor | Self::LeaderKilled | Self::LeaderFrozen | Self::Hostile)
     }
 
     /// The same size gives the same faults, so each machine can work out its own share.
