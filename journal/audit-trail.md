@@ -1,0 +1,77 @@
+# An audit trail that outlives the log, and that no write waits for
+
+## The problem
+
+The log is compacted within minutes, and a hospital keeps its trail for years. At 500 changes a second
+that is 43 million entries a day. The trail must survive a minority of the disks, including a node that
+comes back empty and is brought up to date by a snapshot, and so never sees the old entries.
+
+## The options
+
+Only the last was built. The others were dropped on paper.
+
+| option | why not |
+| --- | --- |
+| Never compact the log, and call that the trail | A replaced node would copy years of log before it could vote |
+| The node that takes a write appends to a trail | That is a second replicated store, with an fsync on the write's path |
+| Each node appends to files, or an embedded database, as it applies | After a crash, a rollback or a snapshot the files and the log disagree, each in its own way. Each needs recovery code, and gaps need a protocol |
+| **Make the trail part of the state** | |
+
+The trail is a function of the log, cut into volumes at places that the log alone decides. The list of
+volumes and the open one go into snapshots. A crash then needs no recovery, since replaying the log
+seals the same files again. Empty, old and damaged disks are all one case: a listed file is not there,
+so fetch it and check its hash. Retention is a log entry that shortens the list. The only fsync is one
+for each volume, and a snapshot waits for it. The price is up to 8 MiB more in each snapshot.
+
+## What to record
+
+Recording only requests would answer "could she open it then?" by replaying from the beginning, which
+trimming destroys, or from daily copies of the state, 439 MB or more each by the design study that
+preceded the project. So a record also says what really changed: a flag for each change, and the facts
+that no change spells out. The past is then the present with later records undone. It also lets a
+search by resource find the `revoke_all` that took a grant away.
+
+Looking those facts' names up is the expensive part, so the ledger only hands over ids and two pins,
+and the scribe's thread does it.
+
+When a change came into force is known only afterwards, and differs between nodes. An entry for it would
+double the log. Instead each request carries the last position that its node saw come into force, and
+when. That enters the chain with the next record.
+
+## Measured
+
+All on a shared machine with a load of 45 to 110 on 32 cores.
+
+`inforce bench steady` with 4 servers, before and after 77be84d, which added the trail and the judging
+of rights. Run one after the other, the new build's p99 was worse three times out of three: 27, 39 and
+24 ms against 9, 26 and 17. So both were run at the same time, to share the noise:
+
+| run | p50 before | p50 after | p99 before | p99 after |
+| --- | --- | --- | --- | --- |
+| 1 | 5.2 ms | 5.3 ms | 91 ms | 21 ms |
+| 2 | 6.3 | 7.1 | 20 | 20 |
+| 3 | 4.6 | 4.9 | 21 | 21 |
+| 4 | 3.3 | 3.1 | 9.3 | 9.1 |
+| 5 | 4.5 | 4.8 | 26 | 28 |
+
+No difference shows at p99. The median is about 0.2 ms higher, which these runs cannot tell from noise.
+The three nodes together take about 0.1 core and 40 MiB more. It was not measured on a quiet machine or
+with the whole fleet.
+
+A change takes 48.6 bytes, 2.1 GB a day. At least 16 of those bytes are its random id.
+
+## Wrong guesses
+
+Each volume has a Bloom filter of its names, and a search for a rare subject in an hour's 32 volumes took
+about 50 ms against 1.5 s for reading them all. But a question about the past took 1.3 to 1.9 s: it
+read everything. The first guess was the action, which is in every volume. Leaving actions out changed
+nothing (1.2 to 2.4 s), because a busy resource is in every volume too. The filter now also says what
+*kind* of fact starts from a name, since a chart is granted on constantly and moved almost never: 76 to
+155 ms.
+
+## Left open
+
+- A question about a busy subject, or a year ago, is still linear in the trail, and keeps the present
+  state pinned meanwhile. A filter for each day, over the volumes' own, would be the next step.
+- A node that gets a snapshot has the list before it has the files. Until it has fetched them, fewer
+  disks hold those volumes than hold the log. A metric says so; nothing enforces waiting.
