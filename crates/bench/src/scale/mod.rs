@@ -71,6 +71,8 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     run.measure("import, killed halfway and resumed", phases.import()).await?;
     run.measure("250,000 changes in one request, and back", phases.largest_request()).await?;
     run.measure("single requests, and the nodes' snapshots", phases.singles(args.requests)).await?;
+    phases.grant_until_now().await?;
+    run.measure("20,000 grants that fell due are denied", phases.expiry()).await?;
     run.measure("a killed agent answers again", phases.restart_agent()).await?;
     run.measure("a new agent answers", phases.new_agent()).await?;
     run.measure("a search of every subject's name", phases.search()).await?;

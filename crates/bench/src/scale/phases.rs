@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use inforce_api::client::Client;
-use inforce_api::{Grant, GrantsWriter, MAX_CHANGES, NameKind, NamesQuery, PageSize, WriteRequest};
+use inforce_api::{
+    Change, Grant, GrantsWriter, MAX_CHANGES, NameKind, NamesQuery, PageSize, Timestamp,
+    WriteRequest,
+};
 use inforce_fleet::{Fleet, Process, Server};
 use inforce_worker::Cache;
 use tokio::task::{spawn, spawn_blocking};
@@ -18,6 +21,8 @@ use crate::data::{Data, Key, Names, Question, SHUFFLE};
 
 const PATIENCE: Duration = Duration::from_secs(1_200);
 const POLL: Duration = Duration::from_millis(10);
+const EXPIRING: u64 = 20_000;
+const LIFETIME: Duration = Duration::from_secs(3);
 const SAMPLES: usize = 1_000;
 const SINGLES_IN_FLIGHT: usize = 256;
 
@@ -88,10 +93,8 @@ impl<'a> Phases<'a> {
     /// Grants that come and go, each under an id of its own.
     pub(super) async fn singles(&self, requests: u64) -> Result<()> {
         let come_and_go = |pair| {
-            let (data, client) = (self.data, self.client.clone());
+            let (visit, client) = (self.visit(pair), self.client.clone());
             spawn(async move {
-                let key = Key(pair * SHUFFLE % data.grants());
-                let visit = Grant { action: "visit".parse()?, ..grant(data, key) };
                 for change in [visit.clone().grant(), visit.revoke()] {
                     client.write(&WriteRequest::new(vec![change])).await?;
                 }
@@ -100,6 +103,25 @@ impl<'a> Phases<'a> {
         };
         let pairs = stream::iter(0..requests / 2).map(come_and_go);
         pairs.buffer_unordered(SINGLES_IN_FLIGHT).map(|pair| pair?).try_collect().await
+    }
+
+    /// Makes grants that all expire at one moment, and returns at that moment.
+    pub(super) async fn grant_until_now(&self) -> Result<()> {
+        let end = Timestamp::now() + LIFETIME;
+        let changes = (0..EXPIRING).map(|row| {
+            let Grant { subject, action, resource } = self.visit(row);
+            Change::Grant { subject, action, resource, expires_at: Some(end) }
+        });
+        self.client.write(&WriteRequest::new(changes.collect())).await?;
+        let left = Timestamp::now().duration_until(end).try_into();
+        sleep(left.context("the grants expired before they were in force")?).await;
+        Ok(())
+    }
+
+    pub(super) async fn expiry(&self) -> Result<()> {
+        let (worker, last) = (Cache::open(&self.fleet.server(0).cache), self.visit(EXPIRING - 1));
+        let check = || worker.check(&last.subject, &last.action, &last.resource);
+        until(|| check().is_ok_and(|decision| !decision.allowed)).await
     }
 
     pub(super) async fn restart_agent(&self) -> Result<()> {
@@ -174,6 +196,12 @@ impl<'a> Phases<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A grant that the data does not have, between names that it has.
+    fn visit(&self, row: u64) -> Grant {
+        let action = "visit".parse().expect("it is a valid name");
+        Grant { action, ..grant(self.data, Key(row * SHUFFLE % self.data.grants())) }
     }
 
     fn share_allowed(&self, worker: &Cache) -> f64 {
