@@ -52,7 +52,7 @@ pub(crate) struct Wishes {
     #[arg(long)]
     checks: Option<u64>,
     /// A worker's checks fall due in batches, this often: waking costs more than checking does
-    #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
     tick: Duration,
     /// The length of a cache's leases
     #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
@@ -148,7 +148,7 @@ impl Size {
             workers: WORKERS_PER_SERVER,
             grants: FULL_GRANTS,
             checks_per_second: FULL_CHECKS_PER_SECOND,
-            tick: Duration::from_millis(100),
+            tick: Duration::from_millis(200),
             lease: Duration::from_millis(500),
             length: Duration::from_secs(60),
             seed: 1,

@@ -37,6 +37,7 @@ pub(crate) struct Life<'a> {
     linked: Option<Arc<Membership>>,
     feed: Option<FeedLink>,
     feed_failures: u32,
+    bytes_this_round: u64,
     reload: Option<Reload>,
 }
 
@@ -53,6 +54,7 @@ impl<'a> Life<'a> {
             linked: None,
             feed: None,
             feed_failures: 0,
+            bytes_this_round: 0,
             reload: None,
         }
     }
@@ -113,6 +115,7 @@ impl<'a> Life<'a> {
         }
         self.lives.progress.send_modify(|progress| {
             progress.position = self.follower.head().history.position();
+            progress.feed_bytes += std::mem::take(&mut self.bytes_this_round);
             progress.feeder = self.follower.feeder();
             progress.region_bytes =
                 self.writer.as_ref().map_or(progress.region_bytes, Writer::bytes);
@@ -176,7 +179,7 @@ impl<'a> Life<'a> {
     fn apply(&mut self, delta: Bytes, position: Position) -> Result<(), CacheError> {
         let mut writer = self.writer.take().expect("no range is read while one is being applied");
         self.checkpoints.note_range(delta.len());
-        self.lives.progress.send_modify(|progress| progress.feed_bytes += delta.len() as u64);
+        self.bytes_this_round += delta.len() as u64;
         if delta.len() <= INLINE_DELTA_BYTES {
             writer.apply(&delta, position)?;
             self.on_applied(writer);
