@@ -57,6 +57,10 @@ cache that reloaded shed its probation, and so was back in time. Mending that ex
 - Three seeds in about 46,000 reported a stale answer. In each, a worker was paused inside a check for so
   long that the cluster was restored to before the change that the check had to reflect. It then answered,
   rightly, from the new history. The judge now excuses exactly that.
+- The first run of a million seeds stopped at seed 762,693, with a cache that answered "from 11, which lacks
+  the change at 11". A restore had dropped an election's blank entry, and the next election, in a term that
+  repeated, wrote the same entry again. The product's hashes rightly called them one entry, and the judge
+  called them two. It now compares their authors in full.
 - "A grant not atomic with vouching" survived at first. The edit recorded the lease just after the next call to
   vouch, which always comes at the same instant and so has nothing new to say. The edit was harmless, not
   the simulation blind. With the record put off until the next survey, seed 3 fails.
@@ -65,6 +69,8 @@ cache that reloaded shed its probation, and so was back in time. Mending that ex
 
 - The drivers in `crates/node` and `crates/cache` are modelled, not run, and so are a check's three
   steps. Their mistakes are for loom, the cluster tests and `inforce verify`.
+- Its restore keeps a prefix of the old history, as when every disk is rolled back. `inforce restore` shares
+  nothing with the old history, which is the easier case, and is tested on a real cluster.
 - At most 5 caches and 7 nodes. Nothing here says how the pace behaves in a fleet of 1,200.
 - The hardest weakening to catch is a roster change reported before the deadline is lowered, which failed at
   seed 1,161. The next failed at seed 101, and most fail before seed 10. A script covers it as well.

@@ -66,18 +66,21 @@ pub(crate) struct Judge {
     pub(crate) acknowledged: Rc<Entry>,
     /// Hears each vouch as it is made, and so acknowledges sooner than the luckiest node could.
     eavesdropper: Collector,
-    /// The most that each node has ever applied.
-    held: [Position; NodeId::COUNT],
+    /// The most that each node has applied: of the first history, and of the restored one.
+    held: [[Position; 2]; NodeId::COUNT],
     leases: BTreeMap<Incarnation, Vec<Lease>>,
 }
 
 impl Judge {
-    pub(crate) fn applied(&mut self, node: NodeId, position: Position) {
-        self.held[node.0] = self.held[node.0].max(position);
+    pub(crate) fn applied(&mut self, node: NodeId, entry: &Entry) {
+        let held = &mut self.held[node.0][usize::from(entry.after_restore)];
+        *held = entry.position().max(*held);
     }
 
-    pub(crate) fn has_held_more(&self, node: NodeId, position: Position) -> bool {
-        self.held[node.0] > position
+    /// The most that `node` has ever applied of a history that has `entry` in it.
+    pub(crate) fn held_by(&self, node: NodeId, entry: &Entry) -> Position {
+        let [first, restored] = self.held[node.0];
+        if entry.after_restore { restored } else { first.max(restored) }
     }
 
     pub(crate) fn granted(&mut self, now: Time, to: Incarnation, lease: Lease) {
@@ -97,13 +100,14 @@ impl Judge {
         if position > self.acknowledged.position() {
             // The first roster replaces none, so it answers for its own entry.
             let roster = &log.at(position.previous().max(Position(1))).roster;
-            let holders = roster.iter().filter(|node| self.held[node.0] >= position).count();
+            let entry = log.at(position);
+            let holders = roster.iter().filter(|&&it| self.held_by(it, entry) >= position).count();
             require!(
                 holders > roster.len() / 2,
                 NotOnMajority,
                 "{position} is acknowledged, and only {holders} of {roster:?} have had it"
             );
-            self.acknowledged = Rc::clone(log.at(position));
+            self.acknowledged = Rc::clone(entry);
         }
         Ok(())
     }
@@ -126,7 +130,6 @@ impl Judge {
         let end = log.last().position();
         self.acknowledged = Rc::clone(log.at(self.acknowledged.position().min(end)));
         self.eavesdropper = Collector::default();
-        self.held = self.held.map(|held| held.min(end));
     }
 }
 

@@ -1,5 +1,6 @@
 //! Consensus, reduced to what the lease protocol relies on: one committed sequence of entries.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -22,7 +23,9 @@ pub(crate) struct Entry {
     pub(crate) answers: Answers,
     /// Whether it was written after the cluster was restored, which happens at most once. This is
     /// how the judge tells histories apart without the hashes that are under test.
-    after_restore: bool,
+    pub(crate) after_restore: bool,
+    /// Spelled out. It settles the content, given the entries before.
+    author: String,
 }
 
 impl Entry {
@@ -42,6 +45,7 @@ impl Entry {
 }
 
 /// The committed entries, from the empty state at position zero.
+#[derive(Default)]
 pub(crate) struct Log {
     entries: Vec<Rc<Entry>>,
     /// What nodes have saved. A node may start from any of them: its own, an old one, or a peer's.
@@ -49,13 +53,14 @@ pub(crate) struct Log {
     term: u64,
     life: u64,
     restored: bool,
+    /// What the restore dropped, for as long as the new log repeats it.
+    dropped: VecDeque<Rc<Entry>>,
 }
 
 impl Log {
     /// A log whose first entry names `roster`.
     pub(crate) fn new(roster: &Nodes) -> Self {
-        let entries = vec![Rc::default()];
-        let mut log = Self { entries, snapshots: Vec::new(), term: 0, life: 0, restored: false };
+        let mut log = Self { entries: vec![Rc::default()], ..Self::default() };
         log.set_members(roster.clone(), roster.clone());
         log
     }
@@ -105,7 +110,7 @@ impl Log {
 
     /// Goes back to `position`. Terms then repeat, as they do after a real restore.
     pub(crate) fn restore(&mut self, position: Position, term: u64) {
-        self.entries.truncate(position.0 as usize + 1);
+        self.dropped = self.entries.split_off(position.0 as usize + 1).into();
         self.snapshots.retain(|snapshot| snapshot.entry.position() <= position);
         (self.term, self.restored) = (term, true);
     }
@@ -115,7 +120,14 @@ impl Log {
     }
 
     fn append(&mut self, author: Author<'_>, fill: impl FnOnce(&mut Entry)) {
-        let mut entry = Entry::clone(self.last());
+        let spelled = format!("{author:?}");
+        // An election in a term that repeats writes the very same entry again, so the two
+        // histories have not parted yet.
+        if let Some(same) = self.dropped.pop_front_if(|old| old.author == spelled) {
+            return self.entries.push(same);
+        }
+        self.dropped.clear();
+        let mut entry = Entry { author: spelled, ..Entry::clone(self.last()) };
         (entry.command, entry.after_restore) = (None, self.restored);
         entry.head.history.append(author);
         fill(&mut entry);

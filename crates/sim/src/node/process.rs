@@ -67,7 +67,7 @@ impl<L: Ledger> Process<L> {
             next_heartbeat: env.now,
             unvouched: VecDeque::new(),
         };
-        if env.judge.has_held_more(id, process.applied.position()) {
+        if env.judge.held_by(id, env.log.last()) > process.applied.position() {
             env.tally.count(Count::OldDisks);
         }
         process.advance(env);
@@ -196,7 +196,7 @@ impl<L: Ledger> Process<L> {
         let (now, position) = (self.clock.read(env.now), self.applied.position());
         self.grantor.advance(now, self.applied.head.history.clone());
         self.unvouched.push_back((now, position));
-        env.judge.applied(self.id, position);
+        env.judge.applied(self.id, &self.applied);
     }
 
     fn vouch(&mut self, env: &mut Env) -> Verdict {
