@@ -28,7 +28,7 @@ pub(crate) enum Scenario {
     FrozenWorkers,
     /// Each second another server is frozen, killed or cut off, for 100 ms to 10 s
     Storm,
-    /// Ten servers are slow or flapping throughout
+    /// Ten servers are slow or flapping throughout. The first 6 s are reported apart
     Slow,
     /// Bursts of 20,000 revocations, each as one request
     Burst,
@@ -92,6 +92,16 @@ impl Scenario {
         if self == Self::Flood { FLOOD_CHANGES_PER_SECOND } else { CHANGES_PER_SECOND }
     }
 
+    /// The first span of a scenario, whose waits are reported apart. No node can foresee a
+    /// server's first lapse, and `Slow` is about servers that are known to be slow.
+    pub(crate) fn onset(self) -> Duration {
+        if self == Self::Slow { 6 * SECOND } else { Duration::ZERO }
+    }
+
+    pub(crate) fn length(self, size: &Size) -> Duration {
+        self.onset() + size.length
+    }
+
     pub(crate) fn burst(self) -> Option<Burst> {
         match self {
             Self::Burst => Some(Burst { revocations: 20_000, per_request: 20_000 }),
@@ -108,7 +118,8 @@ impl Scenario {
 
     /// The same size gives the same faults, so each machine can work out its own share.
     pub(crate) fn faults(self, size: &Size) -> Vec<Fault> {
-        let mut plan = Plan { size, rng: StdRng::seed_from_u64(size.seed ^ self as u64) };
+        let length = self.length(size);
+        let mut plan = Plan { size, length, rng: StdRng::seed_from_u64(size.seed ^ self as u64) };
         let mut faults = match self {
             Self::FrozenWorkers => plan.frozen_workers(),
             Self::Storm => plan.storm(),
@@ -121,7 +132,7 @@ impl Scenario {
             _ => Vec::new(),
         };
         for fault in &mut faults {
-            fault.lasts = fault.lasts.min(size.length - fault.at);
+            fault.lasts = fault.lasts.min(length - fault.at);
         }
         faults
     }
@@ -135,6 +146,7 @@ impl fmt::Display for Scenario {
 
 struct Plan<'a> {
     size: &'a Size,
+    length: Duration,
     rng: StdRng,
 }
 
@@ -193,7 +205,7 @@ impl Plan<'_> {
     }
 
     fn wave(&mut self, harm: Harm) -> Vec<Fault> {
-        let at = self.size.length / 4;
+        let at = self.length / 4;
         let servers = self.some_servers(self.size.servers.div_ceil(4));
         servers
             .into_iter()
@@ -202,7 +214,7 @@ impl Plan<'_> {
     }
 
     fn leader(&self, harm: Harm) -> Vec<Fault> {
-        vec![Fault { at: self.size.length / 4, lasts: 3 * SECOND, harm, victim: Victim::Leader }]
+        vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim: Victim::Leader }]
     }
 
     fn some_servers(&mut self, count: usize) -> Vec<Victim> {
@@ -211,7 +223,7 @@ impl Plan<'_> {
     }
 
     fn every(&self, gap: Duration, first: Duration) -> Vec<Duration> {
-        (0..).map(|step| first + gap * step).take_while(|&at| at < self.size.length).collect()
+        (0..).map(|step| first + gap * step).take_while(|&at| at < self.length).collect()
     }
 
     /// Uniform on a logarithmic scale, so between 0.1 s and 10 s the median is 1 s.

@@ -122,7 +122,7 @@ impl Load {
             self.cue(Cue::Begin)?;
             let before = self.traffic.read();
             let bursts = self.bursts(bursts.unwrap_or_default(), begin)?;
-            sleep_until(begin + self.size.length);
+            sleep_until(begin + scenario.length(&self.size));
             self.cue(Cue::End)?;
             let bytes = self.traffic.since(before);
             Ok(Writes { waits: waits.join().expect("the pacer does not panic")?, bursts, bytes })
@@ -139,7 +139,7 @@ impl Load {
         let gap = Duration::from_secs(1) / scenario.changes_per_second();
         let schedule = (0..).map(|step| begin - WARM_UP + gap * step);
         let mut sent = Vec::new();
-        for due in schedule.take_while(|&due| due < begin + self.size.length) {
+        for due in schedule.take_while(|&due| due < begin + scenario.length(&self.size)) {
             let draft = Draft::new(&self.data, vec![picker.single()]);
             sleep_until(due);
             sent.push((due, self.dispatch(&self.admin, draft)));

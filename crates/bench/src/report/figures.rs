@@ -19,6 +19,7 @@ pub(super) struct Figures {
     pub scenario: Scenario,
     pub writes: usize,
     pub wait_ms: Spread,
+    pub wait_in_onset_ms: Option<Spread>,
     pub percent_over_100_ms: f64,
     pub bursts: Vec<BurstFigures>,
     pub checks_per_second: f64,
@@ -34,7 +35,7 @@ pub(super) struct Figures {
     pub bytes_sent_per_second: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(super) struct Spread {
     pub p50: f64,
     pub p99: f64,
@@ -51,7 +52,9 @@ pub(super) struct BurstFigures {
 
 impl Figures {
     pub(super) fn new(size: &Size, scenario: Scenario, writes: &Writes, checks: &Checks) -> Self {
-        let waits: Vec<_> = writes.waits.iter().map(|wait| wait.took).collect();
+        let mut waits: Vec<_> = writes.waits.iter().map(|wait| wait.took).collect();
+        let in_onset = writes.waits.partition_point(|wait| wait.due < scenario.onset());
+        let onset = (in_onset > 0).then(|| Spread::of_samples(waits.drain(..in_onset).collect()));
         let slow = waits.iter().filter(|&&wait| wait > SLOW_WRITE).count();
         let (counts, seconds) = (checks.counts, checks.length.as_secs_f64());
         Self {
@@ -59,6 +62,7 @@ impl Figures {
             writes: waits.len(),
             percent_over_100_ms: 100.0 * slow as f64 / waits.len().max(1) as f64,
             wait_ms: Spread::of_samples(waits),
+            wait_in_onset_ms: onset,
             bursts: writes.bursts.iter().map(|burst| BurstFigures::new(size, burst)).collect(),
             checks_per_second: (counts.answered + counts.refused + counts.excused) as f64 / seconds,
             check_call_ms: Spread::of_histogram(&checks.latencies.call),

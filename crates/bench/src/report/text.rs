@@ -31,6 +31,7 @@ impl Table<'_> {
         writeln!(f, "{title:<30}{:>10}{:>10}{:>10}{:>10}", "p50", "p99", "p99.9", "max")?;
         let rows = [
             ("wait", figures.wait_ms),
+            ("wait, in the onset", figures.wait_in_onset_ms.unwrap_or_default()),
             ("check, the call", figures.check_call_ms),
             ("check, from due", figures.check_from_due_ms),
             ("check in bursts, the call", figures.check_call_in_bursts_ms),
@@ -81,6 +82,9 @@ impl Display for Line<'_> {
         let figures = self.0;
         let Spread { p50, p99, max, .. } = figures.wait_ms;
         write!(f, "{}: wait {}/{}/{}", figures.scenario, Short(p50), Short(p99), Short(max))?;
+        if let Some(onset) = figures.wait_in_onset_ms {
+            write!(f, " (onset p99 {})", Short(onset.p99))?;
+        }
         let (mut call, mut from_due) = (figures.check_call_ms, figures.check_from_due_ms);
         if let Some(burst) = figures.slowest_burst() {
             write!(f, " burst {}", Short(burst.in_force_ms))?;
