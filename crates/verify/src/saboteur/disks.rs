@@ -37,12 +37,21 @@ impl Damage {
     }
 }
 
-/// Copies a running member's disk as a power cut would leave it.
-pub(super) fn back_up(process: &Process, data: &Path) -> Result<()> {
+pub(super) fn back_up(process: &Process, data: &Path) -> io::Result<()> {
+    write(&backup(data), &read_running(process, data)?)
+}
+
+/// Whether a running member's disk differs from its last backup.
+pub(super) fn has_moved_on(process: &Process, data: &Path) -> io::Result<bool> {
+    Ok(read_running(process, data)? != read(&backup(data))?)
+}
+
+/// A running member's disk as a kill would leave it.
+fn read_running(process: &Process, data: &Path) -> io::Result<Files> {
     process.freeze();
     let files = read(data);
     process.thaw();
-    Ok(write(&backup(data), &files?)?)
+    files
 }
 
 /// Gives a member a few seconds to put anything on its disk.

@@ -183,13 +183,19 @@ impl Lane<'_> {
         // An agent that has only just started may have no checkpoint to damage yet.
         disks::something_on(&server.data).await;
         if damage == Damage::RollBack {
-            // An agent seldom writes a checkpoint, unless it has none.
             disks::back_up(server, &server.data)?;
-            server.kill();
-            server.wipe()?;
-            server.start()?;
-            fleet.wait_for_servers(std::slice::from_ref(server)).await?;
-            disks::something_on(&server.data).await;
+            // An agent seldom writes a checkpoint unless it has none, and then it may be handed
+            // the very snapshot that it had before.
+            for _ in 0..10 {
+                server.kill();
+                server.wipe()?;
+                server.start()?;
+                fleet.wait_for_servers(std::slice::from_ref(server)).await?;
+                self.pause(500..1_000).await;
+                if disks::has_moved_on(server, &server.data)? {
+                    break;
+                }
+            }
         }
         let fired =
             Blow::Stop.deal(&[server]).await && damage.inflict(&server.data, &mut self.random)?;
