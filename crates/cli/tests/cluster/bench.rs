@@ -81,3 +81,13 @@ async fn its_parts_run_apart_and_merge_into_one_report() {
     let merged = cluster.inforce("bench merge load.json 0.json 1.json --json").run().await;
     assert_all_verified(&merged.json(), 2);
 }
+
+#[tokio::test]
+async fn it_takes_a_cluster_through_every_heavy_moment() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let bench = inforce("bench scale --grants 300000 --requests 200 --json --scratch .");
+    let rows = bench.within(dir.path()).run().await.succeeded();
+    let last: Value = serde_json::from_str(rows.lines().last().unwrap()).unwrap();
+    assert_eq!(last["phase"], "a node with an empty disk serves again");
+    assert!(last["node_peak_mb"].as_u64() > Some(0), "{last}");
+}
