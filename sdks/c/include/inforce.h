@@ -1,0 +1,120 @@
+/* Permission checks that are current, or refuse. docs/sdks.md says how to build and link.
+ *
+ * No function keeps a pointer that it was given, starts a lasting thread or lets a panic out.
+ */
+#ifndef INFORCE_H
+#define INFORCE_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define INFORCE_MUST_USE __attribute__((warn_unused_result))
+
+/* Whether a call worked. It never says whether a check was allowed. */
+typedef enum {
+    INFORCE_OK = 0,
+    /* The cache cannot prove that it is current. Try again, here or on another server. */
+    INFORCE_NOT_CURRENT = 1,
+    /* A name or a token is malformed. Asking again will not help. */
+    INFORCE_BAD_ARGUMENT = 2,
+    /* The permissions are nested beyond the bounds. Only an administrator can help. */
+    INFORCE_TOO_COMPLEX = 3,
+    /* A bug in this library. */
+    INFORCE_INTERNAL = 4,
+    /* The write changed nothing, and never will. */
+    INFORCE_NOT_APPLIED = 5,
+    /* The write may have been applied, or may yet be. Send it again under the same id. */
+    INFORCE_UNKNOWN = 6
+} inforce_status;
+
+/* Filled in when a call fails, unless it is NULL. Both strings end with NUL. */
+typedef struct {
+    char reason[32]; /* A short name that will not change, such as "no_majority". */
+    char message[224];
+} inforce_error;
+
+/* UTF-8 that need not end with NUL. A name is 1 to 1,024 bytes, and holds none. */
+typedef struct {
+    const char *bytes;
+    size_t length;
+} inforce_text;
+
+static inline inforce_text inforce_text_of(const char *string) {
+    inforce_text text = {string, string ? strlen(string) : 0};
+    return text;
+}
+
+typedef struct {
+    inforce_text subject, action, resource;
+} inforce_question;
+
+/* What a check may ask for beyond being current. NULL, or all zeroes, asks for nothing. */
+typedef struct {
+    inforce_text at_least; /* Refuse unless the answer reflects the write with this token. */
+    uint32_t wait_ms;      /* Rather than refuse, block and keep trying for this long. */
+} inforce_demand;
+
+typedef struct {
+    bool allowed;
+    uint64_t position;
+} inforce_decision;
+
+/* One handle serves every thread, and keeps working in the child of a fork. */
+typedef struct inforce_cache inforce_cache;
+
+/* A handle on the cache that an agent keeps at `path`, or NULL if `path` is. The agent need not be
+ * running: checks are refused until it is, and the handle follows it through restarts. */
+inforce_cache *inforce_open(const char *path);
+
+/* Frees a handle that no thread is using any more. NULL is harmless. */
+void inforce_close(inforce_cache *cache);
+
+/* Answers `count` questions at one position. After a failure, `allowed` is all false. */
+INFORCE_MUST_USE inforce_status inforce_check_many(const inforce_cache *cache,
+                                                   const inforce_question *questions, size_t count,
+                                                   const inforce_demand *demand, bool *allowed,
+                                                   uint64_t *position, inforce_error *error);
+
+/* May the subject do the action on the resource? After a failure, `decision->allowed` is false. */
+INFORCE_MUST_USE static inline inforce_status inforce_check(const inforce_cache *cache,
+                                                            inforce_question question,
+                                                            const inforce_demand *demand,
+                                                            inforce_decision *decision,
+                                                            inforce_error *error) {
+    return inforce_check_many(cache, &question, 1, demand, &decision->allowed, &decision->position,
+                              error);
+}
+
+/* The rest is for administrators, and is only in a library built with the feature `admin`. */
+
+typedef struct {
+    const char *const *urls; /* The nodes: https, except on loopback. */
+    size_t url_count;
+    const char *token;
+    const char *authority_pem; /* The authorities to trust. NULL: the system's. */
+    uint32_t patience_ms;      /* How long to keep trying. 0: 30 s. */
+} inforce_admin;
+
+/* The changes are in force: every check that starts from now on reflects them, or is refused. */
+typedef struct {
+    uint64_t position;
+    uint64_t waited_ms;
+    char token[64]; /* What a check can demand with `at_least`. It ends with NUL. */
+} inforce_receipt;
+
+/* Sends `request`, the JSON body of POST /v1/changes, to node after node under its one id, and
+ * blocks until it is in force. Each call makes its own connections. */
+INFORCE_MUST_USE inforce_status inforce_write(const inforce_admin *admin, inforce_text request,
+                                              inforce_receipt *receipt, inforce_error *error);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,102 @@
+//! `inforce_write`. C has no HTTP client of its own, so it borrows the Rust one for a call.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::time::Duration;
+
+use inforce_api::client::{self, Client};
+use inforce_api::{Outcome, WriteReply, WriteRequest};
+use inforce_edge::{Kind, shield};
+
+use crate::{Error, OK, Text, items, put, string, terminated};
+
+const NOT_APPLIED: c_int = 5;
+const UNKNOWN: c_int = 6;
+
+#[repr(C)]
+struct Admin {
+    urls: *const *const c_char,
+    url_count: usize,
+    token: *const c_char,
+    authority_pem: *const c_char,
+    patience_ms: u32,
+}
+
+#[repr(C)]
+struct Receipt {
+    position: u64,
+    waited_ms: u64,
+    token: [u8; 64],
+}
+
+struct Failed {
+    status: c_int,
+    reason: String,
+    message: String,
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_write(
+    admin: &Admin,
+    request: Text,
+    receipt: *mut Receipt,
+    error: *mut Error,
+) -> c_int {
+    let outcome = shield(|| Ok(write(admin, &request)))
+        .unwrap_or_else(|bug| Err(Failed::new(UNKNOWN, bug.reason, bug.message)));
+    match outcome {
+        Ok(WriteReply { position, token, waited_ms, .. }) => {
+            let token = terminated(&token.to_string());
+            // SAFETY: the caller gives room for it, or null.
+            unsafe { put(receipt, Receipt { position: position.0, waited_ms, token }) };
+            OK
+        }
+        Err(Failed { status, reason, message }) => {
+            // SAFETY: the caller gives room for it, or null.
+            unsafe { put(error, Error::new(&reason, &message)) };
+            status
+        }
+    }
+}
+
+/// The runtime lives on the caller's thread and ends with the call, so a fork has nothing to break.
+fn write(admin: &Admin, request: &Text) -> Result<WriteReply, Failed> {
+    let client =
+        admin.client().map_err(|it| Failed::new(Kind::BadArgument as _, "bad_config", it))?;
+    let malformed = |why: String| Failed::new(NOT_APPLIED, "bad_request", why);
+    let request = request.get().ok_or_else(|| malformed("the request is not UTF-8".into()))?;
+    let request: WriteRequest =
+        serde_json::from_str(request).map_err(|it| malformed(it.to_string()))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|it| Failed::new(NOT_APPLIED, "internal", it))?;
+    Ok(runtime.block_on(client.write(&request))?)
+}
+
+impl Admin {
+    fn client(&self) -> Result<Client, client::BadConfig> {
+        // SAFETY: only C makes these, and it promises C strings, and `url_count` of them in `urls`.
+        let (urls, token, pem) = unsafe {
+            let text = |it| string(it).unwrap_or_default().to_string_lossy();
+            let urls: Vec<_> = items(self.urls, self.url_count).iter().copied().map(text).collect();
+            (urls, text(self.token), string(self.authority_pem))
+        };
+        let client = Client::with_authority(urls, &token, pem.map(CStr::to_bytes))?;
+        Ok(match self.patience_ms {
+            0 => client,
+            patience => client.with_patience(Duration::from_millis(patience.into())),
+        })
+    }
+}
+
+impl Failed {
+    fn new(status: c_int, reason: &str, message: impl ToString) -> Self {
+        Self { status, reason: reason.to_owned(), message: message.to_string() }
+    }
+}
+
+impl From<client::Error> for Failed {
+    fn from(error: client::Error) -> Self {
+        let status = if error.outcome() == Outcome::Unknown { UNKNOWN } else { NOT_APPLIED };
+        let kind = serde_json::json!(error.kind());
+        Self::new(status, kind.as_str().unwrap_or("no_reply"), error)
+    }
+}

@@ -1,0 +1,142 @@
+//! The functions of `include/inforce.h`, which says what each does and what its pointers must be.
+
+#![expect(unsafe_code, reason = "the edge where C calls in")]
+
+#[cfg(feature = "admin")]
+mod admin;
+
+use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
+use std::{ptr, slice};
+
+use inforce_edge::{Cache, Failure, Question, shield};
+
+const OK: c_int = 0;
+
+#[repr(C)]
+struct Text {
+    bytes: *const u8,
+    length: usize,
+}
+
+impl Text {
+    /// The text, if it is UTF-8.
+    fn get(&self) -> Option<&str> {
+        // SAFETY: only C makes these, and it promises `length` bytes for the length of the call.
+        str::from_utf8(unsafe { items(self.bytes, self.length) }).ok()
+    }
+}
+
+#[repr(C)]
+struct Demand {
+    at_least: Text,
+    wait_ms: u32,
+}
+
+#[repr(C)]
+struct Error {
+    reason: [u8; 32],
+    message: [u8; 224],
+}
+
+impl Error {
+    fn new(reason: &str, message: &str) -> Self {
+        Self { reason: terminated(reason), message: terminated(message) }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
+    // SAFETY: the caller gives a C string or null.
+    let Some(path) = (unsafe { string(path) }) else { return ptr::null_mut() };
+    let opened = shield(|| Ok(Cache::open(OsStr::from_bytes(path.to_bytes()))));
+    opened.map_or(ptr::null_mut(), |cache| Box::into_raw(Box::new(cache)))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn inforce_close(cache: Option<Box<Cache>>) {
+    drop(cache);
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_check_many(
+    cache: Option<&Cache>,
+    questions: *const [Text; 3],
+    count: usize,
+    demand: Option<&Demand>,
+    allowed: *mut bool,
+    position: *mut u64,
+    error: *mut Error,
+) -> c_int {
+    // SAFETY: the caller gives `count` of each. `allowed` may be uninitialised, so we clear it first.
+    let (questions, allowed) = unsafe {
+        let allowed = if count == 0 { ptr::dangling_mut() } else { allowed };
+        allowed.write_bytes(0, count);
+        (items(questions, count), slice::from_raw_parts_mut(allowed, count))
+    };
+    let outcome = shield(|| check(cache.expect("a handle, not NULL"), questions, demand, allowed));
+    // SAFETY: the caller gives room for each of these, or null.
+    unsafe {
+        put(position, *outcome.as_ref().unwrap_or(&0));
+        let Err(failure) = outcome else { return OK };
+        allowed.fill(false);
+        put(error, Error::new(failure.reason, &failure.message));
+        failure.kind as c_int
+    }
+}
+
+fn check(
+    cache: &Cache,
+    questions: &[[Text; 3]],
+    demand: Option<&Demand>,
+    allowed: &mut [bool],
+) -> Result<u64, Failure> {
+    let at_least = demand.map(|it| &it.at_least).filter(|it| !it.bytes.is_null());
+    let at_least = at_least.map(|it| it.get().ok_or_else(Failure::bad_token)).transpose()?;
+    let wait_ms = demand.map(|it| it.wait_ms).filter(|&it| it > 0);
+    let wait = wait_ms.map(|it| Duration::from_millis(it.into()));
+    let mut ask = |them: &[Question]| inforce_edge::check(cache, them, allowed, at_least, wait);
+    match questions {
+        // The usual case allocates nothing.
+        [one] => ask(&[question(one)?]),
+        many => ask(&many.iter().map(question).collect::<Result<Vec<_>, _>>()?),
+    }
+}
+
+fn question(names: &[Text; 3]) -> Result<Question<'_>, Failure> {
+    match names.each_ref().map(Text::get) {
+        [Some(subject), Some(action), Some(resource)] => Ok(Question { subject, action, resource }),
+        _ => Err(Failure::bad_name()),
+    }
+}
+
+/// As much of `text` as fits before a NUL.
+fn terminated<const N: usize>(text: &str) -> [u8; N] {
+    let (mut buffer, length) = ([0; N], text.floor_char_boundary(N - 1));
+    buffer[..length].copy_from_slice(&text.as_bytes()[..length]);
+    buffer
+}
+
+/// # Safety
+/// `first` is null, which stands for none, or the first of `count` items that outlive `'a`.
+unsafe fn items<'a, T>(first: *const T, count: usize) -> &'a [T] {
+    // SAFETY: as promised.
+    if first.is_null() { &[] } else { unsafe { slice::from_raw_parts(first, count) } }
+}
+
+/// # Safety
+/// `text` is null, or a C string that outlives `'a`.
+unsafe fn string<'a>(text: *const c_char) -> Option<&'a CStr> {
+    // SAFETY: as promised.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) })
+}
+
+/// # Safety
+/// `place` is null, or has room for a `T`.
+unsafe fn put<T>(place: *mut T, value: T) {
+    if !place.is_null() {
+        // SAFETY: as promised.
+        unsafe { place.write(value) }
+    }
+}

@@ -1,0 +1,76 @@
+//! Why a check gave no answer, in terms that every language can turn into its own errors.
+
+use std::any::Any;
+
+use inforce_worker::{CheckError, MAX_NAME_BYTES};
+
+/// What a caller can do about a failure. The numbers are those of `inforce_status` in C.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The cache cannot prove that it is current. Try again, here or on another server.
+    NotCurrent = 1,
+    /// A name or a token is malformed. Asking again will not help.
+    BadArgument = 2,
+    /// The permissions are nested beyond the bounds. Only an administrator can help.
+    TooComplex = 3,
+    /// A bug in this library.
+    Internal = 4,
+}
+
+impl Kind {
+    /// What the class of this failure is called in Python and JavaScript.
+    pub fn class(self) -> &'static str {
+        match self {
+            Self::NotCurrent => "NotCurrent",
+            Self::BadArgument => "BadArgument",
+            Self::TooComplex => "TooComplex",
+            Self::Internal => "InforceError",
+        }
+    }
+}
+
+/// Why a check was neither allowed nor denied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// What a caller can do about it.
+    pub kind: Kind,
+    /// A short name that will not change.
+    pub reason: &'static str,
+    /// For people.
+    pub message: String,
+}
+
+impl Failure {
+    /// A string that is too long to be a name, or is not Unicode.
+    #[cold]
+    pub fn bad_name() -> Self {
+        let message = format!("a name must be 1 to {MAX_NAME_BYTES} bytes of UTF-8 with no NUL");
+        Self { kind: Kind::BadArgument, reason: "bad_name", message }
+    }
+
+    /// A string that no write returned.
+    #[cold]
+    pub fn bad_token() -> Self {
+        let message = "not a version token: pass the token of a write's receipt unchanged".into();
+        Self { kind: Kind::BadArgument, reason: "bad_token", message }
+    }
+
+    pub(crate) fn panicked(panic: &(dyn Any + Send)) -> Self {
+        let formatted = panic.downcast_ref::<String>().map(String::as_str);
+        let words = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        let message = format!("a bug in inforce: {words}");
+        Self { kind: Kind::Internal, reason: "internal", message }
+    }
+}
+
+impl From<CheckError> for Failure {
+    #[cold]
+    fn from(error: CheckError) -> Self {
+        let (kind, reason) = match error {
+            CheckError::NotCurrent(refusal) => (Kind::NotCurrent, refusal.code()),
+            CheckError::BadName(_) => (Kind::BadArgument, "bad_name"),
+            CheckError::WalkTooLong(_) => (Kind::TooComplex, "too_complex"),
+        };
+        Self { kind, reason, message: error.to_string() }
+    }
+}

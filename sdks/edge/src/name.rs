@@ -1,0 +1,30 @@
+//! Names from hosts whose strings are UTF-16.
+//!
+//! Those hosts offer UTF-8 too, but not faithfully: Node turns a lone surrogate into U+FFFD, which
+//! could be somebody else's name, and JNI spells everything past U+FFFF in a way of its own.
+
+use arrayvec::ArrayString;
+use inforce_worker::MAX_NAME_BYTES;
+
+/// No name has more UTF-16 units than this.
+pub const MAX_UNITS: usize = MAX_NAME_BYTES;
+
+/// Room for the longest name, on the stack.
+#[derive(Clone, Debug, Default)]
+pub struct Name(ArrayString<MAX_NAME_BYTES>);
+
+impl Name {
+    /// Becomes exactly `units`, or returns `None` if they are ill-formed or too long.
+    #[inline]
+    pub fn set(&mut self, units: &[u16]) -> Option<()> {
+        self.0.clear();
+        char::decode_utf16(units.iter().copied()).try_for_each(|it| self.0.try_push(it.ok()?).ok())
+    }
+}
+
+impl AsRef<str> for Name {
+    #[inline]
+    fn as_ref(&self) -> &str {
+        &self.0
+    }
+}

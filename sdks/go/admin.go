@@ -1,0 +1,178 @@
+package inforce
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	chance "math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
+	// more, so that a huge batch gets through in the end.
+	attemptLength = 3 * time.Second
+	longestPause  = 250 * time.Millisecond
+)
+
+var retryable = []string{"no_reply", "too_slow", "overloaded", "unavailable"}
+
+// AdminConfig says how to reach a cluster.
+type AdminConfig struct {
+	// URLs are the nodes: https, except on loopback.
+	URLs  []string
+	Token string
+	// Patience is how long a write keeps trying. Zero means 30 s.
+	Patience time.Duration
+	// TLS may name other authorities than the system's.
+	TLS *tls.Config
+}
+
+// Admin fails over between nodes, and retries a write under its one id. One serves every goroutine.
+type Admin struct {
+	nodes     []string
+	bearer    string
+	patience  time.Duration
+	transport *http.Transport
+	preferred atomic.Int64
+}
+
+// Request holds changes that apply in order, all at one position or not at all.
+type Request struct {
+	// ID is chosen at random if it is empty. The same one again, within an hour, returns the first
+	// position and applies nothing.
+	ID string
+	// Reason is kept in the audit trail.
+	Reason  string
+	Changes []Change
+}
+
+// Receipt says that every check that starts from now on reflects a write, or is refused.
+type Receipt struct {
+	Position uint64 `json:"position"`
+	Token    Token  `json:"token"`
+	WaitedMS uint64 `json:"waited_ms"`
+}
+
+// NewAdmin checks the settings. It connects only when it first writes.
+func NewAdmin(config AdminConfig) (*Admin, error) {
+	admin := &Admin{
+		bearer:    "Bearer " + strings.TrimSpace(config.Token),
+		patience:  cmp.Or(config.Patience, 30*time.Second),
+		transport: &http.Transport{TLSClientConfig: config.TLS, IdleConnTimeout: 5 * time.Second},
+	}
+	for _, text := range config.URLs {
+		node, err := url.Parse(text)
+		if err != nil || !isSecure(node) {
+			return nil, badConfig(text + " must be an https URL, or http on loopback")
+		}
+		admin.nodes = append(admin.nodes, node.Scheme+"://"+node.Host+"/v1/changes")
+	}
+	if len(admin.nodes) == 0 {
+		return nil, badConfig("give the URL of at least one node")
+	}
+	return admin, nil
+}
+
+// Write returns once the changes are in force everywhere. Its error is [ErrNotApplied] or [ErrUnknown].
+func (a *Admin) Write(ctx context.Context, request Request) (Receipt, error) {
+	id := cmp.Or(request.ID, rand.Text())
+	body, err := json.Marshal(struct {
+		ID      exact    `json:"id"`
+		Reason  string   `json:"reason,omitempty"`
+		Changes []Change `json:"changes"`
+	}{exact(id), request.Reason, append([]Change{}, request.Changes...)})
+	if err != nil {
+		return Receipt{}, &Error{Kind: ErrNotApplied, Reason: "bad_request", Message: err.Error(), ID: id}
+	}
+	receipt, failure := a.retry(ctx, body)
+	if failure != nil {
+		failure.ID = id
+		return Receipt{}, failure
+	}
+	return receipt, nil
+}
+
+func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, a.patience)
+	defer cancel()
+	first, count, inDoubt := int(a.preferred.Load()), len(a.nodes), false
+	for attempt := 0; ; attempt++ {
+		node := (first + attempt) % count
+		receipt, failure := a.send(ctx, a.nodes[node], body, attemptLength*time.Duration(attempt/count+1))
+		if failure == nil {
+			return receipt, nil
+		}
+		inDoubt = inDoubt || failure.Kind == ErrUnknown
+		if slices.Contains(retryable, failure.Reason) && ctx.Err() == nil {
+			a.preferred.Store(int64((node + 1) % count))
+			if attempt+1 < count || sleep(ctx, chance.N(longestPause)) {
+				continue
+			}
+		}
+		// Only the log's own word on the id settles what an earlier attempt did.
+		if inDoubt && failure.Reason != "id_reused" {
+			failure.Kind = ErrUnknown
+		}
+		return Receipt{}, failure
+	}
+}
+
+func (a *Admin) send(ctx context.Context, node string, body []byte, timeout time.Duration) (Receipt, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node, bytes.NewReader(body))
+	if err != nil {
+		return Receipt{}, noReply(err)
+	}
+	request.Header = http.Header{"Authorization": {a.bearer}, "Content-Type": {"application/json"}}
+	// Unlike a client, a transport follows no redirect.
+	response, err := a.transport.RoundTrip(request)
+	if err != nil {
+		return Receipt{}, noReply(err)
+	}
+	defer response.Body.Close()
+	var reply struct {
+		Receipt
+		Type, Detail, Outcome string
+	}
+	switch err := json.NewDecoder(response.Body).Decode(&reply); {
+	case err == nil && response.StatusCode == http.StatusOK && reply.Token != "":
+		return reply.Receipt, nil
+	case err == nil && reply.Outcome == "not_applied":
+		return Receipt{}, &Error{Kind: ErrNotApplied, Reason: reply.Type, Message: reply.Detail}
+	case err == nil && reply.Outcome == "unknown":
+		return Receipt{}, &Error{Kind: ErrUnknown, Reason: reply.Type, Message: reply.Detail}
+	}
+	// A reply in any other shape comes from a proxy, which cannot know the outcome.
+	return Receipt{}, noReply(fmt.Errorf("%s gave no whole reply: %s", node, response.Status))
+}
+
+func noReply(err error) *Error {
+	kind := ErrUnknown
+	if network := new(net.OpError); errors.As(err, &network) && network.Op == "dial" {
+		kind = ErrNotApplied
+	}
+	return &Error{Kind: kind, Reason: "no_reply", Message: err.Error()}
+}
+
+func isSecure(node *url.URL) bool {
+	host := node.Hostname()
+	local := host == "localhost" || net.ParseIP(host).IsLoopback()
+	return node.Scheme == "https" && host != "" || node.Scheme == "http" && local
+}
+
+func badConfig(message string) error {
+	return &Error{Kind: ErrBadArgument, Reason: "bad_config", Message: message}
+}

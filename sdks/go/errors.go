@@ -1,0 +1,36 @@
+package inforce
+
+import "errors"
+
+// The ways in which a call gives no answer, for [errors.Is]. None of them is a denial.
+var (
+	// ErrNotCurrent means that the cache cannot prove that it is current. Try again, here or on
+	// another server.
+	ErrNotCurrent = errors.New("inforce: not current")
+	// ErrBadArgument means that a name, a token or a setting is malformed.
+	ErrBadArgument = errors.New("inforce: bad argument")
+	// ErrTooComplex means that the permissions are nested beyond the bounds.
+	ErrTooComplex = errors.New("inforce: too complex")
+	// ErrInternal means a bug in this library.
+	ErrInternal = errors.New("inforce: internal error")
+	// ErrNotApplied means that a write changed nothing, and never will.
+	ErrNotApplied = errors.New("inforce: not applied")
+	// ErrUnknown means that a write may have been applied, or may yet be. Send it again under the
+	// same ID.
+	ErrUnknown = errors.New("inforce: outcome unknown")
+)
+
+// Error is the type of every error from this package.
+type Error struct {
+	// Kind is one of the Err variables.
+	Kind error
+	// Reason is a short name that will not change, such as "no_majority".
+	Reason  string
+	Message string
+	// ID is the id that a write was sent under.
+	ID string
+}
+
+func (e *Error) Error() string { return e.Kind.Error() + ": " + e.Message }
+
+func (e *Error) Unwrap() error { return e.Kind }

@@ -1,0 +1,3 @@
+module inforce
+
+go 1.24

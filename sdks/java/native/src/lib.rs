@@ -1,0 +1,77 @@
+//! The native methods of `inforce.Native`, which is their only caller.
+
+#![expect(unsafe_code, reason = "the edge where Java calls in")]
+
+mod env;
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
+use inforce_edge::{Cache, Failure, Name, check, pack, question};
+use jni_sys::{jbooleanArray, jbyteArray, jclass, jlong, jobjectArray, jstring};
+
+use crate::env::Env;
+
+#[unsafe(no_mangle)]
+extern "system" fn Java_inforce_Native_open(env: Env, _: jclass, path: jbyteArray) -> jlong {
+    env.throwing(|| {
+        let cache = Cache::open(OsString::from_vec(env.bytes(path)));
+        Ok(Box::into_raw(Box::new(cache)) as jlong)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "system" fn Java_inforce_Native_close(_: Env, _: jclass, cache: jlong) {
+    // SAFETY: `open` made it, and the cleaner calls this once, when no check can reach it.
+    drop(unsafe { Box::from_raw(cache as *mut Cache) });
+}
+
+/// Returns a packed decision.
+#[unsafe(no_mangle)]
+unsafe extern "system" fn Java_inforce_Native_check(
+    env: Env,
+    _: jclass,
+    cache: jlong,
+    subject: jstring,
+    action: jstring,
+    resource: jstring,
+    at_least: jstring,
+) -> jlong {
+    // SAFETY: `open` made it, and the caller keeps it reachable until we return.
+    let cache = unsafe { &*(cache as *const Cache) };
+    env.throwing(|| {
+        let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
+        for (string, name) in [subject, action, resource].into_iter().zip(&mut names) {
+            env.read(string, name).ok_or_else(Failure::bad_name)?;
+        }
+        let at_least = token(env, at_least)?;
+        let position = check(cache, &[question(&names)], &mut allowed, at_least.as_deref(), None)?;
+        Ok(pack(position, allowed[0]) as jlong)
+    })
+}
+
+/// Takes three names for each question, fills in `answers`, and returns the position.
+#[unsafe(no_mangle)]
+unsafe extern "system" fn Java_inforce_Native_checkMany(
+    env: Env,
+    _: jclass,
+    cache: jlong,
+    names: jobjectArray,
+    at_least: jstring,
+    answers: jbooleanArray,
+) -> jlong {
+    // SAFETY: `open` made it, and the caller keeps it reachable until we return.
+    let cache = unsafe { &*(cache as *const Cache) };
+    env.throwing(|| {
+        let names = env.strings(names).ok_or_else(Failure::bad_name)?;
+        let questions: Vec<_> = names.as_chunks().0.iter().map(question).collect();
+        let (mut allowed, at_least) = (vec![false; questions.len()], token(env, at_least)?);
+        let position = check(cache, &questions, &mut allowed, at_least.as_deref(), None)?;
+        env.fill(answers, &allowed);
+        Ok(position as jlong)
+    })
+}
+
+fn token(env: Env, string: jstring) -> Result<Option<String>, Failure> {
+    (!string.is_null()).then(|| env.string(string).ok_or_else(Failure::bad_token)).transpose()
+}

@@ -1,0 +1,155 @@
+package inforce;
+
+import static inforce.WriteException.Outcome.NOT_APPLIED;
+import static inforce.WriteException.Outcome.UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonParseException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+
+/** Fails over between nodes, and retries a write under its one id. One serves every thread. */
+public final class Admin {
+  /**
+   * A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
+   * more, so that a huge batch gets through in the end.
+   */
+  private static final long ATTEMPT_MS = 3000;
+
+  private static final long LONGEST_PAUSE_MS = 250;
+  private static final Set<String> RETRYABLE =
+      Set.of("no_reply", "too_slow", "overloaded", "unavailable");
+  private static final String LOOPBACK = "localhost|\\[::1\\]|127(\\.\\d+){3}";
+  private static final Gson JSON =
+      new GsonBuilder().setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES).create();
+
+  private record Request(String id, String reason, List<Map<String, Object>> changes) {}
+
+  /** A receipt or a problem. */
+  private record Reply(
+      long position, String token, long waitedMs, String type, String detail, String outcome) {}
+
+  private final List<URI> nodes;
+  private final String bearer;
+  private final long patienceMs;
+  private final HttpClient http;
+  private volatile int preferred;
+
+  /** A client of the nodes at {@code urls}, which are https except on loopback. */
+  public Admin(List<URI> urls, String token) {
+    this(urls, token, Duration.ofSeconds(30), null);
+  }
+
+  /** The same, giving up after {@code patience}, and trusting {@code tls} unless it is null. */
+  public Admin(List<URI> urls, String token, Duration patience, SSLContext tls) {
+    if (urls.isEmpty()) {
+      throw new BadArgumentException("bad_config", "give the URL of at least one node");
+    }
+    nodes = urls.stream().map(Admin::secure).toList();
+    bearer = "Bearer " + token.strip();
+    patienceMs = patience.toMillis();
+    var client =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+    http = (tls == null ? client : client.sslContext(tls)).build();
+  }
+
+  /** Makes the changes at one position, and returns once they are in force everywhere. */
+  public Receipt write(Change... changes) throws InterruptedException {
+    return write(UUID.randomUUID().toString(), null, List.of(changes));
+  }
+
+  /**
+   * The same, with a reason for the audit trail unless it is null. The same {@code id} again,
+   * within an hour, returns the first position and applies nothing.
+   *
+   * @throws InterruptedException with the outcome unknown
+   */
+  public Receipt write(String id, String reason, List<Change> changes) throws InterruptedException {
+    String body = JSON.toJson(new Request(id, reason, changes.stream().map(Change::fields).toList()));
+    // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
+    if (!UTF_8.newEncoder().canEncode(body)) {
+      throw new WriteException("bad_request", "a string is not Unicode", NOT_APPLIED, id);
+    }
+    return retry(id, body);
+  }
+
+  private Receipt retry(String id, String body) throws InterruptedException {
+    long deadline = nowMs() + patienceMs;
+    boolean inDoubt = false;
+    for (int first = preferred, attempt = 0; ; attempt++) {
+      int rounds = attempt / nodes.size();
+      int node = (first + attempt) % nodes.size();
+      Thread.sleep(rounds == 0 ? 0 : ThreadLocalRandom.current().nextLong(LONGEST_PAUSE_MS));
+      long timeoutMs = Math.min(ATTEMPT_MS * (rounds + 1), Math.max(deadline - nowMs(), 1));
+      Reply reply = send(nodes.get(node), body, timeoutMs);
+      if (reply.outcome() == null) {
+        return new Receipt(reply.position(), reply.token(), reply.waitedMs());
+      }
+      inDoubt |= !reply.outcome().equals("not_applied");
+      if (!RETRYABLE.contains(reply.type()) || nowMs() + LONGEST_PAUSE_MS >= deadline) {
+        // Only the log's own word on the id settles what an earlier attempt did.
+        var outcome = inDoubt && !reply.type().equals("id_reused") ? UNKNOWN : NOT_APPLIED;
+        throw new WriteException(reply.type(), reply.detail(), outcome, id);
+      }
+      preferred = (node + 1) % nodes.size();
+    }
+  }
+
+  private Reply send(URI node, String body, long timeoutMs) throws InterruptedException {
+    var request =
+        HttpRequest.newBuilder(node)
+            .headers("Authorization", bearer, "Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    // A request's own timeout would not cover the body of the reply.
+    var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    try {
+      return read(pending.get(timeoutMs, MILLISECONDS));
+    } catch (ExecutionException | TimeoutException | JsonParseException error) {
+      String outcome = error.getCause() instanceof ConnectException ? "not_applied" : "unknown";
+      return new Reply(0, null, 0, "no_reply", node + " did not answer: " + error, outcome);
+    } finally {
+      pending.cancel(true);
+    }
+  }
+
+  private static Reply read(HttpResponse<String> response) {
+    Reply reply = JSON.fromJson(response.body(), Reply.class);
+    boolean isReceipt = reply != null && response.statusCode() == 200 && reply.token() != null;
+    boolean isProblem = reply != null && reply.type() != null && reply.outcome() != null;
+    if (!isReceipt && !isProblem) {
+      // A reply in any other shape comes from a proxy, which cannot know the outcome.
+      throw new JsonParseException("status " + response.statusCode());
+    }
+    return reply;
+  }
+
+  private static URI secure(URI url) {
+    String host = url.getHost();
+    boolean local = host != null && host.matches(LOOPBACK) && "http".equals(url.getScheme());
+    if (local || (host != null && "https".equals(url.getScheme()))) {
+      return url.resolve("/v1/changes");
+    }
+    throw new BadArgumentException("bad_config", url + " must be https, or http on loopback");
+  }
+
+  private static long nowMs() {
+    return NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

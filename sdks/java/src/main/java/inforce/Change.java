@@ -1,0 +1,82 @@
+package inforce;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One change that {@link Admin#write} can make. Making one that is already so is harmless. */
+public final class Change {
+  private final Map<String, Object> fields;
+
+  private Change(String op, Map<String, Object> operands) {
+    fields = new HashMap<>(operands);
+    fields.put("op", op);
+  }
+
+  /** Lets {@code subject} do {@code action} on {@code resource}. */
+  public static Change grant(String subject, String action, String resource) {
+    return new Change("grant", Map.of("subject", subject, "action", action, "resource", resource));
+  }
+
+  /** The same, until {@code expiresAt}. */
+  public static Change grant(String subject, String action, String resource, Instant expiresAt) {
+    Change change = grant(subject, action, resource);
+    change.fields.put("expires_at", expiresAt.toString());
+    return change;
+  }
+
+  /** Takes exactly that grant away. */
+  public static Change revoke(String subject, String action, String resource) {
+    return new Change("revoke", Map.of("subject", subject, "action", action, "resource", resource));
+  }
+
+  /** Removes every grant and membership of {@code subject}. */
+  public static Change revokeAll(String subject) {
+    return new Change("revoke_all", Map.of("subject", subject));
+  }
+
+  /** Locks {@code subject} and all its members out, whatever they hold. */
+  public static Change suspend(String subject) {
+    return new Change("suspend", Map.of("subject", subject));
+  }
+
+  /** Lifts a suspension. */
+  public static Change resume(String subject) {
+    return new Change("resume", Map.of("subject", subject));
+  }
+
+  /** Makes {@code subject} a member of {@code group}. */
+  public static Change join(String subject, String group) {
+    return new Change("join", Map.of("subject", subject, "group", group));
+  }
+
+  /** Ends that membership. */
+  public static Change leave(String subject, String group) {
+    return new Change("leave", Map.of("subject", subject, "group", group));
+  }
+
+  /** Makes {@code role} stand for exactly {@code actions}. */
+  public static Change defineRole(String role, List<String> actions) {
+    return new Change("define_role", Map.of("role", role, "actions", List.copyOf(actions)));
+  }
+
+  /** Puts {@code resource} under {@code parent}, so that grants on the parent reach it. */
+  public static Change setParent(String resource, String parent) {
+    return new Change("set_parent", Map.of("resource", resource, "parent", parent));
+  }
+
+  /** Takes {@code resource} out from under {@code parent}. */
+  public static Change unsetParent(String resource, String parent) {
+    return new Change("unset_parent", Map.of("resource", resource, "parent", parent));
+  }
+
+  Map<String, Object> fields() {
+    return fields;
+  }
+
+  @Override
+  public String toString() {
+    return fields.toString();
+  }
+}

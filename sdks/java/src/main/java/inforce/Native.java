@@ -1,0 +1,61 @@
+package inforce;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The Rust reader, from {@code java.library.path} if it is there, and otherwise from the jar. */
+final class Native {
+  private static final String LIBRARY = "inforce_java";
+
+  static {
+    try {
+      System.loadLibrary(LIBRARY);
+    } catch (UnsatisfiedLinkError absent) {
+      loadFromJar();
+    }
+  }
+
+  private Native() {}
+
+  static native long open(byte[] path);
+
+  static native void close(long cache);
+
+  /** Returns twice the position, plus one if the check is allowed. */
+  static native long check(
+      long cache, String subject, String action, String resource, String atLeast);
+
+  /** Takes three names for each question, fills in the answers, and returns the position. */
+  static native long checkMany(long cache, String[] names, String atLeast, boolean[] answers);
+
+  /** Called by the native methods, with a kind that is numbered as in inforce.h. */
+  private static void fail(int kind, String reason, String message) {
+    throw switch (kind) {
+      case 1 -> new NotCurrentException(reason, message);
+      case 2 -> new BadArgumentException(reason, message);
+      case 3 -> new TooComplexException(reason, message);
+      default -> new InforceException(reason, message);
+    };
+  }
+
+  private static void loadFromJar() {
+    try (InputStream library = Native.class.getResourceAsStream("lib" + LIBRARY + ".so")) {
+      // Written in place, the file stays ours alone.
+      Path copy = Files.createTempFile(LIBRARY, ".so");
+      try {
+        try (OutputStream file = Files.newOutputStream(copy)) {
+          library.transferTo(file);
+        }
+        System.load(copy.toAbsolutePath().toString());
+      } finally {
+        Files.delete(copy);
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot unpack inforce's native library", error);
+    }
+  }
+}

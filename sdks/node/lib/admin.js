@@ -1,0 +1,88 @@
+// An administrator's client. It fails over between nodes, and retries a write under its one id.
+"use strict";
+
+const { randomUUID } = require("node:crypto");
+const { setTimeout: sleep } = require("node:timers/promises");
+const { BadArgument, WriteError } = require("./errors.js");
+
+// A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
+// more, so that a huge batch gets through in the end.
+const ATTEMPT_MS = 3000;
+const LONGEST_PAUSE_MS = 250;
+const RETRYABLE = new Set(["no_reply", "too_slow", "overloaded", "unavailable"]);
+const LOOPBACK = /^(localhost|\[::1\]|127(\.\d+){3})$/;
+
+class Admin {
+  #nodes;
+  #headers;
+  #patienceMs;
+  #preferred = 0;
+
+  constructor(urls, token, { patienceMs = 30_000 } = {}) {
+    this.#nodes = urls.map(secure);
+    if (urls.length === 0) throw new BadArgument("give the URL of at least one node", "bad_config");
+    this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
+    this.#patienceMs = patienceMs;
+  }
+
+  async write(changes, { id = randomUUID(), reason, signal } = {}) {
+    // A lone surrogate is sent as an escape, which the node refuses.
+    const body = JSON.stringify({ id, reason, changes });
+    const deadline = performance.now() + this.#patienceMs;
+    const [first, count] = [this.#preferred, this.#nodes.length];
+    for (let attempt = 0, inDoubt = false; ; attempt++) {
+      const [rounds, node] = [Math.floor(attempt / count), (first + attempt) % count];
+      if (rounds > 0) await sleep(Math.random() * LONGEST_PAUSE_MS);
+      const left = Math.max(Math.ceil(deadline - performance.now()), 1);
+      try {
+        return await this.#send(node, body, Math.min(ATTEMPT_MS * (rounds + 1), left), signal);
+      } catch (error) {
+        inDoubt ||= error.outcome === "unknown";
+        const patient = performance.now() + LONGEST_PAUSE_MS < deadline && !signal?.aborted;
+        if (!RETRYABLE.has(error.reason) || !patient) {
+          // Only the log's own word on the id settles what an earlier attempt did.
+          if (inDoubt && error.reason !== "id_reused") error.outcome = "unknown";
+          throw Object.assign(error, { id });
+        }
+        this.#preferred = (node + 1) % count;
+      }
+    }
+  }
+
+  async #send(node, body, timeoutMs, cancelled) {
+    const attempt = new AbortController();
+    const timer = setTimeout(() => attempt.abort(), timeoutMs);
+    const signal = cancelled ? AbortSignal.any([attempt.signal, cancelled]) : attempt.signal;
+    const request = { method: "POST", headers: this.#headers, body, redirect: "error", signal };
+    try {
+      const response = await fetch(this.#nodes[node], request);
+      return receipt(response.status, await response.json());
+    } catch (cause) {
+      if (cause instanceof WriteError) throw cause;
+      const unsent = ["connect", "getaddrinfo"].includes(cause?.cause?.syscall);
+      const message = `${this.#nodes[node].host} did not answer: ${cause?.cause ?? cause}`;
+      throw new WriteError(message, "no_reply", unsent ? "not_applied" : "unknown", { cause });
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
+function receipt(status, reply) {
+  if (status === 200 && reply.position && reply.token) {
+    return { position: reply.position, token: reply.token, waitedMs: reply.waited_ms };
+  }
+  if (reply.outcome) throw new WriteError(reply.detail, reply.type, reply.outcome);
+  // A reply in any other shape comes from a proxy, which cannot know the outcome.
+  throw new Error(`status ${status}`);
+}
+
+function secure(text) {
+  const url = URL.canParse("/", text) ? new URL("/v1/changes", text) : undefined;
+  if (url?.protocol === "https:" || (url?.protocol === "http:" && LOOPBACK.test(url.hostname))) {
+    return url;
+  }
+  throw new BadArgument(`${text} must be an https URL, or http on loopback`, "bad_config");
+}
+
+module.exports = { Admin };

@@ -1,0 +1,18 @@
+// The changes that `Admin.write` can make, as the HTTP API spells them.
+"use strict";
+
+module.exports = {
+  // Left to JSON, an invalid date would become null, and the grant would never expire.
+  grant: (subject, action, resource, expiresAt) => ({
+    op: "grant", subject, action, resource, expires_at: expiresAt?.toISOString(),
+  }),
+  revoke: (subject, action, resource) => ({ op: "revoke", subject, action, resource }),
+  revokeAll: (subject) => ({ op: "revoke_all", subject }),
+  suspend: (subject) => ({ op: "suspend", subject }),
+  resume: (subject) => ({ op: "resume", subject }),
+  join: (subject, group) => ({ op: "join", subject, group }),
+  leave: (subject, group) => ({ op: "leave", subject, group }),
+  defineRole: (role, actions) => ({ op: "define_role", role, actions }),
+  setParent: (resource, parent) => ({ op: "set_parent", resource, parent }),
+  unsetParent: (resource, parent) => ({ op: "unset_parent", resource, parent }),
+};

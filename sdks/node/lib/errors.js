@@ -1,0 +1,25 @@
+// The ways in which a call gives no answer. None of them is a denial.
+"use strict";
+
+class InforceError extends Error {
+  constructor(message, reason, options) {
+    super(message, options);
+    this.name = new.target.name;
+    this.reason = reason;
+  }
+}
+
+class NotCurrent extends InforceError {}
+
+class BadArgument extends InforceError {}
+
+class TooComplex extends InforceError {}
+
+class WriteError extends InforceError {
+  constructor(message, reason, outcome, options) {
+    super(message, reason, options);
+    this.outcome = outcome;
+  }
+}
+
+module.exports = { BadArgument, InforceError, NotCurrent, TooComplex, WriteError };

@@ -1,0 +1,118 @@
+/** Permission checks that are current, or refuse. */
+
+export type Question = readonly [subject: string, action: string, resource: string];
+
+export interface Decision {
+  /** Whether the subject may go ahead. Test this: the decision itself, being an object, is truthy. */
+  readonly allowed: boolean;
+  /** The position of the state that gave the answer. */
+  readonly position: number;
+}
+
+export interface CheckOptions {
+  /** Refuse unless the answer reflects the write that returned this token. */
+  atLeast?: string;
+}
+
+export interface WaitOptions extends CheckOptions {
+  /** Rather than refuse, keep trying for this long. */
+  waitMs: number;
+  signal?: AbortSignal;
+}
+
+/** Answers checks, or throws {@link NotCurrent}. Each thread or process opens its own. */
+export class Cache {
+  private constructor();
+  /** Checks are refused until an agent keeps a cache at `path`, and follow its restarts. */
+  static open(path: string): Cache;
+  /** May `subject` do `action` on `resource`? It is too quick to be worth a promise. */
+  check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
+  /** The same, with the position. */
+  decide(subject: string, action: string, resource: string, options?: CheckOptions): Decision;
+  /** A decision for each question, all at one position. */
+  decideMany(questions: readonly Question[], options?: CheckOptions): Decision[];
+  /** {@link decide}, waiting for the cache to become current. */
+  decideWaiting(subject: string, action: string, resource: string, options: WaitOptions): Promise<Decision>;
+  /** {@link decideMany}, waiting for the cache to become current. */
+  decideManyWaiting(questions: readonly Question[], options: WaitOptions): Promise<Decision[]>;
+}
+
+/** Any failure. None is a denial. */
+export class InforceError extends Error {
+  /** A short name that will not change, such as "no_majority". */
+  readonly reason: string;
+}
+
+/** The cache cannot prove that it is current. Try again, here or on another server. */
+export class NotCurrent extends InforceError {
+  readonly name: "NotCurrent";
+}
+
+/** A name, a token or a setting is malformed. Asking again will not help. */
+export class BadArgument extends InforceError {
+  readonly name: "BadArgument";
+}
+
+/** The permissions are nested beyond the bounds. Only an administrator can help. */
+export class TooComplex extends InforceError {
+  readonly name: "TooComplex";
+}
+
+/** A write is not known to be in force. If the outcome is unknown, send it again under `id`. */
+export class WriteError extends InforceError {
+  readonly outcome: "not_applied" | "unknown";
+  readonly id: string;
+}
+
+/** One change, as the HTTP API spells it. */
+export interface Change {
+  readonly op: string;
+}
+
+/** The changes that {@link Admin.write} can make. Making one that is already so is harmless. */
+export const change: {
+  /** Lets `subject` do `action` on `resource`, until `expiresAt` if given. */
+  grant(subject: string, action: string, resource: string, expiresAt?: Date): Change;
+  /** Takes exactly that grant away. */
+  revoke(subject: string, action: string, resource: string): Change;
+  /** Removes every grant and membership of `subject`. */
+  revokeAll(subject: string): Change;
+  /** Locks `subject` and all its members out, whatever they hold. */
+  suspend(subject: string): Change;
+  /** Lifts a suspension. */
+  resume(subject: string): Change;
+  /** Makes `subject` a member of `group`. */
+  join(subject: string, group: string): Change;
+  /** Ends that membership. */
+  leave(subject: string, group: string): Change;
+  /** Makes `role` stand for exactly `actions`. */
+  defineRole(role: string, actions: readonly string[]): Change;
+  /** Puts `resource` under `parent`, so that grants on the parent reach it. */
+  setParent(resource: string, parent: string): Change;
+  /** Takes `resource` out from under `parent`. */
+  unsetParent(resource: string, parent: string): Change;
+};
+
+/** The changes are in force: every check that starts from now on reflects them, or is refused. */
+export interface Receipt {
+  readonly position: number;
+  /** What a check can demand with `atLeast`. */
+  readonly token: string;
+  readonly waitedMs: number;
+}
+
+export interface WriteOptions {
+  /** The same id again, within an hour, returns the first position and applies nothing. */
+  id?: string;
+  /** Kept in the audit trail. */
+  reason?: string;
+  signal?: AbortSignal;
+}
+
+/** Fails over between nodes, and retries a write under its one id. */
+export class Admin {
+  /** A write gives up after `patienceMs`, 30 s unless told. NODE_EXTRA_CA_CERTS adds authorities. */
+  constructor(urls: readonly string[], token: string, options?: { patienceMs?: number });
+  /** Makes the changes at one position, and resolves once they are in force everywhere. */
+  write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;
+}

@@ -1,0 +1,9 @@
+// Permission checks that are current, or refuse. index.d.ts describes everything here.
+"use strict";
+
+const { Admin } = require("./admin.js");
+const { Cache } = require("./cache.js");
+const change = require("./change.js");
+const { BadArgument, InforceError, NotCurrent, TooComplex, WriteError } = require("./errors.js");
+
+module.exports = { Admin, BadArgument, Cache, InforceError, NotCurrent, TooComplex, WriteError, change };

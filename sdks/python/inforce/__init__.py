@@ -1,0 +1,25 @@
+"""Permission checks that are current, or refuse.
+
+cache = inforce.Cache.open("/dev/shm/inforce/cache")
+if cache.check("ana", "read", "ward/4"):  # raises NotCurrent rather than guess
+    show_the_chart()
+"""
+
+from inforce import change
+from inforce._admin import Admin, Receipt
+from inforce._cache import Cache
+from inforce._errors import BadArgument, InforceError, NotCurrent, TooComplex, WriteError
+from inforce._native import Decision
+
+__all__ = [
+    "Admin",
+    "BadArgument",
+    "Cache",
+    "Decision",
+    "InforceError",
+    "NotCurrent",
+    "Receipt",
+    "TooComplex",
+    "WriteError",
+    "change",
+]

@@ -1,0 +1,146 @@
+"""An administrator's client. It fails over between nodes, and retries a write under its one id."""
+
+import asyncio
+import itertools
+import json
+import random
+import ssl
+import time
+import uuid
+from collections.abc import Iterable
+from contextlib import closing
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from ipaddress import ip_address
+from urllib.parse import SplitResult, urlsplit
+
+from inforce._errors import BadArgument, WriteError
+from inforce.change import Change
+
+# A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
+# more, so that a huge batch gets through in the end.
+ATTEMPT = 3.0
+LONGEST_PAUSE = 0.25
+RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """A write is in force: every check that starts from now on reflects it, or is refused."""
+
+    position: int
+    token: str
+    waited_ms: int
+
+
+class Admin:
+    """A client of the nodes at `urls`. It keeps no connection, so threads and forks can share it.
+
+    `patience` is the seconds after which a write gives up, retries included.
+    """
+
+    def __init__(
+        self,
+        urls: Iterable[str],
+        token: str,
+        *,
+        patience: float = 30,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self._nodes = [_secure(url) for url in urls]
+        if not self._nodes:
+            raise BadArgument("give the URL of at least one node", "bad_config")
+        self._bearer = f"Bearer {token.strip()}"
+        self._patience = patience
+        self._tls = tls or ssl.create_default_context()
+        self._preferred = 0
+
+    def write(
+        self, changes: Iterable[Change], *, id: str | None = None, reason: str | None = None
+    ) -> Receipt:
+        """Makes the changes at one position, and returns once they are in force everywhere.
+
+        The same `id` again, within an hour, returns the first position and applies nothing.
+        """
+        id = uuid.uuid4().hex if id is None else id
+        try:
+            return self._retry(_encode({"id": id, "reason": reason, "changes": list(changes)}))
+        except WriteError as error:
+            error.id = id
+            raise
+
+    async def write_async(
+        self, changes: Iterable[Change], *, id: str | None = None, reason: str | None = None
+    ) -> Receipt:
+        """`write`, on another thread. Cancelling it does not stop the write."""
+        return await asyncio.to_thread(self.write, changes, id=id, reason=reason)
+
+    def _retry(self, body: bytes) -> Receipt:
+        deadline, in_doubt = time.monotonic() + self._patience, False
+        first, count = self._preferred, len(self._nodes)
+        attempts = itertools.count()
+        while True:
+            rounds, offset = divmod(next(attempts), count)
+            node = (first + offset) % count
+            time.sleep(random.uniform(0, LONGEST_PAUSE) if rounds else 0)
+            timeout = min(ATTEMPT * (rounds + 1), max(deadline - time.monotonic(), 0.001))
+            try:
+                return self._send(self._nodes[node], body, timeout)
+            except WriteError as error:
+                in_doubt |= error.outcome == "unknown"
+                if error.reason in RETRYABLE and time.monotonic() + LONGEST_PAUSE < deadline:
+                    self._preferred = (node + 1) % count
+                    continue
+                # Only the log's own word on the id settles what an earlier attempt did.
+                if in_doubt and error.reason != "id_reused":
+                    error.outcome = "unknown"
+                raise
+
+    def _send(self, node: SplitResult, body: bytes, timeout: float) -> Receipt:
+        headers = {"Authorization": self._bearer, "Content-Type": "application/json"}
+        with closing(self._connect(node, timeout)) as connection:
+            try:
+                connection.request("POST", "/v1/changes", body, headers)
+                response = connection.getresponse()
+                reply = json.load(response)
+                if response.status == 200:
+                    return Receipt(reply["position"], reply["token"], reply["waited_ms"])
+                raise WriteError(reply["detail"], reply["type"], reply["outcome"])
+            except (OSError, HTTPException, ValueError, KeyError, TypeError) as error:
+                # A reply in any other shape comes from a proxy, which cannot know the outcome.
+                raise WriteError(f"{node.netloc} did not answer: {error}") from error
+
+    def _connect(self, node: SplitResult, timeout: float) -> HTTPConnection:
+        connection = (
+            HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
+            if node.scheme == "https"
+            else HTTPConnection(node.netloc, timeout=timeout)
+        )
+        try:
+            connection.connect()
+        except OSError as error:
+            message = f"{node.netloc} cannot be reached: {error}"
+            raise WriteError(message, outcome="not_applied") from error
+        return connection
+
+
+def _encode(request: object) -> bytes:
+    try:
+        # Escaped, two lone surrogates in a row would arrive as one character of another name.
+        return json.dumps(request, ensure_ascii=False).encode()
+    except UnicodeEncodeError as error:
+        raise WriteError("a string is not Unicode", "bad_request", "not_applied") from error
+
+
+def _secure(url: str) -> SplitResult:
+    node = urlsplit(url)
+    if node.hostname and (node.scheme == "https" or (node.scheme == "http" and _is_local(node))):
+        return node
+    raise BadArgument(f"{url!r} must be an https URL, or http on loopback", "bad_config")
+
+
+def _is_local(node: SplitResult) -> bool:
+    try:
+        return node.hostname == "localhost" or ip_address(node.hostname or "").is_loopback
+    except ValueError:
+        return False

@@ -1,0 +1,36 @@
+"""The ways in which a call gives no answer. None of them is a denial."""
+
+from typing import Literal
+
+Outcome = Literal["not_applied", "unknown"]
+
+
+class InforceError(Exception):
+    """Any failure. `reason` is a short name that will not change, such as "no_majority"."""
+
+    def __init__(self, message: str, reason: str = "internal") -> None:
+        super().__init__(message)
+        self.reason = reason
+
+
+class NotCurrent(InforceError):
+    """The cache cannot prove that it is current. Try again, here or on another server."""
+
+
+class BadArgument(InforceError, ValueError):
+    """A name, a token or a setting is malformed. Asking again will not help."""
+
+
+class TooComplex(InforceError):
+    """The permissions are nested beyond the bounds. Only an administrator can help."""
+
+
+class WriteError(InforceError):
+    """A write is not known to be in force. If `outcome` is "unknown", send it again under `id`."""
+
+    def __init__(
+        self, message: str, reason: str = "no_reply", outcome: Outcome = "unknown", id: str = ""
+    ) -> None:
+        super().__init__(message, reason)
+        self.outcome = outcome
+        self.id = id

@@ -1,0 +1,57 @@
+"""The changes that `Admin.write` can make. Making a change that is already so is harmless."""
+
+from collections.abc import Sequence
+from datetime import datetime
+
+Change = dict[str, object]
+
+
+def grant(subject: str, action: str, resource: str, expires_at: datetime | None = None) -> Change:
+    """Lets `subject` do `action` on `resource`, until `expires_at`, which needs a time zone."""
+    expiry = {"expires_at": expires_at.isoformat()} if expires_at else {}
+    return {"op": "grant", "subject": subject, "action": action, "resource": resource, **expiry}
+
+
+def revoke(subject: str, action: str, resource: str) -> Change:
+    """Takes exactly that grant away."""
+    return {"op": "revoke", "subject": subject, "action": action, "resource": resource}
+
+
+def revoke_all(subject: str) -> Change:
+    """Removes every grant and membership of `subject`."""
+    return {"op": "revoke_all", "subject": subject}
+
+
+def suspend(subject: str) -> Change:
+    """Locks `subject` and all its members out, whatever they hold."""
+    return {"op": "suspend", "subject": subject}
+
+
+def resume(subject: str) -> Change:
+    """Lifts a suspension."""
+    return {"op": "resume", "subject": subject}
+
+
+def join(subject: str, group: str) -> Change:
+    """Makes `subject` a member of `group`."""
+    return {"op": "join", "subject": subject, "group": group}
+
+
+def leave(subject: str, group: str) -> Change:
+    """Ends that membership."""
+    return {"op": "leave", "subject": subject, "group": group}
+
+
+def define_role(role: str, actions: Sequence[str]) -> Change:
+    """Makes `role` stand for exactly `actions`."""
+    return {"op": "define_role", "role": role, "actions": actions}
+
+
+def set_parent(resource: str, parent: str) -> Change:
+    """Puts `resource` under `parent`, so that grants on the parent reach it."""
+    return {"op": "set_parent", "resource": resource, "parent": parent}
+
+
+def unset_parent(resource: str, parent: str) -> Change:
+    """Takes `resource` out from under `parent`."""
+    return {"op": "unset_parent", "resource": resource, "parent": parent}
