@@ -1,0 +1,161 @@
+/* The C driver. ../drivers.py describes its commands. */
+#define _DEFAULT_SOURCE
+
+#include <inforce.h>
+#include <inttypes.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { MAX_QUESTIONS = 1000, MAX_WORDS = 3 * MAX_QUESTIONS + 3, THREADS = 4 };
+
+static const char *const KINDS[] = {"",         "not_current", "bad_argument", "too_complex",
+                                    "internal", "not_applied", "unknown"};
+
+static inforce_cache *cache;
+static inforce_text words[MAX_WORDS];
+static const inforce_text *end;
+
+static bool is(inforce_text word, const char *text) { return strcmp(word.bytes, text) == 0; }
+
+static uint32_t number(inforce_text word) { return (uint32_t)atol(word.bytes); }
+
+static size_t triples(const inforce_text *names, inforce_question *questions) {
+    size_t count = 0;
+    for (; names < end; names += 3)
+        questions[count++] = (inforce_question){names[0], names[1], names[2]};
+    return count;
+}
+
+static void check(const inforce_text *command) {
+    inforce_question questions[MAX_QUESTIONS];
+    size_t count = triples(command + 3, questions);
+    inforce_demand demand = {command[1].length ? command[1] : inforce_text_of(NULL), number(command[2])};
+    bool allowed[MAX_QUESTIONS];
+    uint64_t position;
+    inforce_error error;
+    inforce_status status = inforce_check_many(cache, questions, count, &demand, allowed, &position, &error);
+    flockfile(stdout);
+    if (status != INFORCE_OK)
+        printf("%s %s", KINDS[status], error.reason);
+    for (size_t i = 0; status == INFORCE_OK && i < count; i++)
+        printf("%s%s %" PRIu64, i ? " " : "", allowed[i] ? "allow" : "deny", position);
+    printf("%s", command == words ? "" : "\t");
+    funlockfile(stdout);
+}
+
+/* No name that the suite writes needs an escape. */
+static void print_changes(FILE *json, const char *op, const char *s, const char *a, const char *r) {
+    bool every = strcmp(op, "every") == 0;
+    fprintf(json, "{\"op\":\"%s\",\"subject\":\"%s\",\"action\":\"%s\",\"resource\":\"%s\"%s}",
+            every ? "grant" : op, s, a, r, every ? ",\"expires_at\":\"2100-01-01T00:00:00Z\"" : "");
+    if (every)
+        fprintf(json,
+                ",{\"op\":\"revoke_all\",\"subject\":\"%1$s\"},{\"op\":\"suspend\",\"subject\":\"%1$s\"}"
+                ",{\"op\":\"resume\",\"subject\":\"%1$s\"}"
+                ",{\"op\":\"join\",\"subject\":\"%1$s\",\"group\":\"%3$s\"}"
+                ",{\"op\":\"leave\",\"subject\":\"%1$s\",\"group\":\"%3$s\"}"
+                ",{\"op\":\"define_role\",\"role\":\"%1$s\",\"actions\":[\"%2$s\",\"%3$s\"]}"
+                ",{\"op\":\"set_parent\",\"resource\":\"%1$s\",\"parent\":\"%3$s\"}"
+                ",{\"op\":\"unset_parent\",\"resource\":\"%1$s\",\"parent\":\"%3$s\"}",
+                s, a, r);
+}
+
+static void write_changes(void) {
+    const char *urls[8];
+    inforce_admin admin = {.urls = urls, .token = words[2].bytes, .patience_ms = number(words[1])};
+    for (char *rest = (char *)words[3].bytes; rest;)
+        urls[admin.url_count++] = strsep(&rest, ",");
+    char *body;
+    size_t length;
+    FILE *json = open_memstream(&body, &length);
+    fprintf(json, "{\"id\":\"%s\",\"reason\":\"conformance\",\"changes\":[", words[4].bytes);
+    for (const inforce_text *it = words + 5; it < end; it += 4) {
+        print_changes(json, it[0].bytes, it[1].bytes, it[2].bytes, it[3].bytes);
+        fputs(it + 4 < end ? "," : "", json);
+    }
+    fputs("]}", json);
+    fclose(json);
+    inforce_receipt receipt;
+    inforce_error error;
+    inforce_status status = inforce_write(&admin, (inforce_text){body, length}, &receipt, &error);
+    if (status == INFORCE_OK)
+        printf("in_force %" PRIu64 " %s", receipt.position, receipt.token);
+    else
+        printf("%s %s", KINDS[status], error.reason);
+    free(body);
+}
+
+static void *repeat(void *unused) {
+    for (uint32_t round = number(words[1]); round > 0; round--)
+        check(words + 2);
+    return unused;
+}
+
+static void threads(void) {
+    pthread_t all[THREADS];
+    for (int i = 0; i < THREADS; i++)
+        pthread_create(&all[i], NULL, repeat, NULL);
+    for (int i = 0; i < THREADS; i++)
+        pthread_join(all[i], NULL);
+}
+
+static void fork_child(void) {
+    int status;
+    pid_t child = fork();
+    if (child == 0)
+        printf("child");
+    else if (waitpid(child, &status, 0) == child && status == 0)
+        printf("parent");
+}
+
+static void timed(void) {
+    inforce_question questions[MAX_QUESTIONS];
+    size_t count = triples(words + 2, questions), allowed = 0;
+    inforce_decision decision;
+    struct timespec began, ended;
+    clock_gettime(CLOCK_MONOTONIC, &began);
+    for (uint32_t round = number(words[1]); round > 0; round--)
+        for (size_t i = 0; i < count; i++)
+            if (inforce_check(cache, questions[i], NULL, &decision, NULL) == INFORCE_OK)
+                allowed += decision.allowed;
+    clock_gettime(CLOCK_MONOTONIC, &ended);
+    printf("%zu %ld", allowed, (ended.tv_sec - began.tv_sec) * 1000000000 + ended.tv_nsec - began.tv_nsec);
+}
+
+static void split(char *line) {
+    inforce_text *next = words;
+    for (char *rest = strsep(&line, "\n"); rest;) {
+        char *word = strsep(&rest, "\t");
+        *next++ = inforce_text_of(word);
+        for (; *word; word++)
+            *word = *word == '^' ? '\0' : *word == '~' ? '\xff' : *word;
+    }
+    end = next;
+}
+
+int main(int argc, char **argv) {
+    char *line = NULL;
+    size_t room = 0;
+    cache = inforce_open(argv[argc - 1]);
+    while (getline(&line, &room, stdin) > 0 && strcmp(line, "exit\n") != 0) {
+        split(line);
+        if (is(words[0], "write"))
+            write_changes();
+        else if (is(words[0], "threads"))
+            threads();
+        else if (is(words[0], "fork"))
+            fork_child();
+        else if (is(words[0], "time"))
+            timed();
+        else
+            check(words);
+        puts("");
+        fflush(stdout);
+    }
+    inforce_close(cache);
+    free(line);
+}

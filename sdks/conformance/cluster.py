@@ -1,0 +1,121 @@
+"""A real cluster for the tests and the benchmark, driven as a user would drive it."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.error
+import urllib.request
+import uuid
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = os.environ.get("INFORCE_BINARY", ROOT / "target/debug/inforce")
+
+# How long to wait for what is bound to happen. No test measures speed by it.
+PATIENCE = 60
+
+
+class Cluster:
+    """Three nodes and one server."""
+
+    def __init__(self, description, stack):
+        self.token, self.nodes = description["token"], description["nodes"]
+        self.urls = [node["url"] for node in self.nodes]
+        self.agent = description["servers"][0]
+        self.cache = self.agent["cache"]
+        self._stack = stack
+
+    def write(self, *changes, **request):
+        body = {"id": uuid.uuid4().hex, "changes": changes, **request}
+        return eventually(lambda: self._post(f"{self.urls[-1]}/v1/changes", body))
+
+    def allows(self, subject, action, resource):
+        """The agent's own answer, once it has one."""
+        body = {"subject": subject, "action": action, "resource": resource}
+        reply = eventually(lambda: self._post(f"{self.agent['url']}/v1/check", body))
+        return reply["decision"] == "allow"
+
+    @contextmanager
+    def frozen(self, member):
+        os.kill(member["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(member["pid"], signal.SIGCONT)
+
+    @contextmanager
+    def agent_killed(self):
+        os.kill(self.agent["pid"], signal.SIGKILL)
+        try:
+            yield
+        finally:
+            successor = started(self.agent["argv"], stderr=subprocess.DEVNULL)
+            self.agent["pid"] = self._stack.enter_context(successor).pid
+
+    def _post(self, url, body):
+        """The reply, or None if it is worth asking again."""
+        headers = {"Authorization": f"Bearer {self.token}"}
+        status, _, reply = fetch(url, headers, json.dumps(body).encode())
+        assert status in (200, 503, None), reply
+        return json.loads(reply) if status == 200 else None
+
+
+@contextmanager
+def running():
+    with ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="inforce-sdk-"))
+        argv = [BINARY, "up", "--dir", folder, "--servers", "1", "--lease", "1s"]
+        up = stack.enter_context(started(argv, stdout=subprocess.DEVNULL))
+        file = Path(folder, "cluster.json")
+        eventually(lambda: file.exists() or up.poll() is not None)
+        yield Cluster(json.loads(file.read_text()), stack)
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    with running() as cluster:
+        yield cluster
+
+
+@contextmanager
+def started(argv, **options):
+    with subprocess.Popen(argv, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def fetch(url, headers, body=None):
+    """The status, headers and body of the reply. The status is None if nothing listens."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        reply = opener.open(urllib.request.Request(url, body, headers), timeout=PATIENCE)
+    except urllib.error.HTTPError as error:
+        reply = error
+    except urllib.error.URLError:
+        return None, {}, b""
+    with reply:
+        return reply.status, reply.headers, reply.read()
+
+
+def eventually(attempt):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := attempt()):
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.02)
+    return result
+
+
+def grant(subject, action="read", resource="ward/4"):
+    return {"op": "grant", "subject": subject, "action": action, "resource": resource}
+
+
+def revoke(subject, action="read", resource="ward/4"):
+    return {**grant(subject, action, resource), "op": "revoke"}

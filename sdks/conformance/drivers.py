@@ -1,0 +1,76 @@
+"""Each language has a driver: a program that calls its SDK as lines on its input tell it to.
+
+A driver is given the path of a cache. It answers each line of words, between tabs, with one line.
+
+    check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
+    many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
+    write PATIENCE_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN
+    threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
+    fork                                 "child", from one that serves until "exit"; then "parent"
+    time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
+
+A failure is its kind and its reason. An empty TOKEN is none. In any word `^` stands for NUL, and
+`~` for what is not Unicode: a lone surrogate, or the byte 0xFF. The OP `every` stands for one
+change of each kind, with a reason. A runtime that cannot fork without exec starts a copy of its
+driver.
+"""
+
+import itertools
+import os
+import select
+import sys
+from contextlib import contextmanager
+from subprocess import PIPE
+
+from cluster import PATIENCE, ROOT, eventually, started
+
+# Where `cargo xtask test LANGUAGE` leaves what it builds.
+BUILT = ROOT / "target/sdks"
+JAVA = ["java", "-cp", f"{BUILT}/java:{BUILT}/java/*"]
+
+DRIVERS = {
+    "python": [sys.executable, ROOT / "sdks/conformance/python/driver.py"],
+    "nodejs": ["node", ROOT / "sdks/conformance/node/driver.mjs"],
+    "golang": [BUILT / "go-driver"],
+    "java": [*JAVA, "-Xcheck:jni", "Driver"],
+    "c99": [BUILT / "c-driver"],
+}
+
+
+class Driver:
+    def __init__(self, process):
+        self._process = process
+
+    def ask(self, *words):
+        self._process.stdin.write("\t".join(map(str, words)) + "\n")
+        self._process.stdin.flush()
+        assert select.select([self._process.stdout], [], [], PATIENCE)[0], "the driver is stuck"
+        reply = self._process.stdout.readline()
+        assert reply, "the driver died"
+        return reply.removesuffix("\n")
+
+    def check(self, subject, action="read", resource="ward/4", *, token="", wait_ms=0):
+        return self.ask("check", token, wait_ms, subject, action, resource).split()
+
+    def many(self, questions, *, token="", wait_ms=0):
+        return self.ask("many", token, wait_ms, *itertools.chain(*questions)).split()
+
+    def answer(self, *question, **demand):
+        """A plain check, made again if a busy machine has made the cache refuse."""
+
+        def attempt():
+            reply = self.check(*question, **demand)
+            return reply[0] != "not_current" and reply
+
+        return eventually(attempt)
+
+    def write(self, urls, bearer, id, *changes, patience_ms=30_000):
+        words = itertools.chain(*(change.values() for change in changes))
+        return self.ask("write", patience_ms, bearer, ",".join(urls), id, *words).split()
+
+
+@contextmanager
+def driving(argv, cache, **environment):
+    options = {"stdin": PIPE, "stdout": PIPE, "encoding": "utf-8", "env": os.environ | environment}
+    with started([*argv, cache], **options) as process:
+        yield Driver(process)

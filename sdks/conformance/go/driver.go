@@ -1,0 +1,172 @@
+// The Go driver. ../drivers.py describes its commands.
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"inforce"
+)
+
+var cache = inforce.Open(os.Args[1])
+
+var kinds = map[error]string{
+	inforce.ErrNotCurrent:  "not_current",
+	inforce.ErrBadArgument: "bad_argument",
+	inforce.ErrTooComplex:  "too_complex",
+	inforce.ErrNotApplied:  "not_applied",
+	inforce.ErrUnknown:     "unknown",
+}
+
+func main() {
+	if len(os.Args) > 2 {
+		fmt.Println("child")
+	}
+	lines, escapes := bufio.NewScanner(os.Stdin), strings.NewReplacer("^", "\x00", "~", "\xff")
+	lines.Buffer(nil, 1<<20)
+	for lines.Scan() && lines.Text() != "exit" {
+		fmt.Println(run(strings.Split(escapes.Replace(lines.Text()), "\t")))
+	}
+}
+
+func run(words []string) string {
+	switch words[0] {
+	case "check", "many":
+		return check(words[0] == "many", inforce.Token(words[1]), milliseconds(words[2]), triples(words[3:]))
+	case "write":
+		config := inforce.AdminConfig{Patience: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
+		return write(config, words[4], words[5:])
+	case "threads":
+		return threads(number(words[1]), words[2:])
+	case "fork":
+		return fork()
+	default:
+		return timed(number(words[1]), triples(words[2:]))
+	}
+}
+
+func check(many bool, token inforce.Token, wait time.Duration, questions []inforce.Question) string {
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	decisions, err := make([]inforce.Decision, 1), error(nil)
+	switch {
+	case many:
+		decisions, err = cache.CheckManyWaiting(ctx, token, questions...)
+	case token != "" || wait > 0:
+		decisions[0], err = cache.CheckWaiting(ctx, token, questions[0])
+	default:
+		decisions[0], err = cache.Check(questions[0].Subject, questions[0].Action, questions[0].Resource)
+	}
+	if err != nil {
+		return failure(err)
+	}
+	var reply []string
+	for _, decision := range decisions {
+		verdict := map[bool]string{true: "allow", false: "deny"}[decision.Allowed]
+		reply = append(reply, fmt.Sprintf("%s %d", verdict, decision.Position))
+	}
+	return strings.Join(reply, " ")
+}
+
+func write(config inforce.AdminConfig, id string, words []string) string {
+	admin, err := inforce.NewAdmin(config)
+	if err != nil {
+		return failure(err)
+	}
+	request := inforce.Request{ID: id, Reason: "conformance"}
+	for it := range slices.Chunk(words, 4) {
+		request.Changes = append(request.Changes, changes(it[0], it[1], it[2], it[3])...)
+	}
+	receipt, err := admin.Write(context.Background(), request)
+	if err != nil {
+		return failure(err)
+	}
+	return fmt.Sprintf("in_force %d %s", receipt.Position, receipt.Token)
+}
+
+func changes(op, s, a, r string) []inforce.Change {
+	return map[string][]inforce.Change{
+		"grant":  {inforce.Grant(s, a, r)},
+		"revoke": {inforce.Revoke(s, a, r)},
+		"every": {
+			inforce.GrantUntil(s, a, r, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
+			inforce.RevokeAll(s),
+			inforce.Suspend(s),
+			inforce.Resume(s),
+			inforce.Join(s, r),
+			inforce.Leave(s, r),
+			inforce.DefineRole(s, a, r),
+			inforce.SetParent(s, r),
+			inforce.UnsetParent(s, r),
+		},
+	}[op]
+}
+
+func threads(rounds int, command []string) string {
+	replies := make([]string, 4*rounds)
+	var group sync.WaitGroup
+	for share := range slices.Chunk(replies, rounds) {
+		group.Add(1)
+		go func() {
+			defer group.Done()
+			for i := range share {
+				share[i] = run(command)
+			}
+		}()
+	}
+	group.Wait()
+	slices.Sort(replies)
+	return strings.Join(slices.Compact(replies), "\t")
+}
+
+func fork() string {
+	child := exec.Command(os.Args[0], os.Args[1], "child")
+	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
+	if err := child.Run(); err != nil {
+		return err.Error()
+	}
+	return "parent"
+}
+
+func timed(rounds int, questions []inforce.Question) string {
+	allowed, began := 0, time.Now()
+	for range rounds {
+		for _, q := range questions {
+			if decision, err := cache.Check(q.Subject, q.Action, q.Resource); err != nil {
+				return failure(err)
+			} else if decision.Allowed {
+				allowed++
+			}
+		}
+	}
+	return fmt.Sprintf("%d %d", allowed, time.Since(began))
+}
+
+func failure(err error) string {
+	return kinds[errors.Unwrap(err)] + " " + err.(*inforce.Error).Reason
+}
+
+func triples(names []string) (questions []inforce.Question) {
+	for it := range slices.Chunk(names, 3) {
+		questions = append(questions, inforce.Question{Subject: it[0], Action: it[1], Resource: it[2]})
+	}
+	return questions
+}
+
+func milliseconds(word string) time.Duration {
+	return time.Duration(number(word)) * time.Millisecond
+}
+
+func number(word string) int {
+	value, _ := strconv.Atoi(word)
+	return value
+}

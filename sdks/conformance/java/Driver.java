@@ -1,0 +1,141 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import inforce.Admin;
+import inforce.BadArgumentException;
+import inforce.Cache;
+import inforce.Change;
+import inforce.Decision;
+import inforce.NotCurrentException;
+import inforce.Question;
+import inforce.Receipt;
+import inforce.TooComplexException;
+import inforce.WriteException;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The Java driver. ../drivers.py describes its commands. */
+record Driver(Cache cache, String path) {
+  public static void main(String[] args) throws Exception {
+    var driver = new Driver(Cache.open(Path.of(args[0])), args[0]);
+    var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    if (args.length > 1) {
+      System.out.println("child");
+    }
+    for (String line; (line = input.readLine()) != null && !line.equals("exit"); ) {
+      String[] words = line.replace('^', '\0').replace('~', '\ud800').split("\t", -1);
+      System.out.println(driver.run(List.of(words)));
+    }
+  }
+
+  String run(List<String> words) throws Exception {
+    try {
+      return switch (words.get(0)) {
+        case "check", "many" -> check(words);
+        case "write" -> write(words);
+        case "threads" -> threads(Integer.parseInt(words.get(1)), from(words, 2));
+        case "fork" -> fork();
+        default -> time(Integer.parseInt(words.get(1)), triples(from(words, 2)));
+      };
+    } catch (WriteException error) {
+      return error.outcome().name().toLowerCase(Locale.ROOT) + " " + error.reason();
+    } catch (NotCurrentException error) {
+      return "not_current " + error.reason();
+    } catch (BadArgumentException error) {
+      return "bad_argument " + error.reason();
+    } catch (TooComplexException error) {
+      return "too_complex " + error.reason();
+    }
+  }
+
+  String check(List<String> words) throws InterruptedException {
+    String token = words.get(1).isEmpty() ? null : words.get(1);
+    Duration wait = Duration.ofMillis(Long.parseLong(words.get(2)));
+    List<Decision> decisions =
+        words.get(0).equals("many")
+            ? cache.checkMany(triples(from(words, 3)), token, wait)
+            : List.of(cache.check(words.get(3), words.get(4), words.get(5), token, wait));
+    return decisions.stream()
+        .map(it -> (it.allowed() ? "allow " : "deny ") + it.position())
+        .collect(joining(" "));
+  }
+
+  static String write(List<String> words) throws InterruptedException {
+    List<URI> urls = Stream.of(words.get(3).split(",")).map(URI::create).toList();
+    var admin = new Admin(urls, words.get(2), Duration.ofMillis(Long.parseLong(words.get(1))), null);
+    var made = new ArrayList<Change>();
+    for (int at = 5; at < words.size(); at += 4) {
+      made.addAll(changes(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3)));
+    }
+    Receipt receipt = admin.write(words.get(4), "conformance", made);
+    return "in_force " + receipt.position() + " " + receipt.token();
+  }
+
+  static List<Change> changes(String op, String s, String a, String r) {
+    if (!op.equals("every")) {
+      return List.of(op.equals("grant") ? Change.grant(s, a, r) : Change.revoke(s, a, r));
+    }
+    return List.of(
+        Change.grant(s, a, r, Instant.parse("2100-01-01T00:00:00Z")),
+        Change.revokeAll(s),
+        Change.suspend(s),
+        Change.resume(s),
+        Change.join(s, r),
+        Change.leave(s, r),
+        Change.defineRole(s, List.of(a, r)),
+        Change.setParent(s, r),
+        Change.unsetParent(s, r));
+  }
+
+  String threads(int rounds, List<String> command) throws Exception {
+    Set<String> replies = ConcurrentHashMap.newKeySet();
+    Callable<Boolean> once = () -> replies.add(run(command));
+    var pool = Executors.newFixedThreadPool(4);
+    for (var outcome : pool.invokeAll(Collections.nCopies(4 * rounds, once))) {
+      outcome.get();
+    }
+    pool.shutdown();
+    return String.join("\t", replies);
+  }
+
+  String fork() throws Exception {
+    String classes = System.getProperty("java.class.path");
+    var child = new ProcessBuilder("java", "-cp", classes, "Driver", path, "child");
+    return child.inheritIO().start().waitFor() == 0 ? "parent" : "the child failed";
+  }
+
+  String time(int rounds, List<Question> questions) {
+    int allowed = 0;
+    long began = System.nanoTime();
+    for (int round = 0; round < rounds; round++) {
+      for (Question it : questions) {
+        allowed += cache.check(it.subject(), it.action(), it.resource()).allowed() ? 1 : 0;
+      }
+    }
+    return allowed + " " + (System.nanoTime() - began);
+  }
+
+  static List<Question> triples(List<String> names) {
+    return IntStream.iterate(0, at -> at < names.size(), at -> at + 3)
+        .mapToObj(at -> new Question(names.get(at), names.get(at + 1), names.get(at + 2)))
+        .toList();
+  }
+
+  static List<String> from(List<String> words, int first) {
+    return words.subList(first, words.size());
+  }
+}

@@ -1,0 +1,101 @@
+// The Node driver. ../drivers.py describes its commands.
+
+import { spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
+import { Admin, BadArgument, Cache, NotCurrent, TooComplex, WriteError, change } from "inforce";
+
+const cache = Cache.open(process.argv[2]);
+
+/** @type {Record<string, (...words: string[]) => string | Promise<string>>} */
+const commands = {
+  async check(token, wait, s, a, r) {
+    const options = { atLeast: token || undefined, waitMs: Number(wait) };
+    return show(await (options.waitMs ? cache.decideWaiting(s, a, r, options) : cache.decide(s, a, r, options)));
+  },
+
+  async many(token, wait, ...names) {
+    const [questions, options] = [triples(names), { atLeast: token || undefined, waitMs: Number(wait) }];
+    const decisions = options.waitMs ? cache.decideManyWaiting(questions, options) : cache.decideMany(questions, options);
+    return (await decisions).map(show).join(" ");
+  },
+
+  async write(patience, bearer, urls, id, ...words) {
+    const admin = new Admin(urls.split(","), bearer, { patienceMs: Number(patience) });
+    const made = words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
+    const receipt = await admin.write(made, { id, reason: "conformance" });
+    return `in_force ${receipt.position} ${receipt.token}`;
+  },
+
+  async threads(...workerData) {
+    const start = () => new Worker(new URL(import.meta.url), { argv: [process.argv[2]], workerData });
+    const replies = await Promise.all(Array.from({ length: 4 }, () => once(start(), "message")));
+    return [...new Set(replies.flat(2))].join("\t");
+  },
+
+  fork() {
+    const child = spawnSync(process.execPath, [...process.argv.slice(1), "child"], { stdio: "inherit" });
+    return child.status === 0 ? "parent" : "the child failed";
+  },
+
+  time(rounds, ...names) {
+    const [questions, began] = [triples(names), process.hrtime.bigint()];
+    let allowed = 0;
+    for (let round = Number(rounds); round > 0; round--) {
+      for (const [s, a, r] of questions) if (cache.check(s, a, r)) allowed++;
+    }
+    return `${allowed} ${process.hrtime.bigint() - began}`;
+  },
+};
+
+/** @param {string[]} words */
+async function run([command, ...words]) {
+  try {
+    return await commands[command](...words);
+  } catch (error) {
+    if (error instanceof WriteError) return `${error.outcome} ${error.reason}`;
+    if (error instanceof NotCurrent) return `not_current ${error.reason}`;
+    if (error instanceof BadArgument) return `bad_argument ${error.reason}`;
+    if (error instanceof TooComplex) return `too_complex ${error.reason}`;
+    throw error;
+  }
+}
+
+/** @param {string[]} words */
+function changes([op, s, a, r]) {
+  if (op !== "every") return [op === "grant" ? change.grant(s, a, r) : change.revoke(s, a, r)];
+  return [
+    change.grant(s, a, r, new Date("2100-01-01")),
+    change.revokeAll(s),
+    change.suspend(s),
+    change.resume(s),
+    change.join(s, r),
+    change.leave(s, r),
+    change.defineRole(s, [a, r]),
+    change.setParent(s, r),
+    change.unsetParent(s, r),
+  ];
+}
+
+/** @param {string[]} names @returns {import("inforce").Question[]} */
+function triples(names) {
+  return names.flatMap((s, at) => (at % 3 ? [] : [[s, names[at + 1], names[at + 2]]]));
+}
+
+/** @param {import("inforce").Decision} decision */
+function show({ allowed, position }) {
+  return `${allowed ? "allow" : "deny"} ${position}`;
+}
+
+if (isMainThread) {
+  if (process.argv[3] === "child") console.log("child");
+  for await (const line of createInterface({ input: process.stdin })) {
+    if (line === "exit") process.exit(0);
+    console.log(await run(line.replaceAll("^", "\0").replaceAll("~", "\ud800").split("\t")));
+  }
+} else {
+  const [[rounds, ...command], replies] = [workerData, new Set()];
+  for (let round = Number(rounds); round > 0; round--) replies.add(await run(command));
+  parentPort?.postMessage([...replies]);
+}

@@ -1,0 +1,69 @@
+"""What each SDK adds to a check in Rust. `cargo xtask overhead` builds everything and runs this.
+
+The languages take turns at the same questions, so that a busy moment falls on all alike. Half of
+the questions are allowed, and every run must allow exactly that half.
+"""
+
+import random
+import statistics
+from contextlib import ExitStack
+
+from cluster import ROOT, grant, running
+from drivers import DRIVERS, driving
+
+QUESTIONS, ROUNDS, WARM_UPS, RUNS = 1000, 20, 10, 41
+SHAPES = {
+    "12 to 20 bytes of ASCII": ("staff/{:06}", "chart.read.all", "ward/{:06}/patients"),
+    "mail addresses and UUIDs": ("firstname.{:06}@larkspur.example", "read", "chart/{:036}"),
+    "not ASCII": ("看護師/{:06}", "閲覧", "Göteborg/{:06}"),
+}
+PROGRAMS = {"rust": [ROOT / "target/release/examples/floor"]} | {
+    language: [word for word in argv if word != "-Xcheck:jni"] for language, argv in DRIVERS.items()
+}
+
+
+def nanoseconds(driver, questions):
+    words = (name for question in questions for name in question)
+    allowed, elapsed = map(int, driver.ask("time", ROUNDS, *words).split())
+    assert allowed == ROUNDS * QUESTIONS // 2, "wrong answers"
+    return elapsed / (ROUNDS * QUESTIONS)
+
+
+def measure(cluster, drivers, shape):
+    numbers = random.sample(range(10**6), QUESTIONS)
+    questions = [[name.format(number) for name in shape] for number in numbers]
+    cluster.write(*(grant(*question) for question in questions[::2]))
+    # Denying a subject that nobody has heard of would be too easy.
+    cluster.write(*(grant(s, action, f"{r}/other") for s, action, r in questions[1::2]))
+    random.shuffle(questions)
+    runs = [
+        {name: nanoseconds(driver, questions) for name, driver in drivers.items()}
+        for _ in range(WARM_UPS + RUNS)
+    ]
+    return runs[WARM_UPS:]
+
+
+def report(runs):
+    print(f"{'ns a check':12}{'median':>8}{'added':>8}{'added, worst tenth':>20}")
+    for name in PROGRAMS:
+        added = [run[name] - run["rust"] for run in runs]
+        median, worst = (
+            statistics.median(run[name] for run in runs),
+            statistics.quantiles(added, n=10),
+        )
+        print(f"{name:12}{median:8.0f}{statistics.median(added):8.0f}{worst[-1]:20.0f}")
+
+
+def main():
+    with running() as cluster, ExitStack() as stack:
+        drivers = {
+            name: stack.enter_context(driving(argv, cluster.cache))
+            for name, argv in PROGRAMS.items()
+        }
+        for title, shape in SHAPES.items():
+            print(f"\n{title}")
+            report(measure(cluster, drivers, shape))
+
+
+if __name__ == "__main__":
+    main()

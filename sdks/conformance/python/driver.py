@@ -1,0 +1,110 @@
+"""The Python driver. ../drivers.py describes its commands."""
+
+import asyncio
+import os
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+
+import inforce
+from inforce import change
+
+KINDS = {
+    inforce.NotCurrent: "not_current",
+    inforce.BadArgument: "bad_argument",
+    inforce.TooComplex: "too_complex",
+}
+
+cache = inforce.Cache.open(sys.argv[1])
+
+
+def run(command: str, *words: str) -> str:
+    try:
+        return COMMANDS[command](*words)
+    except inforce.WriteError as error:
+        return f"{error.outcome} {error.reason}"
+    except (inforce.NotCurrent, inforce.BadArgument, inforce.TooComplex) as error:
+        return f"{KINDS[type(error)]} {error.reason}"
+
+
+def check(token: str, wait_ms: str, s: str, a: str, r: str) -> str:
+    return show(cache.check(s, a, r, at_least=token or None, wait=int(wait_ms) / 1000))
+
+
+def many(token: str, wait_ms: str, *names: str) -> str:
+    at_least, wait = token or None, int(wait_ms) / 1000
+    if wait:
+        decisions = asyncio.run(
+            cache.check_many_async(triples(names), at_least=at_least, wait=wait)
+        )
+    else:
+        decisions = cache.check_many(triples(names), at_least=at_least)
+    return " ".join(map(show, decisions))
+
+
+def write(patience_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
+    admin = inforce.Admin(urls.split(","), bearer, patience=int(patience_ms) / 1000)
+    made = [it for at in range(0, len(words), 4) for it in changes(*words[at : at + 4])]
+    receipt = asyncio.run(admin.write_async(made, id=id, reason="conformance"))
+    return f"in_force {receipt.position} {receipt.token}"
+
+
+def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
+    if op != "every":
+        return [change.grant(s, a, r) if op == "grant" else change.revoke(s, a, r)]
+    return [
+        change.grant(s, a, r, datetime(2100, 1, 1, tzinfo=timezone.utc)),
+        change.revoke_all(s),
+        change.suspend(s),
+        change.resume(s),
+        change.join(s, r),
+        change.leave(s, r),
+        change.define_role(s, [a, r]),
+        change.set_parent(s, r),
+        change.unset_parent(s, r),
+    ]
+
+
+def threads(rounds: str, *command: str) -> str:
+    with ThreadPoolExecutor(4) as pool:
+        replies = pool.map(lambda _: {run(*command) for _ in range(int(rounds))}, range(4))
+        return "\t".join(set[str]().union(*replies))
+
+
+def fork() -> str:
+    if not (child := os.fork()):
+        return "child"
+    return "parent" if os.waitpid(child, 0)[1] == 0 else "the child failed"
+
+
+def timed(rounds: str, *names: str) -> str:
+    questions, allowed, began = triples(names), 0, time.perf_counter_ns()
+    for _ in range(int(rounds)):
+        for subject, action, resource in questions:
+            if cache.check(subject, action, resource):
+                allowed += 1
+    return f"{allowed} {time.perf_counter_ns() - began}"
+
+
+def triples(names: tuple[str, ...]) -> list[tuple[str, str, str]]:
+    return list(zip(names[::3], names[1::3], names[2::3]))
+
+
+def show(decision: inforce.Decision) -> str:
+    assert bool(decision) == decision.allowed
+    return f"{'allow' if decision else 'deny'} {decision.position}"
+
+
+COMMANDS: dict[str, Callable[..., str]] = {
+    "check": check,
+    "many": many,
+    "write": write,
+    "threads": threads,
+    "fork": fork,
+    "time": timed,
+}
+
+while (line := sys.stdin.buffer.readline().decode().removesuffix("\n")) not in ("", "exit"):
+    print(run(*line.replace("^", "\0").replace("~", "\ud800").split("\t")), flush=True)

@@ -1,0 +1,44 @@
+"""A relay in front of a node, which can lose its replies or put TLS around it."""
+
+import select
+import socket
+import threading
+from contextlib import contextmanager, suppress
+from urllib.parse import urlsplit
+
+
+@contextmanager
+def relay(url, *, lose_replies=False, tls=None):
+    """Yields the relay's URL. Afterwards its connections are cut, and new ones are refused."""
+    node, sockets = urlsplit(url), [listener := socket.create_server(("127.0.0.1", 0))]
+
+    def accept():
+        while True:
+            in_background(serve, listener.accept()[0])
+
+    def serve(client):
+        client = tls.wrap_socket(client, server_side=True) if tls else client
+        sockets.extend([client, server := socket.create_connection((node.hostname, node.port))])
+        peers = {client: server} if lose_replies else {client: server, server: client}
+        while True:
+            for source in select.select(list(peers), [], [])[0]:
+                if not (data := source.recv(1 << 16)):
+                    return
+                peers[source].sendall(data)
+
+    in_background(accept)
+    try:
+        yield f"{'https' if tls else 'http'}://127.0.0.1:{listener.getsockname()[1]}"
+    finally:
+        for each in sockets:
+            with each, suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+
+
+def in_background(work, *arguments):
+    def run():
+        # The sockets are closed under it when the relay ends.
+        with suppress(OSError, ValueError):
+            work(*arguments)
+
+    threading.Thread(target=run, daemon=True).start()

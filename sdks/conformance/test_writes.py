@@ -1,0 +1,97 @@
+"""What an administrator's program can count on, in any language."""
+
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import eventually, grant, revoke
+from drivers import driving
+from relay import relay
+
+NOBODY = "http://127.0.0.1:2"
+
+
+def test_a_write_is_in_force_and_its_id_is_used_once(sdk, cluster, ana):
+    name = f"{ana} 看護師 😀 <&>"
+    outcome, position, token = sdk.write(cluster.urls, cluster.token, ana, grant(name))
+    assert outcome == "in_force" and sdk.answer(name, token=token)[0] == "allow"
+    assert sdk.write(cluster.urls, cluster.token, ana, grant(name))[1] == position
+    assert sdk.write(cluster.urls, cluster.token, ana, revoke(name)) == ["not_applied", "id_reused"]
+
+
+def test_every_change_is_spelt_as_the_api_spells_it(sdk, cluster, ana):
+    """The node returns the first position only if the id comes again with the same changes."""
+    every = {**grant(ana, "a", "r"), "op": "every"}
+    position = sdk.write(cluster.urls, cluster.token, ana, every)[1]
+    again = cluster.write(
+        {**grant(ana, "a", "r"), "expires_at": "2100-01-01T00:00:00Z"},
+        {"op": "revoke_all", "subject": ana},
+        {"op": "suspend", "subject": ana},
+        {"op": "resume", "subject": ana},
+        {"op": "join", "subject": ana, "group": "r"},
+        {"op": "leave", "subject": ana, "group": "r"},
+        {"op": "define_role", "role": ana, "actions": ["a", "r"]},
+        {"op": "set_parent", "resource": ana, "parent": "r"},
+        {"op": "unset_parent", "resource": ana, "parent": "r"},
+        id=ana,
+        reason="conformance",
+    )
+    assert str(again["position"]) == position
+
+
+def test_it_passes_over_a_dead_node_and_a_frozen_one(sdk, cluster, ana):
+    with cluster.frozen(cluster.nodes[0]):
+        assert sdk.write([NOBODY, *cluster.urls], cluster.token, ana, grant(ana))[0] == "in_force"
+        assert sdk.answer(ana)[0] == "allow"
+
+
+def test_a_retry_does_not_undo_what_came_after_the_lost_reply(sdk, cluster, ana):
+    with ThreadPoolExecutor() as pool:
+        with relay(cluster.urls[0], lose_replies=True) as lossy:
+            writing = pool.submit(sdk.write, [lossy, *cluster.urls], cluster.token, ana, grant(ana))
+            eventually(lambda: cluster.allows(ana, "read", "ward/4"))
+            revoked = cluster.write(revoke(ana))
+        outcome, position, _ = writing.result()
+    assert outcome == "in_force" and int(position) < revoked["position"]
+    assert sdk.answer(ana)[0] == "deny"
+
+
+def test_an_attempt_in_doubt_leaves_the_whole_write_in_doubt(sdk, cluster, ana):
+    with ThreadPoolExecutor() as pool:
+        with relay(cluster.urls[0], lose_replies=True) as lossy:
+            writing = pool.submit(
+                sdk.write, [lossy], cluster.token, ana, grant(ana), patience_ms=2000
+            )
+            eventually(lambda: cluster.allows(ana, "read", "ward/4"))
+        assert writing.result() == ["unknown", "no_reply"]
+
+
+def test_what_cannot_have_been_applied_says_so(sdk, cluster, ana):
+    def failure(urls=cluster.urls, bearer=cluster.token, name=ana):
+        return " ".join(sdk.write(urls, bearer, ana, grant(name)))
+
+    assert failure(bearer="wrong") == "not_applied unauthenticated"
+    assert failure(name="a~") == "not_applied bad_request"
+    assert failure(name="x" * 1025) == "not_applied bad_request"
+    assert failure(urls=["http://127.0.0.1.invalid"]) == "bad_argument bad_config"
+    assert sdk.write([NOBODY], cluster.token, ana, patience_ms=1000) == ["not_applied", "no_reply"]
+
+
+def test_it_speaks_tls_only_to_a_node_that_it_trusts(argv, sdk, cluster, ana, tmp_path):
+    script = """
+        openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node \
+            -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false \
+            -keyout key -out cert
+    """
+    if argv[0] == "java":
+        script += "keytool -importcert -noprompt -file cert -keystore store -storepass secret"
+    subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True, capture_output=True)
+    cert, store = str(tmp_path / "cert"), f"-Djavax.net.ssl.trustStore={tmp_path}/store"
+    java = f"{store} -Djavax.net.ssl.trustStorePassword=secret"
+    trust = {"SSL_CERT_FILE": cert, "NODE_EXTRA_CA_CERTS": cert, "JAVA_TOOL_OPTIONS": java}
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(cert, tmp_path / "key")
+    tls.set_alpn_protocols(["http/1.1", "h2"])
+    with relay(cluster.urls[0], tls=tls) as url, driving(argv, cluster.cache, **trust) as trusting:
+        assert sdk.write([url], cluster.token, ana, patience_ms=500)[1] == "no_reply"
+        assert trusting.write([url], cluster.token, ana)[0] == "in_force"
