@@ -1,5 +1,6 @@
 //! The project's own chores. `cargo xtask test` is all that CI runs.
 
+mod sdks;
 mod shell;
 mod test;
 mod tidy;
@@ -19,6 +20,8 @@ enum Chore {
     Test(test::Args),
     /// Check only the house rules
     Tidy,
+    /// Measure what each SDK adds to a check in Rust
+    Overhead,
     /// Break the protocol in each of the known ways, and demand that a test fails for each
     Weaken(weaken::Args),
 }
@@ -34,6 +37,7 @@ fn run(chore: Chore) -> Result<()> {
     match chore {
         Chore::Test(args) => test::run(&args),
         Chore::Tidy => tidy::run(),
+        Chore::Overhead => sdks::overhead(),
         Chore::Weaken(args) => weaken::run(&args),
     }
 }

@@ -1,5 +1,6 @@
 //! Running other programs, from the project's root.
 
+use std::fmt;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -30,6 +31,22 @@ pub(crate) fn need_package(probe: &str, package: &str) -> Result<()> {
     let sudo = if read("id -u")?.trim() == "0" { "" } else { "sudo " };
     need(probe, &format!("{sudo}sh -c '{apt}'"))
         .with_context(|| format!("install {package}, so that `{probe}` works"))
+}
+
+/// A toolchain that only some stages need is missing, and could not be installed.
+#[derive(Debug)]
+pub(crate) struct NoToolchain(String);
+
+impl fmt::Display for NoToolchain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "this stage runs only where `{}` works", self.0)
+    }
+}
+
+/// Installs Debian packages unless `probe` succeeds. Fails with [`NoToolchain`] if it still does not.
+pub(crate) fn need_toolchain(probe: &str, packages: &str) -> Result<()> {
+    let ready = need_package(probe, packages).and_then(|()| read(probe));
+    ready.map(drop).context(NoToolchain(probe.to_owned()))
 }
 
 fn shell(line: &str) -> Command {

@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use crate::shell::{need, need_package, sh};
-use crate::tidy;
+use crate::shell::{NoToolchain, need, need_package, sh};
+use crate::{sdks, tidy};
 
 #[derive(clap::Args)]
 #[command(after_help = format!("Stages: {}", STAGES.iter().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
@@ -26,6 +26,33 @@ struct Stage {
     run: fn() -> Result<()>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Passed,
+    Failed,
+    /// For want of a toolchain. In CI that is a failure.
+    NotRun,
+}
+
+impl Outcome {
+    fn of(result: &Result<()>) -> Self {
+        let in_ci = std::env::var_os("CI").is_some();
+        match result {
+            Ok(()) => Self::Passed,
+            Err(error) if error.is::<NoToolchain>() && !in_ci => Self::NotRun,
+            Err(_) => Self::Failed,
+        }
+    }
+
+    fn word(self) -> &'static str {
+        match self {
+            Self::Passed => "ok",
+            Self::Failed => "FAILED",
+            Self::NotRun => "NOT RUN",
+        }
+    }
+}
+
 const STAGES: &[Stage] = &[
     Stage { name: "fmt", quick: true, run: fmt },
     Stage { name: "tidy", quick: true, run: tidy::run },
@@ -33,6 +60,11 @@ const STAGES: &[Stage] = &[
     Stage { name: "docs", quick: false, run: docs },
     Stage { name: "unit", quick: true, run: unit },
     Stage { name: "integration", quick: false, run: integration },
+    Stage { name: "python", quick: false, run: sdks::python },
+    Stage { name: "node", quick: false, run: sdks::node },
+    Stage { name: "go", quick: false, run: sdks::go },
+    Stage { name: "java", quick: false, run: sdks::java },
+    Stage { name: "c", quick: false, run: sdks::c },
     Stage { name: "verify", quick: false, run: verify },
 ];
 
@@ -46,15 +78,16 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     for stage in STAGES.iter().filter(|stage| named(stage) && (stage.quick || !args.quick)) {
         eprintln!("\n== {}", stage.name);
         let started = Instant::now();
-        let passed = (stage.run)().inspect_err(|error| eprintln!("error: {error:#}")).is_ok();
-        outcomes.push((stage.name, passed, started.elapsed().as_secs()));
+        let result = (stage.run)().inspect_err(|error| eprintln!("error: {error:#}"));
+        outcomes.push((stage.name, Outcome::of(&result), started.elapsed().as_secs()));
     }
     println!();
-    for (name, passed, seconds) in &outcomes {
-        println!("{name:10} {:6} {seconds:4} s", if *passed { "ok" } else { "FAILED" });
+    for (name, outcome, seconds) in &outcomes {
+        println!("{name:12} {:7} {seconds:4} s", outcome.word());
     }
-    let failed = outcomes.iter().filter(|(_, passed, _)| !passed).count();
-    println!("stages: {} passed, {failed} failed", outcomes.len() - failed);
+    let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]
+        .map(|wanted| outcomes.iter().filter(|(_, outcome, _)| *outcome == wanted).count());
+    println!("stages: {passed} passed, {failed} failed, {skipped} skipped");
     ensure!(failed == 0, "run a failed stage alone with `cargo xtask test STAGE`");
     Ok(())
 }
