@@ -18,7 +18,6 @@ pub(crate) use self::cutter::Cutter;
 pub(crate) use self::followers::serve_follower;
 use self::pacing::Pacing;
 pub(crate) use self::snapshots::Snapshots;
-use crate::leases::Leases;
 
 /// How much of the log a cache can miss and still need no snapshot: hours, at 500 changes a second.
 const WINDOW_BYTES: usize = 256 << 20;
@@ -41,10 +40,10 @@ pub(crate) struct Feed {
 
 impl Feed {
     /// An empty feed, and the cutter that fills it.
-    pub(crate) fn start(leases: Arc<Leases>) -> io::Result<(Arc<Self>, Cutter)> {
+    pub(crate) fn start() -> io::Result<(Arc<Self>, Cutter)> {
         let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
         let feed = Arc::new(Self { window, pacing: Pacing::default() });
-        Ok((Arc::clone(&feed), Cutter::start(feed, leases)?))
+        Ok((Arc::clone(&feed), Cutter::start(feed)?))
     }
 
     /// How many caches this node feeds.

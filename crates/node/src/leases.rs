@@ -113,12 +113,6 @@ impl Leases {
         if *node == self.name { Some(self.service()) } else { self.newsroom.service_of(node) }
     }
 
-    /// Tells the other nodes what pause between ranges this one wants, and returns the longest
-    /// that any of them does.
-    pub(crate) fn agree_on_pause(&self, wanted: Duration) -> Duration {
-        self.newsroom.agree_on_pause(wanted)
-    }
-
     fn service(&self) -> Service {
         let grantor = self.grantor.lock();
         let (granting, vouching) = (grantor.is_granting(), grantor.is_vouching(clock::now()));

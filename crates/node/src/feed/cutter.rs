@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::Instant;
 
 use bytes::Bytes;
 use inforce_index::Delta;
@@ -14,9 +14,7 @@ use inforce_link::Frame;
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Head, Range};
 
-use super::pacing::until_next_beat;
 use super::{Cut, Feed, PART_BYTES, WINDOW_BYTES};
-use crate::leases::Leases;
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
 const QUEUE: usize = 1024;
@@ -35,11 +33,11 @@ enum Step {
 pub(crate) struct Cutter(SyncSender<Step>);
 
 impl Cutter {
-    pub(super) fn start(feed: Arc<Feed>, leases: Arc<Leases>) -> io::Result<Self> {
+    pub(super) fn start(feed: Arc<Feed>) -> io::Result<Self> {
         let (steps, queue) = sync_channel(QUEUE);
         let uncut =
             Uncut { feed, from: Head::default(), upto: Head::default(), delta: Delta::default() };
-        thread::Builder::new().name("cutter".into()).spawn(move || uncut.run(&queue, &leases))?;
+        thread::Builder::new().name("cutter".into()).spawn(move || uncut.run(&queue))?;
         Ok(Self(steps))
     }
 
@@ -61,7 +59,7 @@ struct Uncut {
 }
 
 impl Uncut {
-    fn run(mut self, steps: &Receiver<Step>, leases: &Leases) {
+    fn run(mut self, steps: &Receiver<Step>) {
         let mut due = Instant::now();
         while let Ok(first) = steps.recv() {
             self.take(first);
@@ -71,8 +69,7 @@ impl Uncut {
                 self.take(step);
             }
             self.cut();
-            let pause = leases.agree_on_pause(self.feed.pacing.pause(self.feed.followers()));
-            due = Instant::now() + until_next_beat(UNIX_EPOCH.elapsed().unwrap_or_default(), pause);
+            due = Instant::now() + self.feed.pacing.pause(self.feed.followers());
         }
     }
 

@@ -4,9 +4,6 @@
 //! fleet no time for checks or leases. What is too often depends on the fleet, the machines and the
 //! network, so it is measured: a follower reports later than it could by however long it had to
 //! queue behind the others, and the pause is a multiple of that.
-//!
-//! A write waits for the last of the feeders, so they all cut at the same moments: on the beats of
-//! the wall clock, at the longest pause that any of them wants. Clocks that disagree cost only that gain.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -14,7 +11,7 @@ use std::time::{Duration, Instant};
 use inforce_protocol::Position;
 
 /// The pause, as a multiple of the time that the median follower queues.
-const PAUSE_FACTOR: u32 = 5;
+const PAUSE_FACTOR: u32 = 10;
 
 /// The pause stays within these, for each follower, whatever is measured.
 const LEAST_PAUSE_EACH: Duration = Duration::from_micros(10);
@@ -56,15 +53,6 @@ impl Pacing {
     }
 }
 
-/// The time until the next beat that is at least half a `pause` away, when the wall clock reads `now`.
-pub(super) fn until_next_beat(now: Duration, pause: Duration) -> Duration {
-    // Only the leading bits count, so that nodes whose figures differ a little keep the same beat.
-    let micros = pause.as_micros().max(1) as u64;
-    let beat = micros.next_multiple_of(1 << micros.ilog2().saturating_sub(2));
-    let now = now.as_micros() as u64;
-    Duration::from_micros((now + beat / 2).next_multiple_of(beat) - now)
-}
-
 /// Times one follower's reports, one range at a time.
 #[derive(Debug, Default)]
 pub(super) struct Stopwatch {
@@ -86,30 +74,5 @@ impl Stopwatch {
         let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
         self.quickest = Some(quickest);
         Some(took - quickest)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const fn ms(count: u64) -> Duration {
-        Duration::from_millis(count)
-    }
-
-    #[test]
-    fn the_pause_follows_the_median_follower_and_ignores_frozen_ones() {
-        let pacing = Pacing::default();
-        for follower in (0..400).cycle().take(400 * 200) {
-            pacing.observe(if follower % 10 == 0 { ms(3_000) } else { ms(4) }, 400);
-        }
-        assert!(pacing.pause(400).abs_diff(ms(4) * PAUSE_FACTOR) < ms(1));
-    }
-
-    #[test]
-    fn nodes_that_want_about_the_same_pause_cut_at_the_same_moment() {
-        let cuts = |now, pause| now + until_next_beat(now, pause);
-        let beat = cuts(ms(1_000_000), ms(19));
-        assert_eq!(cuts(beat + ms(1), ms(19)), cuts(beat + ms(3), ms(20)));
     }
 }

@@ -46,15 +46,6 @@ pub(crate) struct Service {
 struct Bulletin {
     gossip: Gossip,
     service: Service,
-    /// The pause that the sender wants between ranges.
-    pause: Duration,
-}
-
-/// What a peer last said of itself.
-struct Peer {
-    heard: Instant,
-    service: Service,
-    pause: Duration,
 }
 
 /// What this node has yet to tell the others, and what they last said of themselves.
@@ -63,8 +54,7 @@ pub(super) struct Newsroom {
     reported: Notify,
     vouched: Notify,
     bulletins: broadcast::Sender<Frame>,
-    peers: Mutex<BTreeMap<NodeName, Peer>>,
-    pause: Mutex<Duration>,
+    peers: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
 }
 
 impl Default for Newsroom {
@@ -75,7 +65,6 @@ impl Default for Newsroom {
             vouched: Notify::new(),
             bulletins: broadcast::Sender::new(MAX_BULLETINS),
             peers: Mutex::default(),
-            pause: Mutex::default(),
         }
     }
 }
@@ -104,15 +93,8 @@ impl Newsroom {
         self.peers
             .lock()
             .get(node)
-            .filter(|peer| peer.heard.elapsed() < SILENCE)
-            .map(|peer| peer.service)
-    }
-
-    pub(super) fn agree_on_pause(&self, wanted: Duration) -> Duration {
-        *self.pause.lock() = wanted;
-        let peers = self.peers.lock();
-        let live = peers.values().filter(|peer| peer.heard.elapsed() < SILENCE);
-        live.map(|peer| peer.pause).fold(wanted, Duration::max)
+            .filter(|(heard, _)| heard.elapsed() < SILENCE)
+            .map(|&(_, it)| it)
     }
 
     async fn await_news(&self) {
@@ -136,9 +118,7 @@ impl Newsroom {
 pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
     loop {
         leases.newsroom.await_news().await;
-        let pause = *leases.newsroom.pause.lock();
-        let bulletin =
-            Bulletin { gossip: leases.newsroom.take(), service: leases.service(), pause };
+        let bulletin = Bulletin { gossip: leases.newsroom.take(), service: leases.service() };
         leases.newsroom.bulletins.send(Frame::encode(&bulletin)).ok();
     }
 }
@@ -188,7 +168,7 @@ async fn hear(
     let dialing = timeout(2 * SILENCE, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Bulletin { gossip, service, pause } =
+        let Bulletin { gossip, service } =
             timeout(SILENCE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
         if !gossip.reports.is_empty() {
             leases.update(|grantor, now| {
@@ -196,10 +176,6 @@ async fn hear(
             });
         }
         leases.tally.lock().hear(peer.name, gossip.vouch);
-        leases
-            .newsroom
-            .peers
-            .lock()
-            .insert(peer.name, Peer { heard: Instant::now(), service, pause });
+        leases.newsroom.peers.lock().insert(peer.name, (Instant::now(), service));
     }
 }
