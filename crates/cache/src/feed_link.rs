@@ -80,12 +80,18 @@ async fn receive_ranges(
     events: mpsc::Sender<Event>,
 ) -> Result<Infallible, LinkError> {
     let mut parts = BytesMut::new();
+    let mut unread = None;
     loop {
-        let event = match link.receive().await? {
-            FromFeeder::Range(range) if parts.is_empty() => Event::Range(range),
-            FromFeeder::Range(range) => {
-                parts.extend_from_slice(&range.delta);
-                Event::Range(Range { delta: std::mem::take(&mut parts).freeze(), ..range })
+        let message =
+            if let Some(message) = unread.take() { message } else { link.receive().await? };
+        let event = match message {
+            FromFeeder::Range(mut range) => {
+                if !parts.is_empty() {
+                    parts.extend_from_slice(&range.delta);
+                    range.delta = std::mem::take(&mut parts).freeze();
+                }
+                unread = join_buffered(&mut range, &mut link)?;
+                Event::Range(range)
             }
             FromFeeder::Part(part) if parts.len() < MAX_DELTA_BYTES => {
                 parts.extend_from_slice(&part);
@@ -95,5 +101,15 @@ async fn receive_ranges(
             FromFeeder::Part(_) | FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
         };
         events.send(event).await.map_err(|_| LinkError::Closed)?;
+    }
+}
+
+/// Joins to `range` those that have already arrived behind it. Returns the message that ended the run.
+fn join_buffered(range: &mut Range, link: &mut Receiver) -> Result<Option<FromFeeder>, LinkError> {
+    loop {
+        match link.receive_buffered()? {
+            Some(FromFeeder::Range(next)) if range.join(&next) => {}
+            other => return Ok(other),
+        }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Change {
 
 impl Change {
     fn place(&self) -> (Id, Part, Key) {
-        (self.owner, self.part, self.key)
+        (self.owner, self.part, if self.part == Part::Name { Key(0) } else { self.key })
     }
 }
 
@@ -34,13 +34,13 @@ pub(crate) struct Changes<'a> {
 }
 
 impl<'a> Changes<'a> {
-    /// Reads what [`Delta::encode`](crate::Delta::encode) wrote, or gives nothing if any of it is malformed.
+    /// Reads what [`Delta::encode`](crate::Delta::encode) wrote, for one delta or for several end
+    /// to end. Gives nothing if any of it is malformed.
     pub(crate) fn decode(encoded: &'a [u8]) -> Option<Self> {
         let mut input = Input(encoded);
         let mut changes = Self::default();
-        let mut previous_tag = None;
         while !input.0.is_empty() {
-            let tag = input.number().filter(|&tag| Some(tag) > previous_tag)?;
+            let tag = input.number()?;
             // Every entry takes a byte or more, which bounds what a lying count can reserve.
             let count = input.number().filter(|&count| count as usize <= input.0.len())?;
             match u64::from(tag).checked_sub(FIRST_RELATION_TAG) {
@@ -49,7 +49,6 @@ impl<'a> Changes<'a> {
                     changes.decode_edges(&mut input, *Relation::ALL.get(nth as usize)?, count)?;
                 }
             }
-            previous_tag = Some(tag);
         }
         Some(changes.sorted())
     }
@@ -107,8 +106,17 @@ impl<'a> Changes<'a> {
     }
 
     fn sorted(mut self) -> Self {
-        // Sections arrive sorted, and the stable sort merges sorted runs in linear time.
-        self.by_space.iter_mut().for_each(|changes| changes.sort_by_key(Change::place));
+        for changes in &mut self.by_space {
+            // Sections arrive sorted, and the stable sort merges sorted runs in linear time.
+            changes.sort_by_key(Change::place);
+            changes.dedup_by(|later, kept| {
+                let same_place = later.place() == kept.place();
+                if same_place {
+                    *kept = *later;
+                }
+                same_place
+            });
+        }
         self
     }
 }

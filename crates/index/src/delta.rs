@@ -2,7 +2,8 @@
 //!
 //! An encoded delta is a list of sections, each a tag, a count and that many entries. Names come
 //! first, by space, and then edges, by relation. Entries are sorted, and their numbers are varints
-//! of the gap from the entry before, so a revocation takes two to six bytes.
+//! of the gap from the entry before, so a revocation takes two to six bytes. Encodings put end to end
+//! mean the same as the deltas merged.
 
 use std::collections::BTreeMap;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::{History, Misfit, NodeAddress, Roster, Span};
@@ -34,8 +34,23 @@ pub struct Range {
     pub span: Span,
     /// The nodes at its end, if an entry within it described them.
     pub membership: Option<Arc<Membership>>,
-    /// The change to the grants, in the index's encoding.
+    /// The change to the grants, in the index's encoding, which can be put end to end.
     pub delta: Bytes,
+}
+
+impl Range {
+    /// Takes in `next`, if that is the very next range, so that a cache which has fallen behind
+    /// catches up in fewer steps.
+    pub fn join(&mut self, next: &Self) -> bool {
+        let joined = self.span.join(&next.span);
+        if joined {
+            self.membership = next.membership.clone().or(self.membership.take());
+            let mut delta = BytesMut::from(std::mem::take(&mut self.delta));
+            delta.extend_from_slice(&next.delta);
+            self.delta = delta.freeze();
+        }
+        joined
+    }
 }
 
 impl Head {

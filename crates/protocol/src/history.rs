@@ -83,6 +83,18 @@ pub struct Span {
     eras: Vec<Era>,
 }
 
+impl Span {
+    /// Grows to the end of `next`, if that is the very next stretch of the same log.
+    pub(crate) fn join(&mut self, next: &Self) -> bool {
+        let continues = next.after == self.upto && next.eras.first() == self.eras.last();
+        if continues {
+            self.eras.extend(next.eras.iter().skip(1));
+            self.upto = next.upto;
+        }
+        continues
+    }
+}
+
 /// Why a span does not continue a history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Misfit {
@@ -247,6 +259,16 @@ pub(crate) mod tests {
         assert_eq!(written_by(&[7]).extend(&span), Err(Misfit::Gap));
         assert_eq!(written_by(&[7, 7, 7]).extend(&span), Err(Misfit::Foreign));
         assert_eq!(log.clone().extend(&span), Err(Misfit::Duplicate));
+    }
+
+    #[test]
+    fn spans_join_only_end_to_end_and_within_one_log() {
+        let log = written_by(&[7, 8, 8, 9]);
+        let mut span = written_by(&[7, 8]).span_after(Position(1));
+        assert!(!span.join(&log.span_after(Position(3))));
+        assert!(!span.join(&written_by(&[7, 7, 7]).span_after(Position(2))));
+        assert!(span.join(&log.span_after(Position(2))));
+        assert_eq!(span, log.span_after(Position(1)));
     }
 
     #[test]

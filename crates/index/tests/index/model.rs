@@ -91,6 +91,18 @@ fn a_merged_delta_leads_to_its_end_from_anywhere_in_its_range() {
     }
 }
 
+#[test]
+fn encodings_end_to_end_mean_the_same_as_their_deltas_merged() {
+    for seed in 0..SEEDS {
+        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        for position in 1..5 {
+            let joined: Vec<u8> = (0..40).flat_map(|_| history.step().encode()).collect();
+            writer.apply(&joined, inforce_protocol::Position(position)).unwrap();
+            assert_holds(&writer, &history.twin);
+        }
+    }
+}
+
 fn assert_holds(writer: &Writer, twin: &Twin) {
     assert_eq!(&Twin::of(writer.view()), twin);
     for (&(space, id), name) in &twin.names {
