@@ -16,6 +16,9 @@ use crate::lives::Lives;
 /// Threads for bursts, snapshots and checkpoints soon go again: a machine may run many caches.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
 
+/// They also give way to checks and to renewals, which are short and cannot wait.
+const SPARE_THREAD_NICENESS: i32 = 10;
+
 /// Why a cache has stopped. Its workers refuse from then on.
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {
@@ -60,6 +63,7 @@ impl RunningCache {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .thread_keep_alive(SPARE_THREAD_LINGERS)
+            .on_thread_start(|| _ = rustix::process::nice(SPARE_THREAD_NICENESS))
             .build()?;
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) = watch::channel(Progress::default());

@@ -89,6 +89,10 @@ impl Admission {
 
 pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
+    // Threads inherit this, so it comes before any is started.
+    if let Err(error) = rustix::process::nice(NICENESS) {
+        tracing::debug!(%error, "running at the usual priority");
+    }
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -97,6 +101,10 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     std::mem::forget(runtime);
     ended
 }
+
+/// A whole fleet's leases hang on a node's few threads. Where it shares its machine and is allowed
+/// to, it asks to be scheduled ahead of whatever else is busy there.
+const NICENESS: i32 = -10;
 
 /// For HTTP and the log. Leases and feeds have threads of their own.
 const MAX_THREADS: usize = 4;
