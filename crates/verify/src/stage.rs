@@ -49,6 +49,7 @@ pub(crate) struct Stage {
     pub(crate) hosts: Vec<Host>,
     pub(crate) fleet: Fleet,
     pub(crate) layout: Layout,
+    pub(crate) lease: Duration,
     pub(crate) administrator: Arc<Administrator>,
     pub(crate) clock: Clock,
     pub(crate) scribe: Scribe,
@@ -91,10 +92,19 @@ impl Stage {
             Briefing { args, fleet: &fleet, records: records.clone(), board, wire, clock };
         let hosts = (0..args.servers).map(|index| briefing.host(index)).collect::<Result<_>>()?;
 
-        let (layout, callers) = (args.layout, Mutex::default());
-        let stage =
-            Self { hosts, fleet, layout, administrator, clock, scribe, callers, _bystanders };
-        let setting = history::Stage { lease: args.lease.get(), servers: args.servers };
+        let (layout, lease, callers) = (args.layout, args.lease.get(), Mutex::default());
+        let stage = Self {
+            hosts,
+            fleet,
+            layout,
+            lease,
+            administrator,
+            clock,
+            scribe,
+            callers,
+            _bystanders,
+        };
+        let setting = history::Stage { lease, servers: args.servers };
         stage.scribe.record(&Event::Staged(setting));
         stage.open(&records).await?;
         Ok(stage)

@@ -53,7 +53,8 @@ impl<'a> Links<'a> {
     }
 
     pub(super) fn lift(&self, obstacle: &Obstacle) {
-        self.obstacles.lock().retain(|it| it != obstacle);
+        // Only one: another lane may have raised its twin.
+        self.obstacles.lock().extract_if(.., |it| it == obstacle).next();
         self.update(obstacle);
     }
 

@@ -1,6 +1,7 @@
 //! Faults on the log nodes. Each begins only when all nodes have recovered from the last.
 
 mod roster;
+mod traps;
 
 use std::{sync::Arc, time::Duration};
 
@@ -47,7 +48,8 @@ enum Harm {
     Process(Blow, Damage),
     Link(Trouble, Beyond),
     Reset,
-    Trap(Damage),
+    TemptToVote(Damage),
+    TemptToVouch,
     Roster(Operation),
 }
 
@@ -77,8 +79,9 @@ const DECK: &[Card<(Whom, Harm)>] = &[
         "kill every node, and corrupt some disks",
         (Everyone, Harm::Process(Blow::Kill, Damage::Corrupt)),
     ),
-    ("tempt a wiped node to vote", (Leader, Harm::Trap(Damage::Wipe))),
-    ("tempt a rolled-back node to vote", (Leader, Harm::Trap(Damage::RollBack))),
+    ("tempt a wiped node to vote", (Leader, Harm::TemptToVote(Damage::Wipe))),
+    ("tempt a rolled-back node to vote", (Leader, Harm::TemptToVote(Damage::RollBack))),
+    ("tempt a restarted node to vouch", (Followers, Harm::TemptToVouch)),
     ("replace the leader on the roster", (Leader, Harm::Roster(Operation::Replace))),
     ("replace a dead node on the roster", (Anyone, Harm::Roster(Operation::ReplaceDead))),
     ("add a node to the roster and remove one", (Anyone, Harm::Roster(Operation::AddThenRemove))),
@@ -129,7 +132,8 @@ impl<'a> NodeLane<'a> {
         let meanwhile = a_while(stage, self.lane.some_time(700..3_000), reach == Reach::Minority);
         let begin = || Injury::begin(stage, kind, reach, &names(&victims).join(", "));
         let injury = match harm {
-            Harm::Trap(damage) => self.trap(kind, damage).await?,
+            Harm::TemptToVote(damage) => self.tempt_to_vote(kind, damage).await?,
+            Harm::TemptToVouch => self.tempt_to_vouch(kind).await?,
             Harm::Roster(operation) => self.operate(kind, operation).await?,
             Harm::Process(blow, damage) => {
                 let (mut injury, unlucky) = (begin(), &victims[..count.min(all / 2)]);
@@ -157,35 +161,6 @@ impl<'a> NodeLane<'a> {
         self.recovery().await?;
         injury.over();
         Ok(())
-    }
-
-    /// The case that repair exists for (D1). A minority misses some acknowledged writes. All the
-    /// others die, and one comes back having forgotten those writes. Together they are a majority
-    /// that has never heard of them, and must not elect a leader.
-    async fn trap(&mut self, kind: &str, damage: Damage) -> Result<Injury<'a>> {
-        let stage = self.lane.stage;
-        let roster = self.roster.clone();
-        let (knowing, behind) = roster.split_at(roster.len() / 2 + 1);
-        let (witnesses, forgetful) = knowing.split_at(knowing.len() - 1);
-
-        let names_behind = names(behind).join(", ");
-        let mut lag = Injury::begin(stage, "leave nodes behind", Reach::Minority, &names_behind);
-        self.prepare(damage, forgetful).await?;
-        let obstacle = self.obstacle(behind, Trouble::Cut, Nodes);
-        self.lane.links.raise(&obstacle);
-        lag.hold(true, a_while(stage, Duration::from_secs(1), true)).await;
-
-        let mut injury = Injury::begin(stage, kind, Reach::Outage, &forgetful[0].name);
-        lag.over();
-        let fired = Blow::Kill.deal(&processes(knowing)).await && self.damage(damage, forgetful)?;
-        // What the cut held back would otherwise arrive after all.
-        behind.iter().for_each(|node| stage.fleet.network().reset(&node.name));
-        self.lane.pause(100..200).await;
-        self.lane.links.lift(&obstacle);
-        Blow::Kill.undo(&processes(forgetful)).await?;
-        injury.hold(fired, self.lane.pause(3_500..4_500)).await;
-        Blow::Kill.undo(&processes(witnesses)).await?;
-        Ok(injury)
     }
 
     /// A disk needs a past to be rolled back to.
