@@ -46,7 +46,7 @@ After the first step the time was spread over packing, sealing and allocating, w
 What helped was to ask who needs the work. Reverse edges at first lived in the same records as the names and the forward
 edges. They were a third of a batch, and they made every lookup of a resource verify the checksum of its 60 holders. But no
 check and no grant needs them. They now have a region of their own, which lags by up to 4,096 edges and catches up when it is
-pinned. That also removed a second kind of snapshot from the index. Doing without a reverse index would save 450 MB or so on each
+pinned. That also removed a second kind of snapshot from the index. Doing without a reverse index would save an estimated 400 MB on each
 node, but "who can reach this" would read every grant, for seconds, instead of taking 0.1 ms; we did not build that.
 
 A single grant or revocation took 5 µs with the reverse edge included, and 6.3 to 6.5 µs for a subject with 780,000 grants or a
