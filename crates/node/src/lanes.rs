@@ -21,8 +21,8 @@ impl Lanes {
     pub(crate) fn start() -> io::Result<Self> {
         let cores = available_parallelism().map_or(1, NonZero::get);
         Ok(Self {
-            leases: lane("leases", (cores / 8).clamp(1, 4))?,
-            feeds: lane("feeds", (cores / 4).clamp(2, 8))?,
+            leases: lane("leases", (cores / 8).clamp(1, 2))?,
+            feeds: lane("feeds", (cores / 4).clamp(2, 4))?,
             arrivals: lane("arrivals", (cores / 4).clamp(1, 8))?,
         })
     }
