@@ -68,9 +68,11 @@ impl Leases {
         self.update(|grantor, _| grantor.confirm_read_index(position));
     }
 
-    /// Takes note of what a cache has told this node alone, and passes it on to the others.
+    /// Takes note of what a cache has told this node alone, and passes a leaving on.
     pub(crate) fn report(&self, report: Report) {
-        self.newsroom.pass_on(report);
+        if matches!(report, Report::Left(_)) {
+            self.newsroom.pass_on(report);
+        }
         self.update(|grantor, now| grantor.report(now, report));
     }
 
