@@ -68,11 +68,9 @@ impl Leases {
         self.update(|grantor, _| grantor.confirm_read_index(position));
     }
 
-    /// Takes note of what a cache has told this node alone, and passes a leaving on.
+    /// Takes note of what a cache has told this node alone, and passes it on to the others.
     pub(crate) fn report(&self, report: Report) {
-        if matches!(report, Report::Left(_)) {
-            self.newsroom.pass_on(report);
-        }
+        self.newsroom.pass_on(report);
         self.update(|grantor, now| grantor.report(now, report));
     }
 

@@ -14,8 +14,6 @@ pub enum ToGrantor {
     Request(LeaseRequest),
     /// This incarnation's deadline is zero and will stay so (C5).
     Left(Incarnation),
-    /// Its workers can now see this much (C4).
-    Applied(Incarnation, Mark),
 }
 
 /// Numbers one incarnation's lease requests.

@@ -96,7 +96,6 @@ pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
 fn to_grantor(message: &ToGrantor) -> impl Display {
     fmt::from_fn(move |f| match message {
         ToGrantor::Request(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
-        ToGrantor::Applied(_, mark) => write!(f, "has {}", mark.position),
         ToGrantor::Left(_) => write!(f, "has left"),
     })
 }

@@ -37,9 +37,6 @@ pub(crate) async fn serve_cache(
                 let reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 timeout(IDLE, link.send(&reply)).await.map_err(|_| LinkError::TimedOut)??;
             }
-            ToGrantor::Applied(incarnation, mark) => {
-                leases.report(Report::Applied(qualify(server, incarnation), mark));
-            }
             ToGrantor::Left(incarnation) => {
                 leases.report(Report::Left(qualify(server, incarnation)));
                 return Ok(());

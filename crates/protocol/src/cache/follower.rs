@@ -170,9 +170,6 @@ impl Follower {
         // C3 and R2: the state, then the deadline under its roster, and only then the report.
         self.publish_deadline();
         self.effects.push_back(Effect::Report(ToFeeder::Applied(self.head.history.mark())));
-        let applied = ToGrantor::Applied(self.incarnation, self.head.history.mark());
-        let others = self.nodes.keys().filter(|&&node| Some(node) != self.feeders.current());
-        self.effects.extend(others.map(|&node| Effect::Tell(node, applied)));
     }
 
     /// The feed link has closed, or could not be opened.

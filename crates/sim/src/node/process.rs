@@ -101,9 +101,6 @@ impl<L: Ledger> Process<L> {
     pub(super) fn lease(&mut self, env: &mut Env, from: ServerId, message: ToGrantor) -> Verdict {
         match message {
             ToGrantor::Request(request) => self.grant(env, from, request),
-            ToGrantor::Applied(incarnation, mark) => {
-                self.report(env, Report::Applied(incarnation, mark));
-            }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
         }
         self.vouch(env)
