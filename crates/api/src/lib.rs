@@ -13,6 +13,7 @@ pub mod client;
 mod grants_file;
 mod name;
 mod problem;
+mod profile;
 mod question;
 mod rights;
 mod roster;
@@ -30,6 +31,7 @@ pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId};
 pub use problem::{Outcome, Problem, ProblemKind};
+pub use profile::{Impact, ImpactRequest, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample};
 pub use question::{
     Access, AccessPage, BadCursor, BadPageSize, Because, Cursor, Explanation, HeldGrant,
     HoldersQuery, NameKind, NamesPage, NamesQuery, PageSize, PermissionsQuery,
@@ -39,9 +41,11 @@ pub use rights::{
     TokenReply, TokenRequest,
 };
 pub use roster::{Drain, Progress, RosterChange};
-pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
+pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status, Waits};
 pub use time::{time, unix_ms};
-pub use write::{MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, WriteReply, WriteRequest};
+pub use write::{
+    MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Spread, Stage, WriteReply, WriteRequest,
+};
 
 /// The header that carries the position of an export, or the one that a watch starts after.
 pub const POSITION_HEADER: &str = "inforce-position";

@@ -106,3 +106,11 @@ pub struct Delay {
     /// The longest that it can still delay the change: after that, it is fenced out.
     pub lease_left_ms: u64,
 }
+
+/// `GET /v1/waits`: how long changes have lately waited for the caches, whichever node took them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waits {
+    /// For each of the last 120 seconds, oldest first: of the positions that came into force in
+    /// it, the longest time since the answering node applied one. Null if there were none.
+    pub longest_ms: Vec<Option<u64>>,
+}

@@ -4,7 +4,7 @@ use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Change, Precondition, Reason, RequestId, bounded};
+use crate::{Change, Delay, Precondition, Problem, Reason, RequestId, bounded};
 
 /// The most changes in one request.
 pub const MAX_CHANGES: usize = 250_000;
@@ -57,4 +57,34 @@ pub struct WriteReply {
     pub caches: u32,
     /// The caches that have not, and refuse every check until they have.
     pub fenced: u32,
+}
+
+/// `POST /v1/changes/follow`: how far a write has got. `InForce` or `Failed` comes last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "stage", rename_all = "snake_case")]
+pub enum Stage {
+    /// It is on its way into the log.
+    Committing,
+    /// It is durable, but some servers may still answer from before it.
+    Committed(Spread),
+    /// It has succeeded.
+    InForce(WriteReply),
+    /// It has not, and the problem says whether it may have been applied.
+    Failed(Problem),
+}
+
+/// How far a committed position has spread through the caches, as one node sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Spread {
+    /// The position.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// The caches that have applied it.
+    pub confirmed: usize,
+    /// Those that have not, and hold no lease.
+    pub fenced: usize,
+    /// Those that have not, and still hold one.
+    pub waiting: usize,
+    /// The first few of those, by name.
+    pub waiting_for: Vec<Delay>,
 }

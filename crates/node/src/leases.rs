@@ -3,6 +3,7 @@
 mod caches;
 mod gossip;
 mod tally;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,6 +95,10 @@ impl Leases {
 
     pub(crate) fn vouched_by(&self, node: &NodeName) -> Position {
         self.tally.lock().vouched_by(node)
+    }
+
+    pub(crate) fn recent_waits(&self) -> Vec<Option<Duration>> {
+        self.tally.lock().waits.recent(clock::now())
     }
 
     pub(crate) fn membership(&self) -> Arc<Membership> {

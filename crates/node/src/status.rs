@@ -1,11 +1,14 @@
 //! The cluster and its caches, as this node sees them.
 
-use inforce_api::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status};
+use inforce_api::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Spread, Status, Waits};
 use inforce_log::Phase;
 use inforce_protocol::node::{CacheView, Standing};
-use inforce_protocol::{NodeAddress, NodeName, Roster};
+use inforce_protocol::{NodeAddress, NodeName, Position, Roster};
 
 use crate::Node;
+
+/// How many of the caches that a position waits for are named.
+const WAITING_NAMED: usize = 12;
 
 impl Node {
     /// The cluster and its caches, as this node sees them. It asks no other node.
@@ -34,8 +37,33 @@ impl Node {
                 .map(|node| self.status_of(node, &membership.roster))
                 .collect(),
             caches: caches.iter().map(cache_status).collect(),
-            delaying: caches.iter().filter_map(delay).collect(),
+            delaying: caches
+                .iter()
+                .filter(|it| it.standing == Standing::Delaying)
+                .map(delay)
+                .collect(),
         }
+    }
+
+    /// Which caches have `position`, and which it waits for. It is for people to watch: what is
+    /// in force is decided by vouches alone.
+    pub(crate) fn spread(&self, position: Position) -> Spread {
+        let caches = self.leases.caches();
+        let behind = || caches.iter().filter(|cache| cache.applied < position);
+        let mut waiting: Vec<_> = behind().filter(|cache| !cache.lease_left.is_zero()).collect();
+        waiting.sort_unstable_by_key(|cache| cache.name);
+        Spread {
+            position,
+            confirmed: caches.len() - behind().count(),
+            fenced: behind().count() - waiting.len(),
+            waiting: waiting.len(),
+            waiting_for: waiting.into_iter().take(WAITING_NAMED).map(delay).collect(),
+        }
+    }
+
+    pub(crate) fn waits(&self) -> Waits {
+        let waits = self.leases.recent_waits().into_iter();
+        Waits { longest_ms: waits.map(|wait| Some(wait?.as_millis() as u64)).collect() }
     }
 
     fn status_of(&self, node: &NodeAddress, roster: &Roster) -> NodeStatus {
@@ -71,10 +99,8 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
     }
 }
 
-fn delay(cache: &CacheView) -> Option<Delay> {
-    let delay =
-        Delay { name: cache.name, applied: cache.applied, lease_left_ms: lease_left_ms(cache) };
-    (cache.standing == Standing::Delaying).then_some(delay)
+fn delay(cache: &CacheView) -> Delay {
+    Delay { name: cache.name, applied: cache.applied, lease_left_ms: lease_left_ms(cache) }
 }
 
 fn lease_left_ms(cache: &CacheView) -> u64 {

@@ -91,7 +91,13 @@ impl Default for Admission {
 impl Node {
     /// Commits a request and waits until it is in force. A retry, and a request that changes
     /// nothing, are decided at a position of their own and wait in the same way.
-    pub async fn write(&self, proposal: Proposal) -> Result<Written, WriteError> {
+    ///
+    /// In between, `committed` is told the position, unless the request was turned down there.
+    pub async fn write(
+        &self,
+        proposal: Proposal,
+        committed: impl FnOnce(Position),
+    ) -> Result<Written, WriteError> {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
@@ -99,6 +105,9 @@ impl Node {
         let _room = room.map_err(|_| WriteError::Overloaded)?;
         let (position, reply) = self.log.propose(proposal.command).await?;
         let outcome = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
+        if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome {
+            committed(position);
+        }
         let InForce { census, .. } = self.wait_until_in_force(position).await?;
         let position = if let Ok(Outcome::Repeated { first }) = outcome { first } else { position };
         Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })

@@ -65,7 +65,7 @@ async fn endpoints(cluster: &Cluster) -> Vec<(Method, String)> {
 #[tokio::test]
 async fn every_endpoint_needs_a_token_and_a_right_unless_it_is_listed_here() {
     const OPEN: [&str; 3] = ["/healthz?", "/readyz?", "/metrics?"];
-    const FOR_ANY_ADMINISTRATOR: [&str; 2] = ["/v1/status?", "/v1/whoami?"];
+    const FOR_ANY_ADMINISTRATOR: [&str; 3] = ["/v1/status?", "/v1/waits?", "/v1/whoami?"];
     let cluster = Cluster::start(0).await;
     let rightless = cluster.appoint("nobody", "").await;
     let forged = format!("{}{}", &rightless[..rightless.len() - 64], "0".repeat(64));

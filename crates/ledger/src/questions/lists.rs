@@ -10,7 +10,7 @@ use inforce_api::{
     Access, AccessPage, Cursor, HoldersQuery, Name, NameKind, NamesPage, NamesQuery, PageSize,
     PermissionsQuery,
 };
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::TooComplex;
 use crate::Pin;
@@ -45,7 +45,7 @@ impl Pin {
         }
         let groups = self.above(Space::Subject, subject)?;
         let granted = self.far_ends(Relation::Grants, &groups, window.action)?;
-        let resources = self.below(Relation::Children, granted);
+        let resources = self.closure(Relation::Children, granted);
         let first = self.first_names(Space::Resource, resources, window.candidates(), |_, name| {
             window.includes(name)
         });
@@ -61,7 +61,7 @@ impl Pin {
         };
         let parents = self.above(Space::Resource, resource)?;
         let granted = self.far_ends(Relation::Holders, &parents, window.action)?;
-        let subjects = self.below(Relation::Members, granted);
+        let subjects = self.closure(Relation::Members, granted);
         let first = self.first_names(Space::Subject, subjects, window.candidates(), |id, name| {
             window.includes(name) && !matches!(self.suspension(id), Ok(Some(_)))
         });
@@ -89,9 +89,12 @@ impl Pin {
         NamesPage { position: self.position, names, next }
     }
 
-    fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
-        let region = if relation.is_forward() { &self.index } else { &self.reverse };
-        region.view().edges(relation, from)
+    pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
+        self.region(relation).edges(relation, from)
+    }
+
+    fn region(&self, relation: Relation) -> View<'_> {
+        if relation.is_forward() { self.index.view() } else { self.reverse.view() }
     }
 
     fn empty_page(&self) -> AccessPage {
@@ -115,22 +118,22 @@ impl Pin {
         Ok(grants.filter(counts).map(|grant| grant.to).collect())
     }
 
-    /// A level and all that is under it, each once. Unlike a check's walk, this has no bound.
-    fn below(&self, relation: Relation, mut level: Vec<Id>) -> Vec<Id> {
+    /// A level and all that `relation` leads to from it, each once. Unlike a check's walk, this has no bound.
+    pub(super) fn closure(&self, relation: Relation, mut level: Vec<Id>) -> Vec<Id> {
         let mut seen = HashSet::default();
         let mut found = Vec::new();
         while !level.is_empty() {
             level.retain(|&id| seen.insert(id));
             found.extend(&level);
             let ids =
-                prefetched(self.reverse.view(), level.into_iter(), |&id| (relation.space(), id));
+                prefetched(self.region(relation), level.into_iter(), |&id| (relation.space(), id));
             level = ids.flat_map(|id| self.edges(relation, id)).map(|e| e.to).collect();
         }
         found
     }
 
     /// The `count` wanted ids whose names come first, in that order.
-    fn first_names(
+    pub(super) fn first_names(
         &self,
         space: Space,
         ids: impl IntoIterator<Item = Id>,
@@ -177,7 +180,7 @@ impl Pin {
     ) -> Result<Vec<Access>, TooComplex> {
         let actions = match only {
             Some(name) => Vec::from_iter(self.view().id(Space::Action, name)),
-            None => self.below(Relation::Actions, self.granted_actions(subject, resource)?),
+            None => self.closure(Relation::Actions, self.granted_actions(subject, resource)?),
         };
         let mut rows = Vec::new();
         for action in actions {

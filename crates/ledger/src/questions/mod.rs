@@ -5,6 +5,7 @@
 
 mod explain;
 mod lists;
+mod profile;
 
 use inforce_api::{HeldGrant, Name, Timestamp};
 use inforce_index::{Edge, Id, Relation, Space, Verdict, View, WalkTooLong};

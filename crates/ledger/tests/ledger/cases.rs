@@ -1,6 +1,6 @@
 //! What random histories over a few names never reach: hours, bounds, many names, damage.
 
-use inforce_api::{Grant, HoldersQuery, PageSize, PermissionsQuery};
+use inforce_api::{Grant, HoldersQuery, ImpactRequest, Name, PageSize, PermissionsQuery};
 use inforce_index::{Delta, MAX_GROUPS, Space};
 use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
@@ -129,4 +129,22 @@ fn holders_are_right_while_the_reverse_index_lags_behind_large_batches() {
         let holders = page.unwrap().access.into_iter().map(|row| row.subject.to_string());
         assert!(holders.eq(subjects[..kept].iter().cloned()), "{kept}");
     }
+}
+
+#[test]
+fn an_impact_counts_everyone_once_and_every_grant_that_they_would_lose() {
+    let mut ledger = Ledger::new().unwrap();
+    let joins = [("ana", "firm"), ("ana", "night"), ("night", "firm"), ("bo", "night")];
+    let joins = joins.into_iter().chain([("bo", "staff"), ("cy", "staff")]);
+    let grants = [("ana", "ward/4"), ("staff", "ward/4"), ("night", "lab"), ("cy", "vault")];
+    let grants = grants.map(|(subject, resource)| grant(Triple { subject, resource, ..ANA }));
+    let changes = joins.map(|(subject, group)| Op::Join { subject, group }).chain(grants);
+    send(&mut ledger, NOON, "hire", changes.chain([Op::Suspend { subject: "staff" }]).collect());
+
+    let subjects = ["firm", "ana", "frim"].map(|name| name.parse().unwrap()).into();
+    let impact = ledger.pin().impact(&ImpactRequest { subjects });
+    let samples = [impact.people, impact.groups, impact.resources, impact.unknown];
+    let names = samples.map(|it| it.some.iter().map(Name::as_str).collect::<Vec<_>>().join(" "));
+    assert_eq!(names, ["ana bo", "firm night", "lab ward/4", "frim"]);
+    assert_eq!((impact.already_suspended, impact.grants), (1, 3));
 }

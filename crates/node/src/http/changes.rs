@@ -6,10 +6,10 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{Problem, ProblemKind, WriteReply, WriteRequest};
-use inforce_http::Failures;
+use inforce_http::{Failures, Held};
 use inforce_ledger::Outcome;
 use inforce_log::ProposeError;
-use inforce_protocol::Census;
+use inforce_protocol::{Census, Position};
 use inforce_rights::Need;
 
 use super::admission::Caller;
@@ -32,21 +32,40 @@ pub(super) async fn write(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let arrived = Instant::now();
-    api.admit(&caller, Need::Change).await?;
-    let node = api.node.clone();
-    let encode = move |request: WriteRequest| Ok(Proposal::write(&node, &caller.0, &request));
-    let (proposal, _memory) = api.bodies.json_into(body, encode).await?;
+    let (proposal, _memory) = api.receive(caller, body).await?;
     api.commit(proposal, arrived).await.map(Json)
 }
 
 impl Api {
+    /// Reads a request for changes, if the caller may make any.
+    pub(super) async fn receive(
+        &self,
+        caller: Caller,
+        body: Body,
+    ) -> Result<(Proposal, Held), Problem> {
+        self.admit(&caller, Need::Change).await?;
+        let node = self.node.clone();
+        let encode = move |request: WriteRequest| Ok(Proposal::write(&node, &caller.0, &request));
+        self.bodies.json_into(body, encode).await
+    }
+
     /// Returns once the proposal has applied and is in force.
     pub(super) async fn commit(
         &self,
         proposal: Proposal,
         arrived: Instant,
     ) -> Result<WriteReply, Problem> {
-        let Written { outcome, token, census } = self.node.write(proposal).await?;
+        self.commit_noting(proposal, arrived, |_| {}).await
+    }
+
+    /// The same, telling `committed` the position before the wait for the caches.
+    pub(super) async fn commit_noting(
+        &self,
+        proposal: Proposal,
+        arrived: Instant,
+        committed: impl FnOnce(Position),
+    ) -> Result<WriteReply, Problem> {
+        let Written { outcome, token, census } = self.node.write(proposal, committed).await?;
         match outcome? {
             Outcome::Applied | Outcome::Repeated { .. } => {}
             Outcome::IdConflict => {

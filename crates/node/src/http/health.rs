@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use inforce_api::{NodeState, Problem, Status};
+use inforce_api::{NodeState, Problem, Status, Waits};
 use inforce_http::Failures;
 use inforce_rights::Need;
 
@@ -19,6 +19,17 @@ use super::changes::unavailable;
 pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<Status>, Problem> {
     api.admit(&caller, Need::Nothing).await?;
     Ok(Json(api.node.status()))
+}
+
+/// See how long changes have waited for the caches in the last two minutes
+#[utoipa::path(
+    get,
+    path = "/v1/waits",
+    responses((status = OK, description = "As this node saw them.", body = Waits), Failures)
+)]
+pub(super) async fn waits(State(api): Shared, caller: Caller) -> Result<Json<Waits>, Problem> {
+    api.admit(&caller, Need::Nothing).await?;
+    Ok(Json(api.node.waits()))
 }
 
 /// Ask whether the process is alive

@@ -6,6 +6,7 @@ mod backup;
 mod changes;
 mod download;
 mod export;
+mod follow;
 mod health;
 mod metrics;
 mod questions;
@@ -47,6 +48,7 @@ struct Api {
     bodies: Bodies,
     pace: Pace,
     exports: Arc<Semaphore>,
+    followers: Arc<Semaphore>,
     questions: Arc<Semaphore>,
     searches: Arc<Semaphore>,
     watchers: Arc<Semaphore>,
@@ -73,6 +75,7 @@ pub fn router(node: Node, access: Access) -> Router {
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
         pace: Pace::default(),
         exports: Arc::new(Semaphore::new(EXPORTS)),
+        followers: Arc::new(Semaphore::new(follow::AT_ONCE)),
         questions: Arc::new(Semaphore::new(questions::AT_ONCE)),
         searches: Arc::new(Semaphore::new(SEARCHES)),
         watchers: Arc::new(Semaphore::new(WATCHERS)),
@@ -80,6 +83,7 @@ pub fn router(node: Node, access: Access) -> Router {
     });
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(changes::write))
+        .routes(routes!(follow::follow))
         .routes(routes!(export::export))
         .routes(routes!(backup::backup))
         .routes(routes!(roster::change))
@@ -88,6 +92,8 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(questions::holders))
         .routes(routes!(questions::explain))
         .routes(routes!(questions::names))
+        .routes(routes!(questions::profile))
+        .routes(routes!(questions::impact))
         .routes(routes!(watch::watch))
         .routes(routes!(audit::search))
         .routes(routes!(audit::explain_past))
@@ -97,6 +103,7 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(rights::list, rights::change_rights))
         .routes(routes!(rights::issue_token))
         .routes(routes!(health::status))
+        .routes(routes!(health::waits))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
         .routes(routes!(metrics::scrape));

@@ -1,13 +1,15 @@
 //! An administrator's questions: each is answered by a thread from a pin, while writes go on.
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
-    AccessPage, Explanation, Grant, HoldersQuery, NamesPage, NamesQuery, PermissionsQuery, Problem,
-    ProblemKind,
+    AccessPage, Explanation, Grant, HoldersQuery, Impact, ImpactRequest, NamesPage, NamesQuery,
+    PermissionsQuery, Problem, ProblemKind, Profile, ProfileQuery,
 };
 use inforce_http::{Failures, Query};
 use inforce_ledger::{Pin, TooComplex};
+use inforce_rights::Need;
 use tokio::task::spawn_blocking;
 use tokio::time::{Duration, timeout};
 
@@ -78,6 +80,38 @@ pub(super) async fn names(
     Query(query): Query<NamesQuery>,
 ) -> Result<Json<NamesPage>, Problem> {
     answer(&api, &caller, move |pin| Ok(pin.names(&query))).await
+}
+
+/// See the groups, members, parents, children and grants of one name
+#[utoipa::path(
+    get,
+    path = "/v1/profile",
+    params(ProfileQuery),
+    responses((status = OK, description = "The facts around it.", body = Profile), Failures)
+)]
+pub(super) async fn profile(
+    State(api): Shared,
+    caller: Caller,
+    Query(query): Query<ProfileQuery>,
+) -> Result<Json<Profile>, Problem> {
+    answer(&api, &caller, move |pin| pin.profile(&query)).await
+}
+
+/// See who and what would be affected if some subjects were suspended
+#[utoipa::path(
+    post,
+    path = "/v1/impact",
+    request_body = ImpactRequest,
+    responses((status = OK, description = "Nothing has changed.", body = Impact), Failures)
+)]
+pub(super) async fn impact(
+    State(api): Shared,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<Impact>, Problem> {
+    api.admit(&caller, Need::Read).await?;
+    let (request, _memory): (ImpactRequest, _) = api.bodies.json(body).await?;
+    answer(&api, &caller, move |pin| Ok(pin.impact(&request))).await
 }
 
 async fn answer<T: Send + 'static>(

@@ -6,6 +6,9 @@ use inforce_protocol::node::{Collector, InForce};
 use inforce_protocol::{History, NodeName, Origin, Position, Rosters, Vouch};
 use tokio::sync::{oneshot, watch};
 
+use super::waits::Waits;
+use crate::clock;
+
 /// Those who gave up are looked for only once this many positions are waited for.
 const SWEEP_AT: usize = 1 << 17;
 
@@ -18,10 +21,14 @@ pub(super) struct Tally {
     in_force: InForce,
     waiting: BTreeMap<Position, Vec<oneshot::Sender<InForce>>>,
     watchers: watch::Sender<Position>,
+    pub(super) waits: Waits,
 }
 
 impl Tally {
     pub(super) fn advance(&mut self, history: History, rosters: &Rosters) {
+        if history.position() > self.history.position() {
+            self.waits.begin(clock::now(), self.history.position().next());
+        }
         self.history = history;
         if self.rosters != *rosters {
             self.rosters = rosters.clone();
@@ -68,6 +75,7 @@ impl Tally {
         if std::mem::replace(&mut self.in_force, in_force) == in_force {
             return;
         }
+        self.waits.end(clock::now(), in_force.position);
         self.watchers.send_replace(in_force.position);
         for (_, waiters) in self.waiting.extract_if(..=in_force.position, |_, _| true) {
             for waiter in waiters {

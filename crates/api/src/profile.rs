@@ -1,0 +1,94 @@
+//! The facts around a name as they were entered, and what suspending some subjects would do.
+
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{HeldGrant, MAX_CHANGES, Name, bounded};
+
+/// The most items that a [`Sample`] shows.
+pub const SAMPLE_SIZE: usize = 100;
+
+/// Part of a list that may be too long to send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Sample<T> {
+    /// The length of the whole list.
+    pub total: usize,
+    /// All of the list, or 100 of it.
+    pub some: Vec<T>,
+}
+
+impl<T> Default for Sample<T> {
+    fn default() -> Self {
+        Self { total: 0, some: Vec::new() }
+    }
+}
+
+/// `GET /v1/profile`: what has been said about this name?
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ProfileQuery {
+    /// What the name is.
+    #[param(inline)]
+    pub kind: ProfileKind,
+    /// The name. One that nothing mentions has an empty profile.
+    pub name: Name,
+}
+
+/// The things that have a profile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProfileKind {
+    /// A person, a service or a group.
+    Subject,
+    /// A thing acted on.
+    Resource,
+}
+
+/// The facts around one subject or resource, with no group, role or parent spelled out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Profile {
+    /// The position that this is as of.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// The subject itself, or else the nearest group of it, that is suspended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub suspended: Option<Name>,
+    /// Its own groups, or parents.
+    pub above: Sample<Name>,
+    /// Its own members, or children.
+    pub below: Sample<Name>,
+    /// The grants that name it, and then those that name anything above it, however far.
+    pub grants: Sample<HeldGrant>,
+}
+
+/// `POST /v1/impact`: what would suspending these subjects do? It changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImpactRequest {
+    /// People, services or groups.
+    #[serde(deserialize_with = "bounded::list::<MAX_CHANGES, _, _>")]
+    #[schema(max_items = 250_000)]
+    pub subjects: Vec<Name>,
+}
+
+/// Who and what a suspension would reach.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Impact {
+    /// The position that this is as of.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// Those who would be locked out, however deeply nested, and have no members of their own.
+    pub people: Sample<Name>,
+    /// How many of those are locked out already.
+    pub already_suspended: usize,
+    /// The groups that would be locked out.
+    pub groups: Sample<Name>,
+    /// How many grants they all hold, themselves or through any group.
+    pub grants: usize,
+    /// What those grants are on.
+    pub resources: Sample<Name>,
+    /// The subjects asked about that nothing mentions, as a misspelled one would be.
+    pub unknown: Sample<Name>,
+}

@@ -1,0 +1,71 @@
+//! The facts around a name, and what suspending some subjects would reach.
+
+use foldhash::HashSet;
+use inforce_api::{
+    Impact, ImpactRequest, Name, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample,
+};
+use inforce_index::{Edge, Id, Relation, Space};
+
+use super::{TooComplex, upward};
+use crate::Pin;
+
+impl Pin {
+    /// The facts around one subject or resource.
+    pub fn profile(&self, query: &ProfileQuery) -> Result<Profile, TooComplex> {
+        let (space, downward, granted) = match query.kind {
+            ProfileKind::Subject => (Space::Subject, Relation::Members, Relation::Grants),
+            ProfileKind::Resource => (Space::Resource, Relation::Children, Relation::Holders),
+        };
+        let Some(id) = self.view().id(space, &query.name) else {
+            return Ok(Profile { position: self.position, ..Profile::default() });
+        };
+        let suspended = if space == Space::Subject { self.suspension(id)? } else { None };
+        let neighbours = |relation| self.edges(relation, id).map(|edge| edge.to).collect();
+        let grants = self.above(space, id)?.into_iter().flat_map(|id| self.edges(granted, id));
+        Ok(Profile {
+            position: self.position,
+            suspended: suspended.map(|id| self.name(space, id)),
+            above: self.sample_names(space, neighbours(upward(space))),
+            below: self.sample_names(space, neighbours(downward)),
+            grants: sample(grants, |edge| self.held(as_grant(edge))),
+        })
+    }
+
+    /// Who would be locked out if some subjects were suspended, and out of what.
+    pub fn impact(&self, ImpactRequest { subjects }: &ImpactRequest) -> Impact {
+        let id = |name: &Name| self.view().id(Space::Subject, name);
+        let locked_out = self.closure(Relation::Members, subjects.iter().filter_map(id).collect());
+        let has_members = |id: &Id| self.edges(Relation::Members, *id).next().is_some();
+        let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(has_members);
+        let is_suspended = |id: &&Id| matches!(self.suspension(**id), Ok(Some(_)));
+
+        let holders = self.closure(Relation::Groups, locked_out);
+        let grants = || holders.iter().flat_map(|&id| self.edges(Relation::Grants, id));
+        let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
+        Impact {
+            position: self.position,
+            already_suspended: people.iter().filter(is_suspended).count(),
+            people: self.sample_names(Space::Subject, people),
+            groups: self.sample_names(Space::Subject, groups),
+            grants: grants().count(),
+            resources: self.sample_names(Space::Resource, Vec::from_iter(resources)),
+            unknown: sample(subjects.iter().filter(|name| id(name).is_none()), Name::clone),
+        }
+    }
+
+    fn sample_names(&self, space: Space, ids: Vec<Id>) -> Sample<Name> {
+        let total = ids.len();
+        let first = self.first_names(space, ids, SAMPLE_SIZE, |_, _| true);
+        Sample { total, some: first.into_iter().map(|id| self.name(space, id)).collect() }
+    }
+}
+
+fn sample<T, U>(mut all: impl Iterator<Item = T>, show: impl FnMut(T) -> U) -> Sample<U> {
+    let some: Vec<_> = all.by_ref().take(SAMPLE_SIZE).map(show).collect();
+    Sample { total: some.len() + all.count(), some }
+}
+
+/// The grant that an edge stands for, whichever end it was found from.
+fn as_grant(edge: Edge) -> Edge {
+    if edge.relation.is_forward() { edge } else { Edge::grant(edge.to, edge.action, edge.from) }
+}

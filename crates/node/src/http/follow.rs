@@ -1,0 +1,98 @@
+//! `POST /v1/changes/follow`: the same write, with news of it while it is on its way.
+//!
+//! The write runs as a task of its own and is only looked at, so a slow reader holds up nothing.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use futures_util::stream;
+use inforce_api::{Problem, ProblemKind, Stage, WriteReply, WriteRequest};
+use inforce_http::Failures;
+use inforce_protocol::Position;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use super::admission::Caller;
+use super::{Api, Shared};
+
+/// Each look reads every cache's record under the lock that leases need.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// This many take that lock about three times as often as the survey of the fleet does.
+pub(super) const AT_ONCE: usize = 16;
+
+/// Make changes, and follow them from committed to in force
+///
+/// It takes what `/v1/changes` takes, and shares its ids. Only a last line of `in_force` means
+/// success: if the stream ends without that or `failed`, the outcome is unknown.
+#[utoipa::path(
+    post,
+    path = "/v1/changes/follow",
+    request_body = WriteRequest,
+    responses(
+        (
+            status = OK,
+            description = "A line at least every 50 ms, until the outcome.",
+            content_type = "application/x-ndjson",
+            body = Stage
+        ),
+        Failures
+    )
+)]
+pub(super) async fn follow(
+    State(api): Shared,
+    caller: Caller,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    let arrived = Instant::now();
+    let (proposal, memory) = api.receive(caller, body).await?;
+    let busy = |_| Problem::new(ProblemKind::Overloaded, "too many writes are being followed");
+    let _place = api.followers.clone().try_acquire_owned().map_err(busy)?;
+    let (committed, writer) = (watch::Sender::new(None), api.clone());
+    let position = committed.subscribe();
+    let write = tokio::spawn(async move {
+        let _memory = memory;
+        writer.commit_noting(proposal, arrived, |at| _ = committed.send_replace(Some(at))).await
+    });
+    let follower = Follower { api, write, position, _place };
+    let lines = stream::unfold(Some(follower), async |follower: Option<Follower>| {
+        let (stage, follower) = follower?.next().await;
+        let mut line = serde_json::to_vec(&stage).expect("a stage holds only what JSON can say");
+        line.push(b'\n');
+        Some((Ok::<_, Infallible>(line), follower))
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+}
+
+struct Follower {
+    api: Arc<Api>,
+    write: JoinHandle<Result<WriteReply, Problem>>,
+    position: watch::Receiver<Option<Position>>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Follower {
+    /// The next stage, and the follower again unless that was the last.
+    async fn next(mut self) -> (Stage, Option<Self>) {
+        tokio::select! {
+            biased;
+            ended = &mut self.write => return (outcome(ended), None),
+            Ok(()) = self.position.changed() => {}
+            () = sleep(LOOK_EVERY) => {}
+        }
+        let position = *self.position.borrow();
+        let spread = position.map(|position| self.api.node.spread(position));
+        (spread.map_or(Stage::Committing, Stage::Committed), Some(self))
+    }
+}
+
+fn outcome(ended: Result<Result<WriteReply, Problem>, tokio::task::JoinError>) -> Stage {
+    let ended = ended.unwrap_or_else(|error| Err(Problem::unknown(ProblemKind::Internal, error)));
+    ended.map_or_else(Stage::Failed, Stage::InForce)
+}
