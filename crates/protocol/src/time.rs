@@ -52,6 +52,9 @@ impl LeaseLength {
     /// The length that a cache asks for unless told otherwise.
     pub const DEFAULT: Self = Self(Duration::from_millis(500));
 
+    /// The longest that a cache may ask for.
+    pub const MAX: Self = Self(MAX_LEASE);
+
     /// The whole length, which the granting node waits out.
     pub const fn get(self) -> Duration {
         self.0

@@ -123,7 +123,9 @@ async fn serve(args: Args) -> Result<()> {
     let listener = Listener::bind(&http, https.files())?;
     let node = Node::start(Config { credentials, data, listen, peers, routes, snapshot_every })?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
-    tokio::spawn(listener.serve(http::router(node.clone(), access)));
+    tokio::spawn(
+        listener.serve(http::router(node.clone(), access).merge(inforce_console::router())),
+    );
     tokio::select! {
         () = stop => {}
         error = node.stopped() => return Err(error.into()),

@@ -1,8 +1,11 @@
 //! `inforce up`: a whole cluster on this machine, to try things on.
 
+mod demo;
+mod hospital;
+
 use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
@@ -20,6 +23,9 @@ use crate::runtime::{interrupted, lease_length};
 const SHAPE_FILE: &str = "up.json";
 const SERVERS_SHOWN: usize = 8;
 
+/// Stands for the demo hospital among the digests of imported files.
+const HOSPITAL: &str = "the demo hospital";
+
 /// Start a whole cluster on this machine, or resume one
 ///
 /// Each node and each server is a process of its own, on free ports. Once all are ready, `up`
@@ -28,6 +34,7 @@ const SERVERS_SHOWN: usize = 8;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce up
+  inforce up --demo
   inforce up --dir ward --nodes 5 --servers 20 --lease 2s --import grants.csv")]
 pub(crate) struct Args {
     /// The folder for data, certificates and logs.
@@ -45,6 +52,9 @@ pub(crate) struct Args {
     /// A grants file to start with. Resuming does not import the same file again.
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
+    /// Start with a small made-up hospital, and keep it at work [default: 12 servers, 2s leases]
+    #[arg(long)]
+    demo: bool,
 }
 
 /// What `up` was last asked for in a folder.
@@ -66,8 +76,10 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     };
     let cluster = fleet.write_cluster_file()?;
     let file = fleet.dir().join(ClusterFile::NAME);
-    output.show(&json!({"cluster": file}), welcome(&cluster, &args.dir))?;
+    let console = inforce_console::sign_in_link(&fleet.nodes()[0].url, &cluster.token);
+    output.show(&json!({"cluster": file}), welcome(&cluster, &args, &console))?;
     tokio::select! {
+        Err(error) = demo::run(&fleet), if args.demo => return Err(error),
         result = mourn(&fleet) => result?,
         () = interrupted => {}
     }
@@ -91,6 +103,10 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
             shape.imported.push(digest);
         }
     }
+    if args.demo && !shape.imported.iter().any(|it| it == HOSPITAL) {
+        demo::fill(&fleet).await?;
+        shape.imported.push(HOSPITAL.to_owned());
+    }
     fs::write(args.dir.join(SHAPE_FILE), serde_json::to_vec_pretty(&shape)?)?;
     fleet.add_servers(shape.servers.into()).await?;
     Ok(fleet)
@@ -101,6 +117,10 @@ impl Shape {
         let path = args.dir.join(SHAPE_FILE);
         let before = match fs::read(&path) {
             Ok(text) => serde_json::from_slice(&text).context(path.display().to_string())?,
+            // The longest lease gives a visitor time to see a write wait for it.
+            Err(_) if args.demo => {
+                Self { nodes: 3, servers: 12, lease: LeaseLength::MAX, imported: vec![] }
+            }
             Err(_) => Self { nodes: 3, servers: 4, lease: LeaseLength::DEFAULT, imported: vec![] },
         };
         Ok(Self {
@@ -130,7 +150,7 @@ async fn mourn(fleet: &Fleet) -> Result<()> {
     }
 }
 
-fn welcome(cluster: &ClusterFile, dir: &Path) -> String {
+fn welcome(cluster: &ClusterFile, args: &Args, console: &str) -> String {
     let members =
         cluster.nodes.iter().chain(cluster.servers.iter().take(SERVERS_SHOWN)).map(|member| {
             let pid = member.pid.unwrap_or_default().to_string();
@@ -143,13 +163,17 @@ fn welcome(cluster: &ClusterFile, dir: &Path) -> String {
             ]
         });
     let (nodes, servers) = (count(cluster.nodes.len(), "node"), cluster.servers.len());
-    let dir = quote(&dir.display().to_string());
+    let dir = quote(&args.dir.display().to_string());
+    let (tour, again) = match args.demo {
+        true => (format!("\n{}\n", demo::introduction()), " --demo"),
+        false => (tour(cluster, &dir).unwrap_or_default(), ""),
+    };
     format!(
-        "{nodes} and {} are up. {dir}/cluster.json lists them all.\n\n{}\n{}\n\
-         Ctrl-C stops them, and `inforce up --dir {dir}` resumes them.",
+        "{nodes} and {} are up. {dir}/cluster.json lists them all.\n\n{}\n{tour}\n\
+         This link opens the console as root, so keep it to yourself:\n{console}\n\n\
+         Ctrl-C stops them, and `inforce up --dir {dir}{again}` resumes them.",
         count(servers, "server"),
         table(["MEMBER", "PID", "URL", "CACHE"], members),
-        tour(cluster, &dir).unwrap_or_default(),
     )
 }
 

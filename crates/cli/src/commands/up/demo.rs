@@ -1,0 +1,83 @@
+//! `up --demo`: keeps the hospital at work, so that the console has something to show.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use inforce_api::Grant;
+use inforce_fleet::Fleet;
+use inforce_worker::Cache;
+use tokio::time::sleep;
+
+use super::hospital::{self, FIRM};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+const HANDOVER_EVERY: Duration = Duration::from_secs(2);
+
+/// Longer than any lease, so that the server is first waited for and then fenced out.
+const FROZEN_FOR: Duration = Duration::from_secs(5);
+const WELL_FOR: Duration = Duration::from_secs(15);
+
+pub(super) async fn fill(fleet: &Fleet) -> Result<()> {
+    for request in hospital::founding()? {
+        fleet.client().write(&request).await?;
+    }
+    Ok(())
+}
+
+pub(super) fn introduction() -> String {
+    format!(
+        "The demo hospital is at work: shifts change, a worker checks on every server, and the last \
+         server\nfreezes now and then. Offboard {FIRM} in the console, and watch the answers here."
+    )
+}
+
+/// Runs until it is dropped.
+pub(super) async fn run(fleet: &Fleet) -> Result<Infallible> {
+    tokio::select! {
+        ended = change_shifts(fleet) => ended,
+        ended = keep_checking(fleet) => ended,
+        never = freeze_now_and_then(fleet) => Ok(never),
+    }
+}
+
+async fn change_shifts(fleet: &Fleet) -> Result<Infallible> {
+    let (client, mut shift) = (fleet.client(), 0);
+    loop {
+        // A visitor may have stopped the nodes, to see what happens.
+        shift += usize::from(client.write(&hospital::handover(shift)?).await.is_ok());
+        sleep(HANDOVER_EVERY).await;
+    }
+}
+
+/// Asks every server the same thing, and says so whenever the answers change.
+async fn keep_checking(fleet: &Fleet) -> Result<Infallible> {
+    let Grant { subject, action, resource } = hospital::contractor_at_work()?;
+    let caches: Vec<_> = fleet.servers().iter().map(|server| Cache::open(&server.cache)).collect();
+    let mut before = None;
+    loop {
+        let answer = |cache: &Cache| Some(cache.check(&subject, &action, &resource).ok()?.allowed);
+        let answers: Vec<_> = caches.iter().map(answer).collect();
+        let count = |wanted| answers.iter().filter(|&&answer| answer == wanted).count();
+        let tally @ [allow, deny, refuse] = [Some(true), Some(false), None].map(count);
+        if before.replace(tally) != Some(tally) {
+            // Nobody may be listening any more, which is no reason to take the cluster down.
+            let _ = writeln!(
+                io::stderr(),
+                "may {subject} {action} {resource}? {allow} allow, {deny} deny, {refuse} refuse"
+            );
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+async fn freeze_now_and_then(fleet: &Fleet) -> Infallible {
+    let Some(server) = fleet.servers().pop() else { return std::future::pending().await };
+    loop {
+        sleep(WELL_FOR).await;
+        server.freeze();
+        sleep(FROZEN_FOR).await;
+        server.thaw();
+    }
+}

@@ -1,0 +1,44 @@
+// The audit trail, its filters and its export.
+
+import { readFileSync } from "node:fs";
+import { grant } from "./cluster.js";
+import { enter, expect, expectAccessible, press, test, visit } from "./harness.js";
+
+test("the trail is filtered, and exported whole with its formulas disarmed", async ({
+  page,
+  cluster,
+}) => {
+  await cluster.appoint("auditor", { read: true, change_under: ["ward/9"] });
+  await cluster.write(
+    [1, 2, 3, 4, 5].map((bed) => grant("tess", "read", `cot/${bed}`)),
+    '=SUM(1,"2")',
+  );
+  await cluster.write([grant("somebody else", "read", "cot/1")]);
+  await cluster.write([{ op: "revoke_all", subject: "tess" }], "Left");
+  await visit(page, "audit");
+  await expect(page.getByText("Appoint auditor to read, change under ward/9")).toBeVisible();
+  await expectAccessible(page);
+
+  await enter(page, { "Person or group": "tess" });
+  await press(page, "Filter");
+  const rows = [
+    /Revoke everything from tess.*Left/,
+    /Grant read on cot\/1 to tess.*2 other changes/,
+  ];
+  await expect(page.locator("tbody tr")).toHaveText(rows);
+
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Export CSV")]);
+  const [header, ...records] = readFileSync(await download.path(), "utf8")
+    .trimEnd()
+    .split("\r\n");
+  expect(header).toBe("position,time,in_force_by,actor,id,reason,outcome,what,hash");
+  expect(records[0]).toContain(
+    `,"'=SUM(1,""2"")",applied,"Grant ""read"" on ""cot/1"" to ""tess""",`,
+  );
+  expect(records.filter((record) => record.includes("Removed grant"))).toHaveLength(5);
+  expect(records).toHaveLength(11);
+
+  await enter(page, { Until: "2001-01-01T00:00" });
+  await press(page, "Filter");
+  await expect(page.getByText("No entry matches.")).toBeVisible();
+});

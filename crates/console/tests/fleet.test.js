@@ -1,0 +1,57 @@
+// The live view of nodes and servers.
+
+import { whileFrozen } from "./cluster.js";
+import { expect, expectAccessible, section, test } from "./harness.js";
+
+const wall = (page) => section(page, "Servers").getByRole("img");
+
+test("a frozen server is shown refusing, and its wait is charted", async ({ page, cluster }) => {
+  await expect(wall(page)).toHaveAccessibleName("3 current, 0 refusing, 0 lagging");
+  await expect(section(page, "Nodes").getByText("Leader")).toHaveCount(1);
+  await whileFrozen(cluster.servers[1], async () => {
+    // Through another node than the console's.
+    await cluster.write([]);
+    await expect(page.getByRole("row", { name: "server-2 Refusing" })).toBeVisible();
+    await expect(section(page, "Recent waits").getByRole("img")).toHaveAccessibleName(
+      /up to \d\.\d s/,
+    );
+    await expectAccessible(page);
+  });
+  await expect(page.getByText("Every server is current.")).toBeVisible();
+});
+
+test("it says when what it shows is out of date", async ({ page }) => {
+  await expect(page.getByRole("status")).toHaveText("Live");
+  await page.context().setOffline(true);
+  await expect(page.getByRole("status")).toHaveText("Out of date");
+  await page.context().setOffline(false);
+  await expect(page.getByRole("status")).toHaveText("Live");
+});
+
+test("watching adds nothing to the log", async ({ page, cluster }) => {
+  const { position } = await cluster.write([]);
+  for (let polls = 0; polls < 2; polls++) await page.waitForResponse("**/v1/status");
+  expect((await cluster.write([])).position).toBe(position + 1);
+});
+
+// Only the list of caches is made up: a test machine cannot spare 1,200 processes.
+test("of 1,200 servers, a poll touches only the one that changed", async ({ page, cluster }) => {
+  const status = await cluster.api("status");
+  const copy = (_, index) => ({ ...status.caches[0], name: `server-${index + 1}` });
+  const caches = Array.from({ length: 1_200 }, copy);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, caches } }));
+  await expect(wall(page)).toHaveAccessibleName("1200 current, 0 refusing, 0 lagging");
+  const touched = await wall(page).evaluateHandle((element) => {
+    const touched = new Set();
+    const note = (changes) => changes.map(({ target }) => touched.add(target.title));
+    new MutationObserver(note).observe(element, {
+      subtree: true,
+      childList: true,
+      attributeFilter: ["title"],
+    });
+    return touched;
+  });
+  caches[699].state = "lagging";
+  await expect(page.getByRole("row", { name: "server-700 Lagging" })).toBeVisible();
+  expect(await touched.evaluate((set) => [...set])).toEqual(["server-700: lagging"]);
+});

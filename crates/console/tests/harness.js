@@ -1,0 +1,66 @@
+// What every test is given: a healthy cluster, and a page that the link of `up` has signed in.
+// A test also fails if the page throws, breaks its security policy or calls anybody but its node.
+
+import AxeBuilder from "@axe-core/playwright";
+import { test as base, expect } from "@playwright/test";
+import { Cluster } from "./cluster.js";
+
+export { expect };
+
+export const test = base.extend({
+  flags: ["--servers 3 --lease 2s", { scope: "worker", option: true }],
+
+  cluster: [
+    async ({ flags }, use) => {
+      const cluster = new Cluster();
+      await cluster.start(flags.split(" "));
+      await use(cluster);
+      await cluster.stop();
+    },
+    { scope: "worker", timeout: 180_000 },
+  ],
+
+  page: async ({ page, cluster }, use) => {
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.stack));
+    page.on("console", (line) => /Security Policy/.test(line.text()) && faults.push(line.text()));
+    page.on("request", (it) => it.url().includes(cluster.nodes[0].url) || faults.push(it.url()));
+    await expect.poll(() => cluster.isWell()).toBe(true);
+    await page.goto(cluster.link);
+    await expect(page.getByRole("navigation")).toBeVisible();
+    await use(page);
+    expect(faults).toEqual([]);
+  },
+});
+
+export async function visit(page, name, query = {}) {
+  await page.goto(new URL(`#/${name}?${new URLSearchParams(query)}`, page.url()).href);
+}
+
+export const press = (scope, name) => scope.getByRole("button", { name, exact: true }).click();
+
+/** Fills in fields by their labels. */
+export async function enter(scope, values) {
+  for (const [label, value] of Object.entries(values)) {
+    await scope.getByLabel(label, { exact: true }).fill(value);
+  }
+}
+
+export const section = (page, name) =>
+  page.locator("section", { has: page.getByRole("heading", { name, exact: true }) });
+
+export const headline = (page) => page.getByRole("dialog").getByRole("status");
+
+export const DONE = "Done: in force everywhere";
+
+/** No finding at all, serious or not, in light or in dark. */
+export async function expectAccessible(page) {
+  await expect(page.getByText("Loading…")).toHaveCount(0);
+  for (const colorScheme of ["dark", "light"]) {
+    await page.emulateMedia({ colorScheme });
+    const { violations } = await new AxeBuilder({ page }).setLegacyMode().analyze();
+    expect(
+      violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`)),
+    ).toEqual([]);
+  }
+}

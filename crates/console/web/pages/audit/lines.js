@@ -1,0 +1,57 @@
+// An entry of the trail as sentences. Each is an array of words and of names, which a `style`
+// turns into links for the page, or quoted text for a file.
+
+import { joined } from "../../ui/dom.js";
+
+/** What the administrator asked for. */
+export function asked({ changes, administration }, style) {
+  return administration
+    ? [administered(administration, style)]
+    : changes.map((it) => changed(it, style));
+}
+
+/** What really came and went, where that is not just what was asked for. */
+export function effects(entry, style) {
+  const line = ({ added, fact, names }) => {
+    const shown = names.map((name, index) => style[NAMES_OF[fact][index]](name));
+    return [`${added ? "Added" : "Removed"} ${fact}: `, joined(shown, " ")];
+  };
+  return (entry.effects ?? []).map(line);
+}
+
+const NAMES_OF = {
+  grant: ["subject", "action", "resource"],
+  membership: ["subject", "subject"],
+  suspension: ["subject"],
+  role: ["action", "action"],
+  parent: ["resource", "resource"],
+};
+
+function changed(it, { subject, action, resource, time }) {
+  const access = () => [action(it.action), " on ", resource(it.resource)];
+  const until = it.expires_at ? [" until ", time(it.expires_at)] : [];
+  const sentences = {
+    grant: () => ["Grant ", access(), " to ", subject(it.subject), until],
+    revoke: () => ["Revoke ", access(), " from ", subject(it.subject)],
+    revoke_all: () => ["Revoke everything from ", subject(it.subject)],
+    suspend: () => ["Suspend ", subject(it.subject)],
+    resume: () => ["Resume ", subject(it.subject)],
+    join: () => ["Add ", subject(it.subject), " to ", subject(it.group)],
+    leave: () => ["Remove ", subject(it.subject), " from ", subject(it.group)],
+    define_role: () => ["Define ", action(it.role), " as ", joined(it.actions.map(action), " ")],
+    set_parent: () => ["Put ", resource(it.resource), " under ", resource(it.parent)],
+    unset_parent: () => ["Take ", resource(it.resource), " out of ", resource(it.parent)],
+  };
+  return sentences[it.op]();
+}
+
+function administered({ rights, issue_token: issued, trim }, { text, resource, time }) {
+  if (trim) return ["Trim the trail before ", time(trim.before)];
+  if (issued) return ["Issue a token to ", text(issued.name), " until ", time(issued.expires_at)];
+  const { appoint, dismiss, revoke_token: revoked } = rights;
+  if (dismiss) return ["Dismiss ", text(dismiss.name)];
+  if (revoked) return [`Revoke token ${revoked.id} of `, text(revoked.name)];
+  const whole = ["read", "change", "operate"].filter((right) => appoint.rights[right]);
+  const scoped = appoint.rights.change_under.map((scope) => ["change under ", resource(scope)]);
+  return ["Appoint ", text(appoint.name), " to ", joined([...whole, ...scoped], ", ")];
+}

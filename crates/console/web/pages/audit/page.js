@@ -1,0 +1,77 @@
+// The audit trail, newest first, with filters that live in the address.
+
+import { get } from "../../api.js";
+import { go } from "../../route.js";
+import { fill, h } from "../../ui/dom.js";
+import { button, field, form, nameField } from "../../ui/form.js";
+import { count, instant, number, time } from "../../ui/format.js";
+import { badge, heading } from "../../ui/layout.js";
+import { loading } from "../../ui/loading.js";
+import { action, name, resourceLink, subjectLink } from "../../ui/name.js";
+import { pagedTable } from "../../ui/table.js";
+import { exportTrail } from "./csv.js";
+import { asked, effects } from "./lines.js";
+
+const ROWS = 50;
+const CHANGES_EACH = 3;
+
+const OUTCOMES = {
+  applied: ["good", "Applied"],
+  forbidden: ["bad", "Forbidden"],
+  rejected: ["warn", "Rejected"],
+};
+
+const STYLE = { subject: subjectLink, resource: resourceLink, action, text: name, time };
+
+const COLUMNS = {
+  When: (entry) => [time(entry.time), h("small", `Position ${number(entry.position)}`)],
+  Administrator: (entry) => name(entry.actor),
+  Change: whatChanged,
+  Reason: (entry) => entry.reason && name(entry.reason),
+  Outcome: (entry) => badge(...OUTCOMES[entry.outcome]),
+};
+
+export function audit({ subject, resource, actor, since, until }) {
+  const filter = { subject, resource, actor, since: instant(since), until: instant(until) };
+  const fields = [
+    nameField("Person or group", "subject", { name: "subject", value: subject }),
+    nameField("Resource", "resource", { name: "resource", value: resource }),
+    field("Administrator", { name: "actor", value: actor }),
+    field("From", { name: "since", type: "datetime-local", value: since }),
+    field("Until", { name: "until", type: "datetime-local", value: until }),
+    button("Filter", null, { kind: "primary" }),
+  ];
+  const exported = h("div", { role: "status" });
+  const save = async () =>
+    h("p.muted", `Exported ${count(await exportTrail(filter), "entry", "entries")}.`);
+  const saveButton = button("Export CSV", () => fill(exported, loading(save)), {
+    symbol: "download",
+  });
+  return [
+    heading("Audit trail", "Who changed what, when and why.", exported, saveButton),
+    form("card.row", (values) => go("audit", values), fields),
+    h(
+      "div.card.trail",
+      pagedTable(COLUMNS, (after) => search(filter, after), "No entry matches."),
+    ),
+  ];
+}
+
+/** A node answers within a bounded time, so a page can be empty and not be the last. */
+async function search(filter, after) {
+  const query = { ...filter, after, limit: ROWS, changes_each: CHANGES_EACH };
+  const { entries, next } = await get("audit", query);
+  return entries.length === 0 && next ? search(filter, next) : { rows: entries, next };
+}
+
+function whatChanged(entry) {
+  const lines = asked(entry, STYLE);
+  const more = entry.change_count - entry.changes.length;
+  // An expiry asks for nothing: its effects are all that there is to tell.
+  const shown = lines.length > 0 ? lines : effects(entry, STYLE);
+  const list = h(
+    "ul",
+    shown.map((line) => h("li", line)),
+  );
+  return [list, more > 0 && h("small", `and ${count(more, "other change")}`)];
+}

@@ -1,0 +1,64 @@
+// A name's grants as they were made, and every check that they allow.
+
+import { get } from "../../api.js";
+import { link } from "../../route.js";
+import { mayGrant } from "../../session.js";
+import { h } from "../../ui/dom.js";
+import { button } from "../../ui/form.js";
+import { number, time } from "../../ui/format.js";
+import { empty } from "../../ui/layout.js";
+import { action, resourceLink, subjectLink } from "../../ui/name.js";
+import { pagedTable, table } from "../../ui/table.js";
+import { revoke } from "./changes.js";
+
+const ROWS = 25;
+
+export function grants(kind, own, { some, total }) {
+  if (total === 0) return empty("No grants.");
+  const columns = {
+    "Held by": (grant) => subjectLink(grant.subject),
+    "Action or role": (grant) => action(grant.action),
+    On: (grant) => resourceLink(grant.resource),
+    Expires: (grant) => (grant.expires_at ? time(grant.expires_at) : muted("Never")),
+    Change: (grant) => revokeButton(kind, own, grant),
+  };
+  const rest = `${number(some.length)} of ${number(total)} are shown. The list below is complete.`;
+  return [table(columns, some), total > some.length && empty(rest)];
+}
+
+export function access(kind, own) {
+  const isSubject = kind === "subject";
+  const columns = {
+    [isSubject ? "Resource" : "Who"]: (row) =>
+      isSubject ? resourceLink(row.resource) : subjectLink(row.subject),
+    May: (row) => action(row.action),
+    Because: ({ grant }) => [
+      subjectLink(grant.subject),
+      " holds ",
+      action(grant.action),
+      " on ",
+      resourceLink(grant.resource),
+    ],
+    Details: ({ grant, ...check }) => h("a", { href: link("check", check) }, "Explain"),
+    Change: ({ grant }) => revokeButton(kind, own, grant),
+  };
+  const fetchPage = async (after) => {
+    const page = await get(isSubject ? "permissions" : "holders", {
+      [kind]: own,
+      after,
+      limit: ROWS,
+    });
+    return { rows: page.access, next: page.next };
+  };
+  return pagedTable(columns, fetchPage, "No check is allowed.");
+}
+
+/** An inherited grant serves others too, so it is revoked only on the page that it names. */
+function revokeButton(kind, own, grant) {
+  if (grant[kind] !== own) return muted("Inherited");
+  if (!mayGrant()) return muted("Direct");
+  const label = `Revoke ${grant.action} on ${grant.resource} from ${grant.subject}`;
+  return button("Revoke", () => revoke(grant), { kind: "link", "aria-label": label });
+}
+
+const muted = (words) => h("span.muted", words);

@@ -1,0 +1,66 @@
+// The frame around every page, and which page each address shows.
+
+import { audit } from "./pages/audit/page.js";
+import { check } from "./pages/check.js";
+import { directory } from "./pages/directory.js";
+import { fleet } from "./pages/fleet/page.js";
+import { offboard } from "./pages/offboard/page.js";
+import { resource, subject } from "./pages/profile/page.js";
+import { current, link } from "./route.js";
+import { me, signOut } from "./session.js";
+import { h } from "./ui/dom.js";
+import { button } from "./ui/form.js";
+import { icon } from "./ui/icon.js";
+import { brand } from "./ui/layout.js";
+import { name } from "./ui/name.js";
+import { toggleTheme } from "./ui/theme.js";
+
+/** Each page takes its query, and a signal that fires when it is left. */
+const PAGES = new Map(
+  Object.entries({ fleet, directory, subject, resource, check, offboard, audit }),
+);
+
+/** An entry leads to the first of its pages. */
+const MENU = [
+  { label: "Fleet", symbol: "fleet", pages: ["fleet"] },
+  { label: "People and resources", symbol: "search", pages: ["directory", "subject", "resource"] },
+  { label: "Try a check", symbol: "shield", pages: ["check"] },
+  { label: "Offboard a firm", symbol: "leave", pages: ["offboard"] },
+  { label: "Audit trail", symbol: "trail", pages: ["audit"] },
+];
+
+export function shell() {
+  const [menu, main] = [h("nav", { "aria-label": "Pages" }), h("main")];
+  let visit = show(menu, main);
+  addEventListener("hashchange", () => {
+    visit.abort();
+    visit = show(menu, main);
+    (main.querySelector("[autofocus]") ?? main.querySelector("h1")).focus();
+  });
+  const skip = h("button.skip", { onclick: () => main.querySelector("h1").focus() }, "Skip menu");
+  return [h("header.sidebar", skip, brand(), menu, account()), main];
+}
+
+function show(menu, main) {
+  const { page: asked, query } = current();
+  const page = PAGES.has(asked) ? asked : "fleet";
+  const visit = new AbortController();
+  const entry = ({ label, symbol, pages }) => {
+    const here = pages.includes(page) && "page";
+    return h("a", { href: link(pages[0]), "aria-current": here }, icon(symbol), label);
+  };
+  menu.replaceChildren(...MENU.map(entry));
+  main.replaceChildren(...PAGES.get(page)(query, visit.signal));
+  // A person's name would be kept in the browser's history of titles.
+  document.title = `${MENU.find(({ pages }) => pages.includes(page)).label} · inforce`;
+  return visit;
+}
+
+function account() {
+  return h(
+    "div.account",
+    h("p", h("small", "Signed in as"), h("strong", name(me.name))),
+    button("Light or dark", toggleTheme, { kind: "quiet", symbol: "theme" }),
+    button("Sign out", signOut, { kind: "quiet", symbol: "exit" }),
+  );
+}

@@ -1,0 +1,86 @@
+// What is said at each stage of a write. The word "done" belongs to `in_force` alone.
+
+import { h, joined } from "./dom.js";
+import { count, duration, number } from "./format.js";
+import { icon } from "./icon.js";
+import { figures, notice } from "./layout.js";
+import { name } from "./name.js";
+
+const HEADLINES = {
+  committing: ["info", "Sending the change", "It is not in force yet."],
+  committed: ["info", "Committed, not yet in force", "Some servers may still answer as before."],
+  in_force: ["good", "Done: in force everywhere", "No server can answer from before this change."],
+  retrying: [
+    "warn",
+    "Outcome unknown",
+    "Trying again under the same id, so it cannot apply twice.",
+  ],
+  unknown: ["warn", "Outcome unknown", "It may have applied, or may yet. See the audit trail."],
+  failed: ["bad", "Not applied", "Nothing has changed."],
+};
+
+export const headline = ({ stage }) => notice(...HEADLINES[stage]);
+
+/** `lastWait` is the last news of this write that named a server to wait for, if there was any. */
+export function details(stage, write, lastWait) {
+  const id = h("p.muted.small", "Request ", h("code", write.request.id));
+  switch (stage.stage) {
+    case "committing":
+      return [steps(["busy", "Committing"], ["pending", "Servers confirm"], IN_FORCE_LATER), id];
+    case "committed":
+      return [steps(committed(stage), confirming(stage), IN_FORCE_LATER), id];
+    case "in_force":
+      return [receipt(stage, lastWait), id];
+    default:
+      return [stage.error && h("p", `${stage.error.title}: ${stage.error.message}`), id];
+  }
+}
+
+const IN_FORCE_LATER = ["pending", "In force"];
+
+function steps(...all) {
+  const step = ([symbol, title, ...more]) =>
+    h(`li.step-${symbol}`, icon(symbol), h("div", h("strong", title), more));
+  return h("ol.steps", all.map(step));
+}
+
+function committed({ position }) {
+  const where = `Safe on a majority of the nodes, at position ${number(position)}.`;
+  return ["good", "Committed", h("p.muted", where)];
+}
+
+function confirming({ confirmed, fenced, waiting, waiting_for: named }) {
+  const all = confirmed + fenced + waiting;
+  const tally = `${number(confirmed)} of ${count(all, "server")} confirmed`;
+  const delay = ({ name: server, lease_left_ms: left }) =>
+    h("li", h("span", "Waiting for ", name(server)), h("span", `${duration(left)} of lease left`));
+  return [
+    "busy",
+    "Servers confirming",
+    h("p.muted", tally, fenced > 0 && `, ${number(fenced)} fenced out`),
+    h("progress", { value: confirmed + fenced, max: all, "aria-label": "Servers settled" }),
+    h("ul.delays", named.map(delay)),
+    waiting > named.length && h("p.muted", `and ${number(waiting - named.length)} more`),
+  ];
+}
+
+function receipt({ position, caches, fenced, waited_ms: waited }, lastWait) {
+  const slowest = lastWait?.waiting_for.map((delay) => name(delay.name));
+  const fencing = h(
+    "p.muted",
+    slowest && ["The last to be waited for: ", joined(slowest, ", "), ". "],
+    "A server that is fenced out refuses every check until it has caught up.",
+  );
+  return [
+    steps(
+      committed({ position }),
+      ["good", "Servers confirmed", fenced > 0 && fencing],
+      ["good", "In force"],
+    ),
+    figures(
+      ["Servers confirmed", number(caches)],
+      ["Fenced out", number(fenced)],
+      ["Took", duration(waited)],
+    ),
+  ];
+}

@@ -1,0 +1,73 @@
+// Carries one write through to an outcome that is true.
+//
+// It has succeeded only once a node says `in_force`. It has failed only if a node turns down its
+// first attempt for good: after that, an earlier attempt may have applied, whatever a later one is
+// told. Everything else is unknown, and is sent again under the same id.
+
+import { Problem, stream, Unreachable } from "./api.js";
+import { me } from "./session.js";
+
+const RETRY_PAUSE_MS = 1_000;
+
+/** Nodes know an id for an hour. A retry after that would apply the changes a second time. */
+const RETRY_FOR_MS = 30 * 60_000;
+
+export function newWrite(title, reason, changes) {
+  const request = { id: crypto.randomUUID(), reason: reason || undefined, changes };
+  return { title, request, startedAt: Date.now(), attempts: 0 };
+}
+
+/** The write of this administrator's that was on its way when the page was last left. */
+export function interruptedWrite() {
+  return JSON.parse(sessionStorage.getItem(memoryKey()));
+}
+
+/**
+ * Yields the stages of the API, and `retrying` between attempts. The last is `in_force`, `failed`
+ * or `unknown`. `signal` stops the waiting, though not the write.
+ */
+export async function* carryOut(write, signal) {
+  let outcome;
+  while (!outcome) {
+    if (signal.aborted || Math.abs(Date.now() - write.startedAt) > RETRY_FOR_MS) {
+      outcome = { stage: "unknown" };
+    } else {
+      write.attempts += 1;
+      remember(write);
+      outcome = yield* attempt(write, signal);
+    }
+  }
+  sessionStorage.removeItem(memoryKey());
+  yield outcome;
+}
+
+/** Returns the outcome, or nothing if it takes another attempt. */
+async function* attempt(write, signal) {
+  const isFirst = write.attempts === 1;
+  try {
+    for await (const line of stream("changes/follow", write.request, signal)) {
+      if (line.stage === "failed") throw new Problem(line);
+      // A node has timed only the last attempt.
+      const waitedMs = isFirst ? line.waited_ms : Date.now() - write.startedAt;
+      if (line.stage === "in_force") return { ...line, waited_ms: waitedMs };
+      yield line;
+    }
+    throw new Unreachable();
+  } catch (error) {
+    if (error.outcome === "not_applied" && !error.retryable) {
+      return { stage: isFirst ? "failed" : "unknown", error };
+    }
+    yield { stage: "retrying", error };
+    await new Promise((resolve) => setTimeout(resolve, RETRY_PAUSE_MS));
+  }
+}
+
+function remember(write) {
+  try {
+    sessionStorage.setItem(memoryKey(), JSON.stringify(write));
+  } catch {
+    // A very long list does not fit. It is still sent, but a reload will not resume it.
+  }
+}
+
+const memoryKey = () => `write by ${me.name}`;
