@@ -13,7 +13,7 @@ export default {
   reporter: "list",
   use: {
     launchOptions: { executablePath: chromium },
-    viewport: { width: 1280, height: 800 },
+    viewport: { width: 1280, height: 860 },
     locale: "en-GB",
     timezoneId: "America/New_York",
   },

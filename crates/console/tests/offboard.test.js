@@ -40,7 +40,7 @@ test("with a server frozen, it names the server and is done only when that refus
   cluster,
 }) => {
   const firm = await prepare(page, cluster, "frozen");
-  await expect(page.getByRole("definition")).toHaveText(["2", "2", "2", "2", "and all under them"]);
+  await expect(page.locator(".figure")).toHaveText(["2", "2", "2", "2"]);
   await expect(page.getByRole("link", { name: "frozen/bo" })).toBeVisible();
   await expectAccessible(page);
   expect(firm.answers()).toEqual(["allow", "allow", "allow"]);

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use crate::shell::{NoToolchain, need, need_package, sh};
+use crate::shell::{NoToolchain, need, need_package, need_toolchain, sh};
 use crate::{sdks, tidy};
 
 #[derive(clap::Args)]
@@ -60,6 +60,7 @@ const STAGES: &[Stage] = &[
     Stage { name: "docs", quick: false, run: docs },
     Stage { name: "unit", quick: true, run: unit },
     Stage { name: "integration", quick: false, run: integration },
+    Stage { name: "console", quick: false, run: console },
     Stage { name: "python", quick: false, run: sdks::python },
     Stage { name: "node", quick: false, run: sdks::node },
     Stage { name: "go", quick: false, run: sdks::go },
@@ -116,6 +117,16 @@ fn unit() -> Result<()> {
 fn integration() -> Result<()> {
     need_package("openssl version", "openssl")?;
     sh("cargo test --workspace --test '*' --no-fail-fast")
+}
+
+fn console() -> Result<()> {
+    need_toolchain("npm --version && node --eval 'AbortSignal.any([])'", "nodejs npm")?;
+    need_toolchain("chromium --version", "chromium")?;
+    sh("cargo build --quiet
+        cd crates/console
+        npm ci --no-audit --no-fund
+        npm run --silent lint
+        npm test --silent")
 }
 
 /// Long enough for every kind of fault in the first run; the second has the other layout and size.

@@ -32,9 +32,9 @@ export function figures(...all) {
 export const empty = (words) => h("p.empty", words);
 
 /** The names of a sample, and how many more there are. */
-export function chips({ some, total }, show, ifEmpty, most = some.length) {
+export function chips({ some, total }, show, ifEmpty) {
   if (total === 0) return empty(ifEmpty);
-  const items = some.slice(0, most).map((item) => h("li", show(item)));
+  const items = some.map((item) => h("li", show(item)));
   const rest = total - items.length;
   return h("ul.chips", items, rest > 0 && h("li.more", `and ${number(rest)} more`));
 }

@@ -7,7 +7,7 @@ import { figures, notice } from "./layout.js";
 import { name } from "./name.js";
 
 const HEADLINES = {
-  committing: ["info", "Sending the change", "It is not in force yet."],
+  committing: ["info", "Sending the change", "Waiting for the nodes to commit it."],
   committed: ["info", "Committed, not yet in force", "Some servers may still answer as before."],
   in_force: ["good", "Done: in force everywhere", "No server can answer from before this change."],
   retrying: [

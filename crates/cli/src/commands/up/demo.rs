@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::hospital::{self, FIRM};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-const HANDOVER_EVERY: Duration = Duration::from_secs(2);
+const HANDOVER_EVERY: Duration = Duration::from_secs(1);
 
 /// Longer than any lease, so that the server is first waited for and then fenced out.
 const FROZEN_FOR: Duration = Duration::from_secs(5);

@@ -55,7 +55,8 @@ function troubled(servers, committed) {
   const columns = {
     Server: ({ name }) => name,
     State: ({ state }) => mark(state, STATES[state]),
-    Behind: ({ applied }) => count(Math.max(committed - applied, 0), "position"),
+    Behind: ({ applied }) =>
+      applied < committed ? count(committed - applied, "position") : "Caught up",
     Effect: ({ state, lease_left_ms: left }) =>
       state === "lagging"
         ? `Delays changes; ${duration(left)} of lease left`

@@ -5,8 +5,6 @@ import { count, number } from "../../ui/format.js";
 import { chips, figures, notice } from "../../ui/layout.js";
 import { name, resourceLink, subjectLink } from "../../ui/name.js";
 
-const SHOWN = 17;
-
 export function impactOf({
   people,
   already_suspended: already,
@@ -15,23 +13,20 @@ export function impactOf({
   resources,
   unknown,
 }) {
-  const part = (title, sample, show) =>
-    h("div", h("h3", title), chips(sample, show, "None.", SHOWN));
+  const part = (title, sample, show) => h("div", h("h3", title), chips(sample, show, "None."));
   return h(
     "div.impact",
     figures(
-      ["People locked out", number(people.total), already > 0 && `${number(already)} are already`],
-      ["Groups", number(groups.total)],
-      ["Grants out of their reach", number(grants)],
-      ["Resources", number(resources.total), "and all under them"],
+      ["People locked out", number(people.total), `${number(already)} suspended already`],
+      ["Groups", number(groups.total), "Nested ones included"],
+      ["Grants they can no longer use", number(grants), "Their own and their groups'"],
+      ["Resources", number(resources.total), "And everything under them"],
     ),
     unknown.total > 0 && strangers(unknown),
     part("People", people, subjectLink),
-    h(
-      "div.columns",
-      part("Groups", groups, subjectLink),
-      part("Resources", resources, resourceLink),
-    ),
+
+    part("Groups", groups, subjectLink),
+    part("Resources", resources, resourceLink),
   );
 }
 

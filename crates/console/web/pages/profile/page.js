@@ -16,8 +16,8 @@ const SUBJECT = {
   kind: "subject",
   about: "What this person or group holds, and why.",
   show: subjectLink,
-  above: ["Member of", "In no group."],
-  below: ["Members", "No members."],
+  above: "Member of",
+  below: "Members",
   grants: "Grants held",
   access: "Everything that this allows",
 };
@@ -26,8 +26,8 @@ const RESOURCE = {
   kind: "resource",
   about: "Who can reach this resource, and why.",
   show: resourceLink,
-  above: ["Part of", "Under nothing."],
-  below: ["Contains", "Nothing is under it."],
+  above: "Part of",
+  below: "Contains",
   grants: "Grants that reach it",
   access: "Everyone who can reach it",
 };
@@ -41,16 +41,13 @@ function page(words, own) {
   const content = loading(async () => {
     const profile = await get("profile", { kind, name: own });
     fill(suspension, kind === "subject" && maySuspend() && suspensionButton(own, profile));
-    const neighbours = (sample, [title, ifEmpty]) => card(title, chips(sample, show, ifEmpty));
+    const above = card(words.above, chips(profile.above, show, "Nothing."));
+    const below = profile.below.total > 0 && card(words.below, chips(profile.below, show));
     return [
       profile.suspended && suspended(own, profile.suspended),
-      h(
-        "div.columns",
-        neighbours(profile.above, words.above),
-        neighbours(profile.below, words.below),
-      ),
+      h("div.columns", above, below),
       card(words.grants, grants(kind, own, profile.grants)),
-      card(words.access, access(kind, own)),
+      card(words.access, access(kind, own, profile.grants)),
     ];
   });
   const actions = [

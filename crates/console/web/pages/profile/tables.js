@@ -26,7 +26,7 @@ export function grants(kind, own, { some, total }) {
   return [table(columns, some), total > some.length && empty(rest)];
 }
 
-export function access(kind, own) {
+export function access(kind, own, { some, total }) {
   const isSubject = kind === "subject";
   const columns = {
     [isSubject ? "Resource" : "Who"]: (row) =>
@@ -40,8 +40,9 @@ export function access(kind, own) {
       resourceLink(grant.resource),
     ],
     Details: ({ grant, ...check }) => h("a", { href: link("check", check) }, "Explain"),
-    Change: ({ grant }) => revokeButton(kind, own, grant),
   };
+  // Otherwise a grant that the first table had no room for could not be revoked.
+  if (total > some.length) columns.Change = ({ grant }) => revokeButton(kind, own, grant);
   const fetchPage = async (after) => {
     const page = await get(isSubject ? "permissions" : "holders", {
       [kind]: own,
