@@ -40,8 +40,6 @@ impl Bench {
             self.send(rows.iter().map(grant).collect())
         });
         report("import 250,000 in random order", batches.collect());
-            std::process::exit(0);
-        }
         self.singles("one grant or revocation", SINGLES, Self::row);
     }
 
