@@ -120,7 +120,8 @@ fn integration() -> Result<()> {
 }
 
 fn console() -> Result<()> {
-    need_toolchain("npm --version && node --eval 'AbortSignal.any([])'", "nodejs npm")?;
+    // Playwright needs Node 20, which is where `toSorted` arrived.
+    need_toolchain("npm --version && node --eval '[].toSorted()'", "nodejs npm")?;
     need_toolchain("chromium --version", "chromium")?;
     sh("cargo build --quiet
         cd crates/console
