@@ -109,6 +109,10 @@ impl Leases {
         self.grantor.lock().is_granting()
     }
 
+    pub(crate) fn leaseholders(&self) -> usize {
+        self.grantor.lock().leaseholders() as usize
+    }
+
     pub(crate) fn caches(&self) -> Vec<CacheView> {
         self.grantor.lock().caches(clock::now()).collect()
     }

@@ -29,7 +29,7 @@ use crate::lanes::Lanes;
 use crate::leases::{self, Leases};
 use crate::listen::listen;
 use crate::machine::{Machine, SharedRegister, SharedState, State};
-use crate::write::Admission;
+use crate::room::Room;
 
 /// A whole fleet dials at once when a node comes back.
 const BACKLOG: u32 = 4096;
@@ -85,7 +85,7 @@ pub struct Parts {
     pub(crate) leases: Arc<Leases>,
     pub(crate) feed: Arc<Feed>,
     pub(crate) snapshots: Snapshots,
-    pub(crate) admission: Admission,
+    pub(crate) room: Room,
     pub(crate) next_expiry: NextExpiry,
     pub(crate) audit: Audit,
     register: SharedRegister,
@@ -129,7 +129,7 @@ impl Node {
             machine,
         )?;
 
-        let (snapshots, admission) = (Snapshots::new(state.clone()), Admission::default());
+        let (snapshots, room) = (Snapshots::new(state.clone()), Room::default());
         let node = Self(Arc::new(Parts {
             name,
             lanes,
@@ -138,7 +138,7 @@ impl Node {
             leases,
             feed,
             snapshots,
-            admission,
+            room,
             next_expiry,
             audit,
             register,

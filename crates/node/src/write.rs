@@ -3,27 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{MAX_CHANGES, WriteRequest};
+use inforce_api::WriteRequest;
 use inforce_ledger::{Outcome, Request};
 use inforce_log::ProposeError;
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, Position, Token};
 use inforce_rights::{Act, Actor, Refusal};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Node;
 use crate::command::Command;
-
-/// The changes that one node has on their way at once. They count until they are in force, so when
-/// the fleet lags it is the writers that slow down. Two of the largest requests leave room for more.
-const CHANGES_IN_FLIGHT: usize = MAX_CHANGES * 5 / 2;
-
-/// A request costs about as much as this many changes, however few it holds.
-const REQUEST_WEIGHT: usize = 16;
-
-/// How long a request may wait for room before it is turned away.
-const ADMISSION_WAIT: Duration = Duration::from_secs(5);
 
 /// A majority that is up needs one lease. Beyond this, it is not up.
 const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
@@ -32,22 +21,22 @@ const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
 #[derive(Clone, Debug)]
 pub struct Proposal {
     command: Bytes,
-    weight: u32,
+    changes: usize,
 }
 
 impl Proposal {
     /// Encodes `request`. For a large one that takes too long for an async thread.
     pub fn write(node: &Node, actor: &Actor, request: &WriteRequest) -> Self {
-        let weight = (REQUEST_WEIGHT + request.changes.len()).min(CHANGES_IN_FLIGHT) as u32;
+        let changes = request.changes.len();
         let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
         let command = postcard::to_stdvec(&(command, Request::new(request, &actor.name)));
-        Self { command: command.expect("commands suit postcard").into(), weight }
+        Self { command: command.expect("commands suit postcard").into(), changes }
     }
 
     /// Encodes a request about the service itself.
     pub fn act(node: &Node, act: Act) -> Self {
         let command = Command::Act(Box::new(act), node.sighting()).encode();
-        Self { command, weight: REQUEST_WEIGHT as u32 }
+        Self { command, changes: 0 }
     }
 }
 
@@ -79,15 +68,6 @@ pub enum WriteError {
     NotInForce(Position),
 }
 
-/// Bounds the changes that are on their way.
-pub(crate) struct Admission(Semaphore);
-
-impl Default for Admission {
-    fn default() -> Self {
-        Self(Semaphore::new(CHANGES_IN_FLIGHT))
-    }
-}
-
 impl Node {
     /// Commits a request and waits until it is in force. A retry, and a request that changes
     /// nothing, are decided at a position of their own and wait in the same way.
@@ -101,8 +81,8 @@ impl Node {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
-        let room = timeout(ADMISSION_WAIT, self.admission.0.acquire_many(proposal.weight)).await;
-        let _room = room.map_err(|_| WriteError::Overloaded)?;
+        let room = self.room.take(proposal.changes, self.leases.leaseholders()).await;
+        let _room = room.ok_or(WriteError::Overloaded)?;
         let (position, reply) = self.log.propose(proposal.command).await?;
         let outcome = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
         if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome {
