@@ -1,0 +1,57 @@
+# How often to send a range
+
+All figures here are ours, from `inforce bench steady`, **one run each** of 5 to 8 s, taken to choose a
+direction. docs/performance.md has the repeated runs. *Full* is 1,200 agents and 9,600 workers on a
+32-core virtual machine of its own. *Part* is 450 agents on 12 cores of a busy one. Waits are p50/p99 in ms.
+
+## The problem
+
+The baseline waited 25 µs for each follower between ranges: 10 ms at full size. The guess behind it was
+that a range costs a cache about 20 µs, as it does when one process is kept warm. With 50 servers all was
+well. At full size the first run waited 252/536 ms, and a restart wave had 5% of healthy checks refused.
+
+The profile was flat: no function above 5%, and the same work taking 31 µs a range with 200 agents and
+about 90 µs with 450. The cost is that of waking a process whose caches and TLB are cold. A bare process
+that only reads a frame and replies, the benchmark's floor, costs most of that too. So tuning the agent
+could gain little; linking with fat LTO took the build from 64 s to 310 s and did not stop the overload.
+What counts is the number of wake-ups, and the pause decides that.
+
+## The options
+
+| pause | where | wait | agents' cores | |
+| --- | --- | --- | --- | --- |
+| fixed, 10 ms | full | 324/669 | 10.5 | saturated; checks refused |
+| fixed, 20 ms | full | 73/185 | 9.9 | |
+| fixed, 20 ms, on a common beat | full | 36/123 | 9.7 | |
+| 10 × the median queueing | full | 56/91 | 6.0 | |
+| 20 × | full | 67/113 | 4.6 | |
+| *after the workers' load was made cheaper, and on a quieter host:* | | | | |
+| fixed, 16 ms, on a common beat | full | 24/41 | 10.7 | |
+| 3 × the median queueing | full | 29/163 | 10.0 | at the edge |
+| 5 × | full | 26/41 | 9.4 | |
+| 2 ×, on a common beat | full | 27/46 | 10.4 | |
+| 3 ×, on a common beat | full | 28/47 | 8.3 | |
+| 8 × | part | 25/43 | 3.2 | |
+| 3 ×, on a common beat | part | 26/45 | 3.3 | |
+
+**A fixed pause** can be as good as any, on the machine that it was tuned for. But 10 ms and 16 ms are the
+difference between collapse and the best result, and the right value depends on cores, network and load.
+
+**A measured pause** (commit `0937f27`) asks how long followers queue behind each other for a range, and
+rests a multiple of that. It never saturated the fleet with a factor of 5 or more, so we kept it.
+
+**A common beat** (commit `ed2c786`, since removed). A write waits for the last of three feeders, so
+independent pauses cost it three quarters of a pause on average, and a shared one only half. The first
+trial looked like a large gain. That was the fixed pause sitting at the edge of saturation. With a measured
+pause the two were level at equal cost: waking all 1,200 at once lengthens the fan-out by what the beat
+saves. It needed the wall clock and a field in the gossip, so it went. On separate machines it might still
+win a quarter of a pause; we did not measure it there.
+
+## What went wrong with the first estimator
+
+It took each link's quickest report as that link's network time, and started from zero. With 3,600
+private caches the first pause was far too short; caches fell behind and changed feeders; every new link's
+first report counted as no queueing at all; and the estimate stayed near 0.5 ms while waits reached 11 s and
+83% of checks were refused. Now there is one baseline for the node, the estimate starts high and falls, and it
+follows the lower quartile, so that frozen or distant followers do not lengthen everybody's pause. The same
+fleet then waited 306/477 ms with no refusal.
