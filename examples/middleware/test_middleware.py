@@ -49,3 +49,9 @@ def test_it_serves_forbids_and_refuses(cluster, get):
         status, headers, body = get(zoe.encode())
         assert (status, headers["Retry-After"], body) == (503, "1", b"")
     assert answer(zoe.encode()) == (403, b"")
+
+
+def test_a_panic_reaches_c99_as_a_status():
+    """With no INFORCE_CACHE the guard's handle is NULL, at which the library panics."""
+    guard = subprocess.run(BUILT / "c-guard", env={}, capture_output=True, check=True)
+    assert b"panicked" in guard.stderr and b"Status: 500" in guard.stdout

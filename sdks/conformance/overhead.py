@@ -16,6 +16,7 @@ SHAPES = {
     "12 to 20 bytes of ASCII": ("staff/{:06}", "chart.read.all", "ward/{:06}/patients"),
     "mail addresses and UUIDs": ("firstname.{:06}@larkspur.example", "read", "chart/{:036}"),
     "not ASCII": ("看護師/{:06}", "閲覧", "Göteborg/{:06}"),
+    "three names of 256 bytes": ("s{:0255}", "a" * 256, "r{:0255}"),
 }
 PROGRAMS = {"rust": [ROOT / "target/release/examples/floor"]} | {
     language: [word for word in argv if word != "-Xcheck:jni"] for language, argv in DRIVERS.items()

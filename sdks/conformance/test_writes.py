@@ -73,6 +73,7 @@ def test_what_cannot_have_been_applied_says_so(sdk, cluster, ana):
     assert failure(bearer="wrong") == "not_applied unauthenticated"
     assert failure(name="a~") == "not_applied bad_request"
     assert failure(name="x" * 1025) == "not_applied bad_request"
+    assert failure(bearer="a\x01b") == "bad_argument bad_config"
     assert failure(urls=["http://127.0.0.1.invalid"]) == "bad_argument bad_config"
     assert sdk.write([NOBODY], cluster.token, ana, patience_ms=1000) == ["not_applied", "no_reply"]
 

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,19 +22,23 @@ import (
 
 const (
 	// A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-	// more, so that a huge batch gets through in the end.
+	// more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
+	// short leaves the write in doubt.
 	attemptLength = 3 * time.Second
 	longestPause  = 250 * time.Millisecond
 )
 
-var retryable = []string{"no_reply", "too_slow", "overloaded", "unavailable"}
+var (
+	retryable  = []string{"no_reply", "too_slow", "overloaded", "unavailable"}
+	tokenShape = regexp.MustCompile(`^\s*[!-~]+\s*$`)
+)
 
 // AdminConfig says how to reach a cluster.
 type AdminConfig struct {
 	// URLs are the nodes: https, except on loopback.
 	URLs  []string
 	Token string
-	// Patience is how long a write keeps trying. Zero means 30 s.
+	// Patience is for how long a write is retried. Zero means 30 s.
 	Patience time.Duration
 	// TLS may name other authorities than the system's.
 	TLS *tls.Config
@@ -82,6 +87,9 @@ func NewAdmin(config AdminConfig) (*Admin, error) {
 	if len(admin.nodes) == 0 {
 		return nil, badConfig("give the URL of at least one node")
 	}
+	if !tokenShape.MatchString(config.Token) {
+		return nil, badConfig("that is not a token")
+	}
 	return admin, nil
 }
 
@@ -105,17 +113,17 @@ func (a *Admin) Write(ctx context.Context, request Request) (Receipt, error) {
 }
 
 func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
-	ctx, cancel := context.WithTimeout(ctx, a.patience)
-	defer cancel()
+	deadline := time.Now().Add(a.patience)
 	first, count, inDoubt := int(a.preferred.Load()), len(a.nodes), false
 	for attempt := 0; ; attempt++ {
 		node := (first + attempt) % count
-		receipt, failure := a.send(ctx, a.nodes[node], body, attemptLength*time.Duration(attempt/count+1))
+		timeout := min(attemptLength*time.Duration(attempt/count+1), max(time.Until(deadline), attemptLength))
+		receipt, failure := a.send(ctx, a.nodes[node], body, timeout)
 		if failure == nil {
 			return receipt, nil
 		}
 		inDoubt = inDoubt || failure.Kind == ErrUnknown
-		if slices.Contains(retryable, failure.Reason) && ctx.Err() == nil {
+		if slices.Contains(retryable, failure.Reason) && time.Now().Before(deadline) && ctx.Err() == nil {
 			a.preferred.Store(int64((node + 1) % count))
 			if attempt+1 < count || sleep(ctx, chance.N(longestPause)) {
 				continue

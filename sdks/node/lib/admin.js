@@ -6,7 +6,8 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { BadArgument, WriteError } = require("./errors.js");
 
 // A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-// more, so that a huge batch gets through in the end.
+// more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
+// short leaves the write in doubt.
 const ATTEMPT_MS = 3000;
 const LONGEST_PAUSE_MS = 250;
 const RETRYABLE = new Set(["no_reply", "too_slow", "overloaded", "unavailable"]);
@@ -21,6 +22,7 @@ class Admin {
   constructor(urls, token, { patienceMs = 30_000 } = {}) {
     this.#nodes = urls.map(secure);
     if (urls.length === 0) throw new BadArgument("give the URL of at least one node", "bad_config");
+    if (!/^[!-~]+$/.test(token.trim())) throw new BadArgument("that is not a token", "bad_config");
     this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
     this.#patienceMs = patienceMs;
   }
@@ -33,12 +35,12 @@ class Admin {
     for (let attempt = 0, inDoubt = false; ; attempt++) {
       const [rounds, node] = [Math.floor(attempt / count), (first + attempt) % count];
       if (rounds > 0) await sleep(Math.random() * LONGEST_PAUSE_MS);
-      const left = Math.max(Math.ceil(deadline - performance.now()), 1);
+      const left = Math.max(deadline - performance.now(), ATTEMPT_MS);
       try {
         return await this.#send(node, body, Math.min(ATTEMPT_MS * (rounds + 1), left), signal);
       } catch (error) {
         inDoubt ||= error.outcome === "unknown";
-        const patient = performance.now() + LONGEST_PAUSE_MS < deadline && !signal?.aborted;
+        const patient = performance.now() < deadline && !signal?.aborted;
         if (!RETRYABLE.has(error.reason) || !patient) {
           // Only the log's own word on the id settles what an earlier attempt did.
           if (inDoubt && error.reason !== "id_reused") error.outcome = "unknown";

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import random
+import re
 import ssl
 import time
 import uuid
@@ -18,7 +19,8 @@ from inforce._errors import BadArgument, WriteError
 from inforce.change import Change
 
 # A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-# more, so that a huge batch gets through in the end.
+# more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
+# short leaves the write in doubt.
 ATTEMPT = 3.0
 LONGEST_PAUSE = 0.25
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
@@ -36,7 +38,7 @@ class Receipt:
 class Admin:
     """A client of the nodes at `urls`. It keeps no connection, so threads and forks can share it.
 
-    `patience` is the seconds after which a write gives up, retries included.
+    `patience` is the seconds for which a write is retried.
     """
 
     def __init__(
@@ -50,6 +52,8 @@ class Admin:
         self._nodes = [_secure(url) for url in urls]
         if not self._nodes:
             raise BadArgument("give the URL of at least one node", "bad_config")
+        if not re.fullmatch("[!-~]+", token.strip()):
+            raise BadArgument("that is not a token", "bad_config")
         self._bearer = f"Bearer {token.strip()}"
         self._patience = patience
         self._tls = tls or ssl.create_default_context()
@@ -83,12 +87,12 @@ class Admin:
             rounds, offset = divmod(next(attempts), count)
             node = (first + offset) % count
             time.sleep(random.uniform(0, LONGEST_PAUSE) if rounds else 0)
-            timeout = min(ATTEMPT * (rounds + 1), max(deadline - time.monotonic(), 0.001))
+            timeout = min(ATTEMPT * (rounds + 1), max(deadline - time.monotonic(), ATTEMPT))
             try:
                 return self._send(self._nodes[node], body, timeout)
             except WriteError as error:
                 in_doubt |= error.outcome == "unknown"
-                if error.reason in RETRYABLE and time.monotonic() + LONGEST_PAUSE < deadline:
+                if error.reason in RETRYABLE and time.monotonic() < deadline:
                     self._preferred = (node + 1) % count
                     continue
                 # Only the log's own word on the id settles what an earlier attempt did.

@@ -2,6 +2,7 @@ package inforce;
 
 import static inforce.WriteException.Outcome.NOT_APPLIED;
 import static inforce.WriteException.Outcome.UNKNOWN;
+import static java.net.http.HttpClient.Version.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -29,7 +30,8 @@ import javax.net.ssl.SSLContext;
 public final class Admin {
   /**
    * A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-   * more, so that a huge batch gets through in the end.
+   * more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
+   * short leaves the write in doubt.
    */
   private static final long ATTEMPT_MS = 3000;
 
@@ -57,16 +59,18 @@ public final class Admin {
     this(urls, token, Duration.ofSeconds(30), null);
   }
 
-  /** The same, giving up after {@code patience}, and trusting {@code tls} unless it is null. */
+  /** The same, retrying for {@code patience}, and trusting {@code tls} unless it is null. */
   public Admin(List<URI> urls, String token, Duration patience, SSLContext tls) {
     if (urls.isEmpty()) {
       throw new BadArgumentException("bad_config", "give the URL of at least one node");
     }
+    if (!token.strip().matches("[!-~]+")) {
+      throw new BadArgumentException("bad_config", "that is not a token");
+    }
     nodes = urls.stream().map(Admin::secure).toList();
     bearer = "Bearer " + token.strip();
     patienceMs = patience.toMillis();
-    var client =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+    var client = HttpClient.newBuilder().version(HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
     http = (tls == null ? client : client.sslContext(tls)).build();
   }
 
@@ -97,13 +101,13 @@ public final class Admin {
       int rounds = attempt / nodes.size();
       int node = (first + attempt) % nodes.size();
       Thread.sleep(rounds == 0 ? 0 : ThreadLocalRandom.current().nextLong(LONGEST_PAUSE_MS));
-      long timeoutMs = Math.min(ATTEMPT_MS * (rounds + 1), Math.max(deadline - nowMs(), 1));
+      long timeoutMs = Math.min(ATTEMPT_MS * (rounds + 1), Math.max(deadline - nowMs(), ATTEMPT_MS));
       Reply reply = send(nodes.get(node), body, timeoutMs);
       if (reply.outcome() == null) {
         return new Receipt(reply.position(), reply.token(), reply.waitedMs());
       }
       inDoubt |= !reply.outcome().equals("not_applied");
-      if (!RETRYABLE.contains(reply.type()) || nowMs() + LONGEST_PAUSE_MS >= deadline) {
+      if (!RETRYABLE.contains(reply.type()) || nowMs() >= deadline) {
         // Only the log's own word on the id settles what an earlier attempt did.
         var outcome = inDoubt && !reply.type().equals("id_reused") ? UNKNOWN : NOT_APPLIED;
         throw new WriteException(reply.type(), reply.detail(), outcome, id);
