@@ -18,7 +18,23 @@ impl Name {
     #[inline]
     pub fn set(&mut self, units: &[u16]) -> Option<()> {
         self.0.clear();
+        if units.len() <= MAX_NAME_BYTES && units.iter().fold(0, |all, unit| all | unit) < 0x80 {
+            self.set_ascii(units);
+            return Some(());
+        }
         char::decode_utf16(units.iter().copied()).try_for_each(|it| self.0.try_push(it.ok()?).ok())
+    }
+
+    /// Most names are ASCII, and this loop is one that the compiler can vectorise.
+    #[inline]
+    #[expect(unsafe_code, reason = "pushing checks the room and the encoding at every byte")]
+    fn set_ascii(&mut self, units: &[u16]) {
+        let bytes = self.0.as_mut_ptr();
+        // SAFETY: the caller saw that there is room, and that each unit is ASCII, which is UTF-8.
+        unsafe {
+            units.iter().enumerate().for_each(|(at, &unit)| bytes.add(at).write(unit as u8));
+            self.0.set_len(units.len());
+        }
     }
 }
 
