@@ -20,6 +20,7 @@ The tests are in `crates/cli/tests/cluster`. None of these gave a wrong answer.
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | With one of two servers frozen, `status` said that nobody was delaying writes while a write waited. It judged caches by the fleet's pace, which by design slows when more than a quarter lag. | It names every leaseholder that the node's own log has been ahead of for 100 ms. | `the_longest_lease_keeps_the_promised_bound_and_status_names_the_culprit` |
+| Followers took a leader for dead when its connections were reset and their next call was reset too, and elected another. | Only a refused connection counts as death. | `a_leader_is_not_taken_for_dead_because_a_new_connection_breaks_too` |
 | A node started just after `kill -9` of its predecessor found the port still held, and exited: in 8 of 12 runs on a busy machine. | Nodes and agents wait up to 3 s for their ports, and a node 1 s for its folder's lock. | `a_member_started_while_its_predecessor_is_still_dying_waits_for_it` |
 | An agent that had filled shared memory, and was started again, said that it needed 1 MB: there was no room even for a header, and only a load that had begun knew the whole size. | It reads the snapshot through to measure it. | `an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refuse` |
 

@@ -95,6 +95,11 @@ another 200 to 350 ms, so two in a row would miss the second that we aim for.
 
 ## What we got wrong
 
+At first any failed call to a leader that had hung up counted as its death. But whatever resets a
+connection may reset the next one too, at both followers, and so a healthy leader was deposed. Now only
+a refused connection counts, or the node's own word that it does not lead. Behind a proxy that accepts
+for a dead node, the election timeout is back in charge.
+
 An isolated leader still calls itself one, so we doubt a leader that no majority has answered for a
 second. A lone voter is never answered by anybody, and so a cluster of one stopped taking writes after
 its first idle second. A test about something else found it, once it happened to wait that long.

@@ -1,5 +1,7 @@
 //! Nodes come, go and restart under load, and no check is refused (R3).
 
+use std::time::{Duration, Instant};
+
 use inforce_fleet::Flow;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -127,6 +129,26 @@ async fn broken_connections_to_a_live_leader_cause_no_election() {
     let resets = cluster.under_load(async |load| {
         for _ in 0..5 {
             cluster.network().reset(&leader.name);
+            load.goes_on().await;
+        }
+    });
+    resets.await;
+    assert_eq!(cluster.client.status().await.unwrap().term, term);
+}
+
+/// Resets in quick succession also break the calls that ask whether the leader is still there.
+#[tokio::test]
+async fn a_leader_is_not_taken_for_dead_because_a_new_connection_breaks_too() {
+    let cluster = Cluster::start_with(|config| config.proxied_nodes = true).await;
+    let leader = cluster.leader().await.unwrap();
+    let term = cluster.client.status().await.unwrap().term;
+    let resets = cluster.under_load(async |load| {
+        for _ in 0..5 {
+            let started = Instant::now();
+            while started.elapsed() < Duration::from_millis(30) {
+                cluster.network().reset(&leader.name);
+                std::thread::sleep(Duration::from_micros(100));
+            }
             load.goes_on().await;
         }
     });

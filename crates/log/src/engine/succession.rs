@@ -14,11 +14,12 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
 use crate::life::Life;
-use crate::net::{Reply, Request};
+use crate::net::{CallError, Line, Reply, Request};
 use crate::types::{Raft, Types, node_address};
 
 /// A refusal takes one round trip. Anything slower is left to the election timeout.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(200);
+const REDIAL_PAUSE: Duration = Duration::from_millis(10);
 
 /// Time for the other followers to notice too.
 const FIRST_TURN: Duration = Duration::from_millis(10);
@@ -44,11 +45,8 @@ pub(super) async fn watch(life: &Life, raft: &Raft) -> Result<Infallible, Fatal<
         let Some(leader) = leader.map(node_address).filter(|it| it.name != life.name) else {
             continue;
         };
-        let asked = timeout(REFUSAL_PATIENCE, life.line(leader.clone()).call(Request::Report));
-        match asked.await {
-            Ok(Ok(Reply::Report(report))) if report.leads => continue,
-            Err(_) => continue,
-            Ok(_) => {}
+        if timeout(REFUSAL_PATIENCE, is_gone(life.line(leader.clone()))).await != Ok(true) {
+            continue;
         }
         // openraft's word for "this leader has resigned". Naming it as its own heir elects nobody.
         let resignation = TransferLeaderRequest::new(metrics.vote, leader.name, None);
@@ -58,6 +56,17 @@ pub(super) async fn watch(life: &Life, raft: &Raft) -> Result<Infallible, Fatal<
         sleep(FIRST_TURN + TURN * ahead.count() as u32).await;
         if raft.metrics().borrow_watched().vote == metrics.vote {
             raft.trigger().elect(true).await?;
+        }
+    }
+}
+
+/// A connection that breaks proves nothing: whatever broke the last one may have broken it too.
+async fn is_gone(leader: Line) -> bool {
+    loop {
+        match leader.call(Request::Report).await {
+            Ok(Reply::Report(report)) => return !report.leads,
+            Ok(_) | Err(CallError::Refused) => return true,
+            Err(CallError::NotSent(_) | CallError::Lost) => sleep(REDIAL_PAUSE).await,
         }
     }
 }

@@ -5,9 +5,10 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use inforce_link::{Dialer, Link, NodeAddress, Purpose, Receiver};
+use inforce_link::{Dialer, Link, LinkError, NodeAddress, Purpose, Receiver};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -23,11 +24,14 @@ type Caller = oneshot::Sender<Result<Reply, CallError>>;
 type Call = (Request, Caller);
 
 /// A call that got no reply.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum CallError {
     /// It is certain that the peer will never see the request.
     #[error("{0}")]
     NotSent(String),
+    /// The same, because the peer's machine says that nothing listens at the address.
+    #[error("the connection was refused")]
+    Refused,
     #[error("the connection broke before the reply came")]
     Lost,
 }
@@ -75,22 +79,25 @@ async fn operate(
 ) {
     let mut told = None;
     while let Some(first) = queue.recv().await {
-        let reason = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
+        let failure = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
             Ok(Ok(link)) => {
                 let Err(error) = converse(link, first, &mut queue).await;
                 tracing::debug!(%peer, %error, "a connection has ended");
                 told = None;
                 continue;
             }
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no connection to {} within {DIAL_TIMEOUT:?}", peer.address),
+            Ok(Err(LinkError::Io(error))) if error.kind() == ErrorKind::ConnectionRefused => {
+                CallError::Refused
+            }
+            Ok(Err(error)) => CallError::NotSent(error.to_string()),
+            Err(_) => CallError::NotSent(format!("no connection within {DIAL_TIMEOUT:?}")),
         };
-        if told.replace(reason.clone()).as_ref() != Some(&reason) {
-            tracing::warn!(%peer, reason, "cannot reach a node");
+        if told.replace(failure.clone()).as_ref() != Some(&failure) {
+            tracing::warn!(%peer, %failure, "cannot reach a node");
         }
         let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_CALLS);
         for (_, caller) in std::iter::once(first).chain(waiting) {
-            _ = caller.send(Err(CallError::NotSent(reason.clone())));
+            _ = caller.send(Err(failure.clone()));
         }
     }
 }

@@ -130,7 +130,7 @@ impl Life {
         };
         match reply.await {
             Ok(Reply::Obeyed(outcome)) => outcome,
-            Err(CallError::NotSent(_)) => Err(NotApplied.into()),
+            Err(CallError::NotSent(_) | CallError::Refused) => Err(NotApplied.into()),
             Ok(_) | Err(CallError::Lost) => Err(Unknown.into()),
         }
     }

@@ -15,7 +15,8 @@ use inforce_log::{
 use inforce_protocol::{NodeName, Position};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::net::TcpSocket;
+use tokio::task::JoinSet;
 
 /// Generous: it only bounds how long a failing test hangs.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -52,8 +53,15 @@ impl Machine for List {
 struct Node {
     address: NodeAddress,
     credentials: Credentials,
-    /// The port stays bound while the node is down, and hangs up on whoever calls.
-    running: Arc<Mutex<Option<(Log, List)>>>,
+    /// Keeps the port while the node is down. It does not listen, so callers are refused.
+    port: TcpSocket,
+    running: Mutex<Option<Running>>,
+}
+
+struct Running {
+    log: Log,
+    list: List,
+    _listening: JoinSet<()>,
 }
 
 pub(crate) struct Cluster {
@@ -88,7 +96,7 @@ impl Cluster {
         };
         let mut nodes = Vec::new();
         for name in (0..founders + 2).map(name) {
-            nodes.push(Node::listen(name, issue(Identity::Node(name))).await);
+            nodes.push(Node::new(name, issue(Identity::Node(name))));
         }
         let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
         let snapshot_every = snapshot_every.and_then(NonZeroU64::new);
@@ -119,16 +127,17 @@ impl Cluster {
     pub(crate) fn boot(&self, node: usize) {
         let list = List::default();
         let log = Log::start(self.config(node), list.clone()).unwrap();
-        *self.nodes[node].running.lock() = Some((log, list));
+        let _listening = self.nodes[node].listen(log.clone());
+        *self.nodes[node].running.lock() = Some(Running { log, list, _listening });
     }
 
     pub(crate) async fn stop(&self, node: usize) {
-        let (log, _) = self.nodes[node].running.lock().take().unwrap();
+        let log = self.nodes[node].running.lock().take().unwrap().log;
         log.stop().await;
     }
 
     pub(crate) fn log(&self, node: usize) -> Log {
-        self.nodes[node].running.lock().as_ref().unwrap().0.clone()
+        self.nodes[node].running.lock().as_ref().unwrap().log.clone()
     }
 
     pub(crate) async fn leader(&self, seen_by: usize) -> usize {
@@ -175,7 +184,7 @@ impl Cluster {
             self.runs([node]).await;
             let end = self.log(node).barrier().await.unwrap();
             until("the barrier", || self.log(node).status().applied >= end).await;
-            lists.push(self.nodes[node].running.lock().as_ref().unwrap().1.0.lock().clone());
+            lists.push(self.nodes[node].running.lock().as_ref().unwrap().list.0.lock().clone());
         }
         assert!(lists.iter().all(|list| *list == lists[0]), "the nodes hold different lists");
         let commands: BTreeSet<_> = lists[0].iter().map(|(_, command)| command).collect();
@@ -186,30 +195,32 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        self.nodes.iter().for_each(|node| drop(node.running.lock().take()));
-    }
-}
-
 impl Node {
-    async fn listen(name: NodeName, credentials: Credentials) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = NodeAddress { name, address: listener.local_addr().unwrap().to_string() };
-        let node = Self { address, credentials, running: Arc::default() };
-        let (acceptor, running) = (Acceptor::new(node.credentials.clone()), node.running.clone());
-        tokio::spawn(async move {
+    fn new(name: NodeName, credentials: Credentials) -> Self {
+        // Bound without sharing, so that the system picks a port that nobody else has.
+        let port = TcpSocket::new_v4().unwrap();
+        port.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        port.set_reuseport(true).unwrap();
+        let address = NodeAddress { name, address: port.local_addr().unwrap().to_string() };
+        Self { address, credentials, port, running: Mutex::default() }
+    }
+
+    fn listen(&self, log: Log) -> JoinSet<()> {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseport(true).unwrap();
+        socket.bind(self.port.local_addr().unwrap()).unwrap();
+        let listener = socket.listen(128).unwrap();
+        let acceptor = Acceptor::new(self.credentials.clone());
+        JoinSet::from_iter([async move {
             while let Ok((socket, _)) = listener.accept().await {
-                let Some((log, _)) = running.lock().clone() else { continue };
-                let acceptor = acceptor.clone();
+                let (acceptor, log) = (acceptor.clone(), log.clone());
                 tokio::spawn(async move {
                     if let Ok((peer, purpose, link)) = acceptor.accept(socket).await {
                         log.serve(peer, purpose, link);
                     }
                 });
             }
-        });
-        node
+        }])
     }
 }
 
