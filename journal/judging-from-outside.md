@@ -39,3 +39,22 @@ large enough for the worst stall would also hide a write that waits two leases. 
 were fixed before the first run instead, and bystander threads measure what the machine withheld.
 The union of all cores' stalls would excuse nearly everything on a busy 32-core machine, so only the
 worst single core counts, and a run in which everything was excused fails for want of evidence.
+
+## Does it notice anything?
+
+The first run found a real fault (expiries were not yet appended), but passing runs say little about
+a checker. So six of the weakenings were built into the binary, unread, and each got one
+four-minute run on four servers, on a busy machine.
+
+| weakening | stale answers that the checker reported |
+| --- | --- |
+| one vouch for a majority | 6,178 |
+| a closed connection taken as leaving | 5,247 |
+| a lease counted from receipt | 491 |
+| no floor | 147 |
+| no silence after a start | **none**; then 9,060 in one minute, with a new fault |
+| a gap in the feed stepped over | **none** |
+
+I had guessed that restarting nodes and cutting off servers side by side would meet the need for
+silence by chance. It takes three steps within one lease, so the saboteur now plays them on purpose.
+The last one is left to the simulation; my guess is that a TCP stream never has the gap.

@@ -19,6 +19,7 @@ mod manners;
 mod model;
 mod ports;
 mod provider;
+mod recorders;
 mod retries;
 mod rights;
 mod roster;
