@@ -11,6 +11,7 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`. None of these g
 | After a restore, a cache from the old history looked behind and was granted nothing. It compared histories only on a grant, so it refused until the new log had grown past its position. | It compares on every reply but a starting node's. | `a_cache_from_another_history_reloads_although_it_is_called_behind` |
 | A cache reloaded only once every answering node had said that the log was compacted. A node that was removed but still running answered, and was never worth asking, so the cache went round the others without end. | Only nodes that are fit to follow count. | `a_cache_does_not_wait_for_a_lagging_node_to_say_that_the_log_is_compacted` |
 | A fenced-out cache that fell so far behind that it reloaded came back as a new incarnation with a clean record, and delayed writes again. | Its conduct passes to the next incarnation on its server. | `a_fenced_out_cache_is_not_let_in_again_by_reloading` |
+| That fix passed on only a fence. A flapping cache that reloaded after each outage shed its debt before it came to one, and delayed a write every time. | Any debt passes on. | `a_cache_that_reloads_after_each_outage_is_fenced_out_like_one_that_does_not` |
 | A dead feed link was borne for a number of rounds, which with a 2 s lease came to 2.5 s. With the probation, a server took more than the promised 5 s to answer again. | Half a second of quiet is enough, however long the rounds. | `a_cache_with_the_longest_lease_leaves_a_dead_feed_within_a_second` |
 
 ## By the end-to-end tests

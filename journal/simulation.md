@@ -43,9 +43,10 @@ twin catches many of them too: the point is to measure the simulation.
 
 ## What it found
 
-No stale answer. It found four ways to be stuck or slow, all in the policy that the model had left out, and
-all within the first 8,000 seeds. They are in [bugs-found.md](bugs-found.md). The fourth was hidden by the third: a
-cache that reloaded shed its probation, and so was back in time. Mending that exposed the slow feeder change.
+No stale answer. It found five ways to be stuck or slow, all in the policy that the model had left out. They
+are in [bugs-found.md](bugs-found.md). Four came within the first 8,000 seeds, and one of those hid another: a cache that
+reloaded shed its probation, and so was back in time, however slow it had been to leave a dead feed. The fifth,
+half a fix of the same bug, came at seed 126,493.
 
 ## What was wrong with the tests
 
@@ -76,5 +77,5 @@ cache that reloaded shed its probation, and so was back in time. Mending that ex
   seed 1,161. The next failed at seed 101, and most fail before seed 10. A script covers it as well.
 - A cache judges its feeder by lease replies that are in before the next round. If every round trip takes more
   than a quarter of a lease it judges nothing, and keeps a dead feed link until TCP gives up on it.
-- Conduct passes to a successor only from a cache that leaves while fenced out. An agent that crashes
-  again and again costs a write up to one lease each time.
+- Conduct passes to a successor on the same server, but a dead cache is not charged for its silence, so that
+  one restart never costs a probation. An agent that crashes again and again costs a write up to a lease each time.

@@ -30,10 +30,9 @@ impl Conduct {
     /// Charges the cache for having been late from `since` until `now`.
     pub(super) fn charge(&mut self, now: Moment, since: Moment, lease: LeaseLength) {
         let limit = lease.get() * 3 / 2;
-        let forgiven = now.since(self.charged_at) / FORGIVEN_ONE_IN;
         // A silent cache delays writes only until its lease runs out.
         let harm = now.since(since.max(self.charged_at)).min(lease.get());
-        self.debt = (self.debt.saturating_sub(forgiven) + harm).min(limit);
+        self.debt = (self.owed(now) + harm).min(limit);
         self.charged_at = now;
         if self.debt == limit {
             self.fenced_until = now + PROBATION;
@@ -48,6 +47,19 @@ impl Conduct {
 
     pub(super) fn is_fenced_out(&self, now: Moment) -> bool {
         now < self.fenced_until
+    }
+
+    pub(super) fn is_clean(&self, now: Moment) -> bool {
+        self.owed(now).is_zero() && !self.is_fenced_out(now)
+    }
+
+    /// The record of a successor that appears `now`. It is not charged for the time it took to load.
+    pub(super) fn inherited(self, now: Moment) -> Self {
+        Self { debt: self.owed(now), charged_at: now, ..self }
+    }
+
+    fn owed(&self, now: Moment) -> Duration {
+        self.debt.saturating_sub(now.since(self.charged_at) / FORGIVEN_ONE_IN)
     }
 }
 

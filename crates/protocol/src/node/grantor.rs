@@ -28,8 +28,8 @@ pub struct Grantor {
     records: HashMap<Incarnation, Record, FixedState>,
     /// The incarnation that held the last vouch back. While it still does, no scan is needed.
     laggard: Option<Incarnation>,
-    /// The conduct of those that left while fenced out. It passes to the next incarnation on their
-    /// server, or a cache so slow that it has to reload would be let in again each time.
+    /// The conduct of those that left in debt. It passes to the next incarnation on their
+    /// server, or a cache so slow that it has to reload would start afresh each time.
     bequests: BTreeMap<CacheName, Conduct>,
     leaseholders: u32,
     vouch: Vouch,
@@ -87,7 +87,7 @@ impl Grantor {
         self.report(now, Report::Applied(incarnation, applied));
         let floor = self.floor(now, length).and_then(|floor| {
             let record = self.records.entry(incarnation).or_default();
-            record.inherit(name, length, || self.bequests.remove(&name));
+            record.inherit(name, length, || Some(self.bequests.remove(&name)?.inherited(now)));
             record.admit(now, length, &self.pace)?;
             record.grant(now, name, floor.position, length);
             Ok(floor)
@@ -144,7 +144,7 @@ impl Grantor {
     /// Measures the fleet's pace and forgets what no longer matters. Call it every few milliseconds.
     pub fn survey(&mut self, now: Moment) {
         self.records.retain(|_, record| !record.can_be_forgotten(now));
-        self.bequests.retain(|_, conduct| conduct.is_fenced_out(now));
+        self.bequests.retain(|_, conduct| !conduct.is_clean(now));
         let mut reported = Vec::with_capacity(self.records.len());
         for record in self.records.values_mut() {
             record.match_report(&self.history);

@@ -114,12 +114,12 @@ impl Record {
         }
     }
 
-    /// Returns its server and its conduct, if it leaves while fenced out.
+    /// Returns its server and its conduct, unless that is clean.
     pub(super) fn leave(&mut self, now: Moment) -> Option<(CacheName, Conduct)> {
         self.left = true;
         self.leases.clear();
         self.heard_at = now;
-        let client = self.client.take().filter(|client| client.conduct.is_fenced_out(now))?;
+        let client = self.client.take().filter(|client| !client.conduct.is_clean(now))?;
         Some((client.name, client.conduct))
     }
 

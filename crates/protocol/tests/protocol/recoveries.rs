@@ -67,6 +67,24 @@ fn a_fenced_out_cache_is_not_let_in_again_by_reloading() {
     assert!(ask(now + 2 * MAX_LEASE, "ward", 3).is_ok(), "after its probation");
 }
 
+#[test]
+fn a_cache_that_reloads_after_each_outage_is_fenced_out_like_one_that_does_not() {
+    let mut stage = Stage::new();
+    let mut answers = Vec::new();
+    for life in [2, 3] {
+        let current = stage.commit().0 as usize;
+        let request = request(life, stage.log[current].history.mark(), LeaseLength::DEFAULT);
+        stage.nodes[0].request(stage.now, server("ward"), request).floor.unwrap();
+
+        let missed = stage.commit().0 as usize;
+        set_the_pace(&mut stage, missed);
+        stage.wait(2 * LEASE);
+        answers.push(stage.nodes[0].request(stage.now, server("ward"), request).floor);
+        stage.nodes[0].report(stage.now, Report::Left(request.incarnation));
+    }
+    assert_eq!(answers, [Err(Withheld::Behind), Err(Withheld::FencedOut)]);
+}
+
 /// A healthy cache on another server has applied `position`.
 fn set_the_pace(stage: &mut Stage, position: usize) {
     let request = request(1, stage.log[position].history.mark(), LeaseLength::DEFAULT);
