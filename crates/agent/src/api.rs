@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use axum::routing::any;
 use inforce_api::{Problem, ProblemKind};
 use inforce_cache::Progress;
 use inforce_http::{Bodies, Secret};
@@ -17,7 +18,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{checks, health};
+use crate::{Http, authzen, checks, forward_auth, health};
 
 /// Room for the most checks in one request, all with the longest names.
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -33,6 +34,7 @@ pub(crate) struct Api {
     pub(crate) waiting: Semaphore,
     /// Checks by what came of them.
     pub(crate) checks: Family<[(&'static str, &'static str); 1], Counter>,
+    pub(crate) search_url: Option<String>,
     token: Option<Secret>,
 }
 
@@ -51,11 +53,14 @@ struct Document;
 pub(crate) fn router(
     place: PathBuf,
     progress: watch::Receiver<Progress>,
-    token: Option<Secret>,
+    Http { token, search_url, .. }: Http,
 ) -> Router {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(checks::one))
         .routes(routes!(checks::many))
+        .routes(routes!(forward_auth::forward_auth))
+        .route(forward_auth::PATH, any(forward_auth::forward_auth))
+        .merge(authzen::routes())
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
         .routes(routes!(health::scrape));
@@ -65,6 +70,7 @@ pub(crate) fn router(
         bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
         waiting: Semaphore::new(MAX_WAITING),
         checks: Family::default(),
+        search_url,
         token,
     }))
 }

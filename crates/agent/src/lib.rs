@@ -4,7 +4,9 @@
 //! region just as a worker does, and so refuses exactly when a worker would.
 
 mod api;
+mod authzen;
 mod checks;
+mod forward_auth;
 mod health;
 
 use std::path::PathBuf;
@@ -38,6 +40,8 @@ pub struct Http {
     pub tls: Option<TlsFiles>,
     /// What a check must carry as its bearer token.
     pub token: Option<Secret>,
+    /// The URL of the nodes, which AuthZEN's discovery gives for the searches.
+    pub search_url: Option<String>,
 }
 
 /// Why an agent stopped, or never started.
@@ -62,8 +66,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     let cache = RunningCache::start(inforce_cache::Config { dialer, nodes, lease, layout, data })?;
     tracing::info!(cache = %place.display(), "the agent has started");
     let serve = async {
-        let Some((listener, token)) = port else { return std::future::pending().await };
-        listener.serve(api::router(place, cache.progress(), token)).await
+        let Some((listener, http)) = port else { return std::future::pending().await };
+        listener.serve(api::router(place, cache.progress(), http)).await
     };
     tokio::select! {
         () = stop => {}
@@ -74,10 +78,10 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
 }
 
 impl Http {
-    fn open(self) -> Result<(Listener, Option<Secret>), Error> {
+    fn open(mut self) -> Result<(Listener, Self), Error> {
         if self.token.is_none() && !self.endpoint.is_local() {
             return Err(Error::Unguarded(self.endpoint));
         }
-        Ok((Listener::bind(&self.endpoint, self.tls)?, self.token))
+        Ok((Listener::bind(&self.endpoint, self.tls.take())?, self))
     }
 }

@@ -5,6 +5,7 @@
 //! order of their fields and variants, which therefore must not change.
 
 mod audit;
+pub mod authzen;
 mod bounded;
 mod change;
 mod check;
@@ -19,6 +20,7 @@ mod rights;
 mod roster;
 mod status;
 mod time;
+mod typed;
 mod write;
 
 pub use audit::{
@@ -43,6 +45,7 @@ pub use rights::{
 pub use roster::{Drain, Progress, RosterChange};
 pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status, Waits};
 pub use time::{time, unix_ms};
+pub use typed::{BadTypedId, DEACTIVATED, TypedId};
 pub use write::{
     MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Spread, Stage, WriteReply, WriteRequest,
 };

@@ -24,6 +24,8 @@ pub struct Rights {
     pub change_under: Vec<Name>,
     /// Appoint and dismiss administrators, oneself included, and trim the audit trail.
     pub operate: bool,
+    /// Keep users and groups through SCIM, as an identity provider does.
+    pub provision: bool,
 }
 
 /// `GET /v1/whoami`: a named administrator.

@@ -4,6 +4,8 @@
 //! Every failure is an [`inforce_api::Problem`].
 
 mod activity;
+pub mod authzen;
+mod base_url;
 mod body;
 mod listener;
 mod routes;
@@ -13,6 +15,7 @@ mod server;
 mod tls;
 
 pub use activity::recognize;
+pub use base_url::BaseUrl;
 pub use body::{Bodies, Held};
 pub use listener::{Endpoint, ListenError, Listener};
 pub use routes::{Failures, Path, Query, finish};

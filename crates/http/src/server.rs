@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::Listener;
 use crate::activity::Activity;
+use crate::base_url::OverTls;
 use crate::tls::Tls;
 
 /// Enough for an identity provider's token that lists many groups.
@@ -39,6 +40,7 @@ struct Server {
 impl Listener {
     /// Serves `router` until the future is dropped.
     pub async fn serve(self, router: Router) -> Infallible {
+        let router = if self.tls.is_some() { router.layer(Extension(OverTls)) } else { router };
         let server = Arc::new(Server::new(router, self.max_connections));
         loop {
             let place = Arc::clone(&server.places).acquire_owned().await;

@@ -4,6 +4,7 @@
 //! those that differ from the state reach the delta.
 
 use foldhash::HashMap;
+use inforce_api::DEACTIVATED;
 use inforce_index::{Delta, Edge, Id, Pinned, Relation, Space, View};
 
 use crate::expiries::Expiries;
@@ -164,7 +165,14 @@ impl<'a> Batch<'a> {
     fn revoke_all(&mut self, subject: &'a str) {
         let (view, subject) = (self.view, self.id(Space::Subject, subject));
         let held = [Relation::Grants, Relation::Groups].map(|kind| view.edges(kind, subject));
-        self.empty(Owner::Subject(subject), held.into_iter().flatten());
+        // A provider's deactivation has the form of a membership, but is a lock like a suspension.
+        let lock = view
+            .id(Space::Subject, DEACTIVATED)
+            .map(|group| Edge::link(Relation::Groups, subject, group));
+        self.empty(
+            Owner::Subject(subject),
+            held.into_iter().flatten().filter(|&edge| Some(edge) != lock),
+        );
     }
 
     fn define_role(&mut self, role: &'a str, actions: &[&'a str]) {

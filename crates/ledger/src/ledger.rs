@@ -20,10 +20,10 @@ use crate::{Effects, Pin, snapshot};
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
     position: Position,
-    index: Writer,
-    reverse: Reverse,
+    pub(crate) index: Writer,
+    pub(crate) reverse: Reverse,
     names: Names,
-    expiries: Expiries,
+    pub(crate) expiries: Expiries,
     clock: LogClock,
     retries: Retries,
     effects: Effects,

@@ -17,6 +17,7 @@ mod request;
 mod retries;
 mod reverse;
 mod snapshot;
+mod subjects;
 
 pub use effects::{Effects, Fact};
 pub use ledger::{Error, Ledger, Outcome};

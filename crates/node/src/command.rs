@@ -6,6 +6,8 @@ use inforce_protocol::Position;
 use inforce_rights::{Act, Credential};
 use serde::{Deserialize, Serialize};
 
+use crate::provision::Provision;
+
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -22,6 +24,8 @@ pub(crate) enum Command {
     Settle(Position),
     /// A request about the service itself.
     Act(Box<Act>, Sighting),
+    /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
+    Provision(Box<Provision>),
 }
 
 impl Command {

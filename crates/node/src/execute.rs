@@ -10,6 +10,7 @@ use inforce_index::Delta;
 use inforce_ledger::{Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Credential, Done, Refusal};
+use inforce_scim::Operation;
 
 use crate::command::Command;
 use crate::machine::{Consequences, State};
@@ -21,8 +22,9 @@ impl State {
         position: Position,
         unix_ms: u64,
         command: &Bytes,
-        Consequences { delta, events }: &mut Consequences,
+        consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
+        let Consequences { delta, events } = consequences;
         let (decoded, rest) =
             postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
         let (outcome, deed, in_force) = match decoded {
@@ -50,6 +52,11 @@ impl State {
                     Deed::Expiry(self.ledger.take_effects()),
                     Sighting::default(),
                 )
+            }
+            Command::Provision(provision) => {
+                let operation =
+                    Operation::decode(rest).map_err(|error| unreadable(position, error))?;
+                return self.provision((position, unix_ms), &provision, &operation, consequences);
             }
             Command::Settle(change) => {
                 self.rosters.settle(change);

@@ -16,6 +16,7 @@ mod leases;
 mod listen;
 mod machine;
 mod node;
+mod provision;
 mod room;
 mod roster;
 mod status;

@@ -10,6 +10,7 @@ use inforce_ledger::{Ledger, Pin};
 use inforce_log::{Body, Committed, Founding, WriteSnapshot};
 use inforce_protocol::{Author, Head, History, Membership, Origin, Position, Roster, Rosters};
 use inforce_rights::Register;
+use inforce_scim::Directory;
 use parking_lot::{Mutex, RwLock};
 
 use crate::expiry::NextExpiry;
@@ -22,6 +23,7 @@ pub(crate) struct State {
     pub(crate) head: Head,
     pub(crate) rosters: Rosters,
     pub(crate) register: Arc<Register>,
+    pub(crate) directory: Directory,
 }
 
 /// What a batch of entries means for others.
@@ -72,7 +74,12 @@ impl inforce_log::Machine for Machine {
     fn snapshot(&mut self) -> WriteSnapshot {
         let state = self.state.lock();
         let (ledger, trail) = (state.ledger.pin(), self.scribe.copy());
-        let rest = (state.head.clone(), state.rosters.clone(), state.register.clone());
+        let rest = (
+            state.head.clone(),
+            state.rosters.clone(),
+            state.register.clone(),
+            state.directory.clone(),
+        );
         Box::new(move |out| {
             ledger.write_snapshot(&mut *out)?;
             trail()?.write(&mut *out)?;
@@ -86,10 +93,11 @@ impl inforce_log::Machine for Machine {
         let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let (head, rosters, register) = postcard::from_bytes(&rest).map_err(io::Error::other)?;
+        let (head, rosters, register, directory) =
+            postcard::from_bytes(&rest).map_err(io::Error::other)?;
 
         let mut state = self.state.lock();
-        *state = State { ledger, head, rosters, register };
+        *state = State { ledger, head, rosters, register, directory };
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
@@ -104,8 +112,8 @@ impl inforce_log::Machine for Machine {
 
 impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
-        let (head, rosters, register) = Default::default();
-        Ok(Self { ledger: Ledger::new()?, head, rosters, register })
+        let (head, rosters, register, directory) = Default::default();
+        Ok(Self { ledger: Ledger::new()?, head, rosters, register, directory })
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.

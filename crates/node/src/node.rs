@@ -183,11 +183,20 @@ impl Node {
     /// The grants at one position, which is in force and includes every write acknowledged before
     /// the call. Writes go on while it is read.
     pub async fn pin(&self) -> Result<Pin, WriteError> {
+        self.read(|state| state.ledger.pin()).await
+    }
+
+    /// Takes something from the state, at such a position as [`pin`](Self::pin) describes.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        take: fn(&State) -> T,
+    ) -> Result<T, WriteError> {
         let barrier = self.log.barrier().await?;
         self.wait_until_in_force(barrier).await?;
-        let pin = self.with_state(|state| state.ledger.pin()).await;
-        self.wait_until_in_force(pin.position()).await?;
-        Ok(pin)
+        let (position, taken) =
+            self.with_state(move |state| (state.ledger.position(), take(state))).await;
+        self.wait_until_in_force(position).await?;
+        Ok(taken)
     }
 
     /// Looks at the state as this node has applied it so far. The log waits meanwhile.

@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::WriteRequest;
+use inforce_api::{RequestId, WriteRequest};
 use inforce_ledger::{Outcome, Request};
 use inforce_log::ProposeError;
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, Position, Token};
 use inforce_rights::{Act, Actor, Refusal};
+use inforce_scim::Operation;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::Node;
 use crate::command::Command;
+use crate::provision::Provision;
 
 /// A majority that is up needs one lease. Beyond this, it is not up.
 const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
@@ -37,6 +40,15 @@ impl Proposal {
     pub fn act(node: &Node, act: Act) -> Self {
         let command = Command::Act(Box::new(act), node.sighting()).encode();
         Self { command, changes: 0 }
+    }
+
+    /// Encodes an identity provider's request.
+    pub(crate) fn provision(node: &Node, actor: &Actor, operation: &Operation) -> Self {
+        let provision =
+            Provision { actor: actor.clone(), id: RequestId::random(), sighting: node.sighting() };
+        let command =
+            [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
+        Self { command: command.into(), changes: operation.members() }
     }
 }
 
@@ -78,19 +90,32 @@ impl Node {
         proposal: Proposal,
         committed: impl FnOnce(Position),
     ) -> Result<Written, WriteError> {
+        let tell = |outcome: &Result<Outcome, Refusal>, position| {
+            if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome {
+                committed(position);
+            }
+        };
+        let (outcome, position, census) = self.commit(proposal, tell).await?;
+        let position = if let Ok(Outcome::Repeated { first }) = outcome { first } else { position };
+        Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })
+    }
+
+    /// The reply to a proposal, once its position is in force.
+    pub(crate) async fn commit<Reply: DeserializeOwned>(
+        &self,
+        proposal: Proposal,
+        committed: impl FnOnce(&Reply, Position),
+    ) -> Result<(Reply, Position, Census), WriteError> {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
         let room = self.room.take(proposal.changes, self.leases.leaseholders()).await;
         let _room = room.ok_or(WriteError::Overloaded)?;
         let (position, reply) = self.log.propose(proposal.command).await?;
-        let outcome = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
-        if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome {
-            committed(position);
-        }
+        let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
+        committed(&reply, position);
         let InForce { census, .. } = self.wait_until_in_force(position).await?;
-        let position = if let Ok(Outcome::Repeated { first }) = outcome { first } else { position };
-        Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })
+        Ok((reply, position, census))
     }
 
     /// Waits until no check can be answered from before `position`.

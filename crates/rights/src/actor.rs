@@ -51,6 +51,8 @@ pub enum Need {
     Change,
     /// `operate`.
     Operate,
+    /// `provision`.
+    Provision,
 }
 
 impl Need {
@@ -60,6 +62,7 @@ impl Need {
             Self::Read => (rights.read, "read"),
             Self::Change => (rights.change || !rights.change_under.is_empty(), "change"),
             Self::Operate => (rights.operate, "operate"),
+            Self::Provision => (rights.provision, "provision"),
         };
         if met { Ok(()) } else { Err(Refusal::Lacks(right.to_owned())) }
     }

@@ -21,7 +21,7 @@ const DAY_MS: u64 = 86_400_000;
 const IDS_KEPT: usize = 10_000;
 
 static EVERY_RIGHT: Rights =
-    Rights { read: true, change: true, change_under: Vec::new(), operate: true };
+    Rights { read: true, change: true, change_under: Vec::new(), operate: true, provision: true };
 
 /// The administrators, and the hashes of their tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]

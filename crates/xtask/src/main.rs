@@ -2,6 +2,7 @@
 
 mod sdks;
 mod shell;
+mod standards;
 mod test;
 mod tidy;
 mod weaken;

@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 
-use crate::shell::{need, need_package, need_toolchain, sh};
+use crate::shell::{need_package, need_toolchain, need_venv, sh};
 
 const BIN: &str = "target/sdks/venv/bin";
 const CC: &str = "cc -std=c99 -O2 -Wall -Wextra -Werror -I sdks/c/include";
@@ -98,12 +98,8 @@ fn build_c(cargo_flags: &str, profile: &str) -> Result<()> {
 
 /// The suite itself is written in Python.
 fn suite() -> Result<()> {
-    need_toolchain(
-        "python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 10)'",
-        "python3-venv",
-    )?;
     need_package("openssl version", "openssl")?;
-    need(&format!("{BIN}/pip --version"), "python3 -m venv --clear target/sdks/venv")?;
+    need_venv("target/sdks/venv")?;
     sh(&format!("{BIN}/pip install --quiet -r sdks/conformance/requirements.txt"))
 }
 

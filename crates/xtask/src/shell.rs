@@ -49,6 +49,18 @@ pub(crate) fn need_toolchain(probe: &str, packages: &str) -> Result<()> {
     ready.map(drop).context(NoToolchain(probe.to_owned()))
 }
 
+/// Makes a Python environment in `folder`, unless there is one.
+pub(crate) fn need_venv(folder: &str) -> Result<()> {
+    let python = "python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 10)'";
+    need_toolchain(python, "python3-venv")?;
+    need(&format!("{folder}/bin/pip --version"), &format!("python3 -m venv --clear {folder}"))
+}
+
+/// Runs `install` unless `probe` succeeds. Fails with [`NoToolchain`] if it still does not.
+pub(crate) fn need_tool(probe: &str, install: &str) -> Result<()> {
+    need(probe, install).and_then(|()| read(probe)).map(drop).context(NoToolchain(probe.to_owned()))
+}
+
 fn shell(line: &str) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-ec", line]).stdin(Stdio::null());

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 
 use crate::shell::{NoToolchain, need, need_package, need_toolchain, sh};
-use crate::{sdks, tidy};
+use crate::{sdks, standards, tidy};
 
 #[derive(clap::Args)]
 #[command(after_help = format!("Stages: {}", STAGES.iter().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
@@ -66,6 +66,10 @@ const STAGES: &[Stage] = &[
     Stage { name: "go", quick: false, run: sdks::go },
     Stage { name: "java", quick: false, run: sdks::java },
     Stage { name: "c", quick: false, run: sdks::c },
+    Stage { name: "nginx", quick: false, run: standards::nginx },
+    Stage { name: "envoy", quick: false, run: standards::envoy },
+    Stage { name: "scim", quick: false, run: standards::scim },
+    Stage { name: "openapi", quick: false, run: standards::openapi },
     Stage { name: "verify", quick: false, run: verify },
 ];
 

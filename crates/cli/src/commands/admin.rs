@@ -78,6 +78,9 @@ pub(crate) struct RightsFlags {
     /// Change the roster, take backups, trim the audit trail, and appoint anyone to anything.
     #[arg(long)]
     operate: bool,
+    /// Keep users and groups through SCIM, as an identity provider does.
+    #[arg(long)]
+    provision: bool,
 }
 
 #[derive(clap::Args)]
@@ -100,8 +103,8 @@ pub(crate) struct Issue {
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Appoint { name, rights, write } => {
-            let RightsFlags { read, change, change_under, operate } = rights;
-            let rights = Rights { read, change, change_under, operate };
+            let RightsFlags { read, change, change_under, operate, provision } = rights;
+            let rights = Rights { read, change, change_under, operate, provision };
             write.send_rights(RightsChange::Appoint { name, rights }, output).await
         }
         Command::Dismiss { name, write } => {
@@ -144,8 +147,9 @@ fn describe(administrators: &[Administrator]) -> String {
     table(["NAME", "RIGHTS", "TOKENS"], administrators.iter().map(row))
 }
 
-pub(super) fn spell(Rights { read, change, change_under, operate }: &Rights) -> String {
-    let whole = [(read, "read"), (change, "change"), (operate, "operate")];
+pub(super) fn spell(Rights { read, change, change_under, operate, provision }: &Rights) -> String {
+    let whole =
+        [(read, "read"), (change, "change"), (operate, "operate"), (provision, "provision")];
     let whole = whole.into_iter().filter(|(held, _)| **held).map(|(_, right)| right.to_owned());
     let scoped = change_under.iter().map(|scope| format!("change under {}", harmless(scope)));
     let rights: Vec<_> = whole.chain(scoped).collect();

@@ -46,16 +46,20 @@ pub(crate) struct Args {
     /// A file that holds the bearer token that checks over HTTP must carry.
     #[arg(long, value_name = "FILE", requires = "http")]
     http_token_file: Option<PathBuf>,
+    /// The URL of the nodes, for AuthZEN's discovery to give as the place of the searches.
+    #[arg(long, value_name = "URL", requires = "http")]
+    search_url: Option<String>,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
-    let Args { tls, data, cache, nodes, routes, lease, http, https, http_token_file } = args;
+    let Args { tls, data, cache, nodes, routes, lease, http, https, http_token_file, search_url } =
+        args;
     let (stop, dialer) = (interrupted()?, Dialer::new(Credentials::load(&tls)?, routes));
     let token = http_token_file.as_deref().map(Secret::load).transpose()?;
     if let Some(endpoint) = &http {
         wait_for_port(endpoint).await;
     }
-    let http = http.map(|endpoint| Http { endpoint, tls: https.files(), token });
+    let http = http.map(|endpoint| Http { endpoint, tls: https.files(), token, search_url });
     Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, http }, stop).await?)
 }

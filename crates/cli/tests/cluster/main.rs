@@ -4,6 +4,7 @@
 
 mod agents;
 mod audit;
+mod authzen;
 mod backups;
 mod bad_input;
 mod bench;
@@ -17,11 +18,13 @@ mod limits;
 mod main_job;
 mod manners;
 mod model;
+mod outside;
 mod ports;
 mod provider;
 mod recorders;
 mod retries;
 mod rights;
 mod roster;
+mod scim;
 mod tokens;
 mod up;

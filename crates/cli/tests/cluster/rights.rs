@@ -96,6 +96,7 @@ async fn each_right_opens_its_own_doors_and_no_others() {
         ("--read", Method::GET, "/v1/export"),
         ("--change", Method::POST, "/v1/changes"),
         ("--operate", Method::POST, "/v1/tokens"),
+        ("--provision", Method::POST, "/scim/v2/Users"),
     ];
     for (held, ..) in &doors {
         let token = cluster.appoint("maria", held).await;

@@ -43,9 +43,7 @@ impl Pin {
             let suspended = Some(self.name(Space::Subject, suspended));
             return Ok(AccessPage { suspended, ..self.empty_page() });
         }
-        let groups = self.above(Space::Subject, subject)?;
-        let granted = self.far_ends(Relation::Grants, &groups, window.action)?;
-        let resources = self.closure(Relation::Children, granted);
+        let resources = self.reached_by(subject, window.action)?;
         let first = self.first_names(Space::Resource, resources, window.candidates(), |_, name| {
             window.includes(name)
         });
@@ -59,9 +57,7 @@ impl Pin {
         let Some(resource) = self.view().id(Space::Resource, resource) else {
             return Ok(self.empty_page());
         };
-        let parents = self.above(Space::Resource, resource)?;
-        let granted = self.far_ends(Relation::Holders, &parents, window.action)?;
-        let subjects = self.closure(Relation::Members, granted);
+        let subjects = self.reaching(resource, window.action)?;
         let first = self.first_names(Space::Subject, subjects, window.candidates(), |id, name| {
             window.includes(name) && !matches!(self.suspension(id), Ok(Some(_)))
         });
@@ -99,6 +95,26 @@ impl Pin {
 
     fn empty_page(&self) -> AccessPage {
         AccessPage { position: self.position, access: Vec::new(), next: None, suspended: None }
+    }
+
+    /// The resources that the grants of `subject` and its groups reach, suspended or not.
+    pub(super) fn reached_by(
+        &self,
+        subject: Id,
+        action: Option<&Name>,
+    ) -> Result<Vec<Id>, TooComplex> {
+        let groups = self.above(Space::Subject, subject)?;
+        Ok(self.closure(Relation::Children, self.far_ends(Relation::Grants, &groups, action)?))
+    }
+
+    /// The subjects that grants on `resource` and its parents reach, suspended or not.
+    pub(super) fn reaching(
+        &self,
+        resource: Id,
+        action: Option<&Name>,
+    ) -> Result<Vec<Id>, TooComplex> {
+        let parents = self.above(Space::Resource, resource)?;
+        Ok(self.closure(Relation::Members, self.far_ends(Relation::Holders, &parents, action)?))
     }
 
     /// Where the grants that start at `ids` end, counting only those that include `action`.
@@ -198,7 +214,7 @@ impl Pin {
     }
 
     /// The actions and roles of the grants that reach from `subject` to `resource`.
-    fn granted_actions(&self, subject: Id, resource: Id) -> Result<Vec<Id>, TooComplex> {
+    pub(super) fn granted_actions(&self, subject: Id, resource: Id) -> Result<Vec<Id>, TooComplex> {
         let parents = self.above(Space::Resource, resource)?;
         let mut actions = Vec::new();
         for group in self.above(Space::Subject, subject)? {

@@ -6,6 +6,7 @@
 mod explain;
 mod lists;
 mod profile;
+mod searches;
 
 use inforce_api::{HeldGrant, Name, Timestamp};
 use inforce_index::{Edge, Id, Relation, Space, Verdict, View, WalkTooLong};

@@ -2,6 +2,7 @@
 
 mod admission;
 mod audit;
+mod authzen;
 mod backup;
 mod changes;
 mod download;
@@ -12,6 +13,7 @@ mod metrics;
 mod questions;
 mod rights;
 mod roster;
+mod scim;
 mod watch;
 
 use std::sync::Arc;
@@ -32,6 +34,9 @@ use crate::Node;
 /// Requests whose bodies are in memory take no more than this together.
 const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
+/// A standard's body is parsed into many times its size. This is enough for 100,000 members.
+const MAX_DOCUMENT_BYTES: usize = 16 << 20;
+
 /// Each export holds a thread, and keeps the index from reusing memory.
 const EXPORTS: usize = 4;
 
@@ -46,6 +51,8 @@ struct Api {
     node: Node,
     access: Access,
     bodies: Bodies,
+    /// The bodies of AuthZEN and SCIM.
+    documents: Bodies,
     pace: Pace,
     exports: Arc<Semaphore>,
     followers: Arc<Semaphore>,
@@ -73,6 +80,7 @@ pub fn router(node: Node, access: Access) -> Router {
         node,
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
+        documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES),
         pace: Pace::default(),
         exports: Arc::new(Semaphore::new(EXPORTS)),
         followers: Arc::new(Semaphore::new(follow::AT_ONCE)),
@@ -102,6 +110,8 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(rights::whoami))
         .routes(routes!(rights::list, rights::change_rights))
         .routes(routes!(rights::issue_token))
+        .merge(authzen::routes())
+        .merge(scim::routes())
         .routes(routes!(health::status))
         .routes(routes!(health::waits))
         .routes(routes!(health::alive))

@@ -114,17 +114,27 @@ pub(super) async fn impact(
     answer(&api, &caller, move |pin| Ok(pin.impact(&request))).await
 }
 
-async fn answer<T: Send + 'static>(
+pub(super) async fn answer<T: Send + 'static>(
     api: &Api,
     caller: &Caller,
     ask: impl FnOnce(&Pin) -> Result<T, TooComplex> + Send + 'static,
 ) -> Result<Json<T>, Problem> {
     let pin = api.read(caller).await?;
-    let turn = timeout(PATIENCE, api.questions.clone().acquire_owned()).await;
-    let turn =
-        turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;
-    // The thread keeps the turn, since it works on even if the client hangs up.
-    let answer = spawn_blocking(move || (ask(&pin), turn).0).await;
-    let answer = answer.map_err(|error| Problem::new(ProblemKind::Internal, error))?;
+    let answer = api.in_turn(move || ask(&pin)).await?;
     answer.map(Json).map_err(|error| Problem::new(ProblemKind::TooComplex, error))
+}
+
+impl Api {
+    /// Works out an answer on a thread, once few enough others are at it.
+    pub(super) async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let turn = timeout(PATIENCE, self.questions.clone().acquire_owned()).await;
+        let turn =
+            turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;
+        // The thread keeps the turn, since it works on even if the client hangs up.
+        let answer = spawn_blocking(move || (work(), turn).0).await;
+        answer.map_err(|error| Problem::new(ProblemKind::Internal, error))
+    }
 }

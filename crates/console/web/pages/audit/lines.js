@@ -51,7 +51,8 @@ function administered({ rights, issue_token: issued, trim }, { text, resource, t
   const { appoint, dismiss, revoke_token: revoked } = rights;
   if (dismiss) return ["Dismiss ", text(dismiss.name)];
   if (revoked) return [`Revoke token ${revoked.id} of `, text(revoked.name)];
-  const whole = ["read", "change", "operate"].filter((right) => appoint.rights[right]);
+  const names = ["read", "change", "operate", "provision"];
+  const whole = names.filter((right) => appoint.rights[right]);
   const scoped = appoint.rights.change_under.map((scope) => ["change under ", resource(scope)]);
   return ["Appoint ", text(appoint.name), " to ", joined([...whole, ...scoped], ", ")];
 }

@@ -1,0 +1,55 @@
+//! Other people's programs against a real cluster. `cargo xtask test` installs them.
+
+mod proxies;
+
+use std::process::Stdio;
+
+use serde_json::json;
+use tokio::process::Command;
+
+use crate::harness::Answer::Allow;
+use crate::harness::{Cluster, reader};
+
+/// Runs a program in the cluster's folder, and returns what it printed if it succeeds.
+async fn passes(cluster: &Cluster, command: &mut Command) -> String {
+    command.current_dir(cluster.dir()).env("NO_PROXY", "*").env("no_proxy", "*");
+    let output = command.stderr(Stdio::inherit()).kill_on_drop(true).output().await.unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout).into_owned();
+    println!("{printed}");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    printed
+}
+
+#[tokio::test]
+#[ignore = "needs scim2-cli: run `cargo xtask test scim`"]
+async fn scim2_finds_no_fault() {
+    let cluster = Cluster::start(1).await;
+    let token = cluster.appoint("okta", "--provision").await;
+    cluster.client.only(0).write(&inforce_api::WriteRequest::new(Vec::new())).await.unwrap();
+    let mut scim2 = Command::new("scim2");
+    scim2.env("SCIM_CLI_HEADERS", format!("Authorization: Bearer {token}"));
+    scim2.args(["--url", &format!("{}/scim/v2", cluster.nodes()[0].url), "test"]);
+    let printed = passes(&cluster, &mut scim2).await;
+    assert!(printed.contains("check_replace_attribute"), "it stopped before its last check");
+}
+
+#[tokio::test]
+#[ignore = "needs schemathesis: run `cargo xtask test openapi`"]
+async fn schemathesis_finds_no_server_error() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.provider().create("Users", json!({"userName": "bo"})).await;
+    let (node, agent) = (&cluster.nodes()[0].url, cluster.server(0).url.clone().unwrap());
+    for url in [node, &agent] {
+        let mut run = Command::new("schemathesis");
+        run.args(["run", &format!("{url}/v1/openapi.json"), "--header"]);
+        run.arg(format!("Authorization: Bearer {}", cluster.token()));
+        // A watch never ends. Every other endpoint is tried, and with every right.
+        run.args("--exclude-path /v1/watch --max-examples 25 --workers 2 --checks".split(' '));
+        run.arg("not_a_server_error,content_type_conformance,response_schema_conformance");
+        passes(&cluster, &mut run).await;
+    }
+    assert!(cluster.nodes().iter().all(|node| node.is_running()));
+    cluster.write([reader("cy").grant()]).await;
+    assert_eq!(cluster.worker(0).check(&reader("cy")).await, Allow);
+}

@@ -1,0 +1,122 @@
+//! The configurations in `examples/proxies`, with only their ports changed.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use axum::Router;
+use inforce_fleet::{Port, Process};
+use reqwest::Method;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::harness::{Cluster, eventually, http, reader};
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/proxies");
+const CHART: &str = "the chart";
+
+#[tokio::test]
+#[ignore = "needs nginx: run `cargo xtask test nginx`"]
+async fn nginx_guards_an_application() {
+    // In one process, so that killing it leaves no worker behind.
+    guards_an_application("nginx -e stderr -g 'master_process off;' -p . -c", "nginx.conf").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Envoy: run `cargo xtask test envoy`"]
+async fn envoy_guards_an_application() {
+    guards_an_application("envoy --disable-hot-restart --concurrency 1 -c", "envoy.yaml").await;
+}
+
+async fn guards_an_application(command: &str, configuration: &str) {
+    let cluster = Cluster::start(1).await;
+    let proxy = Proxy::start(&cluster, command, configuration).await;
+    let ana_reads = || proxy.status("ana", Method::GET, "/ward/4");
+    assert_eq!(ana_reads().await, 403);
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(ana_reads().await, 200);
+    assert_eq!(proxy.status("ana", Method::GET, "/ward/4?page=2").await, 200);
+    assert_eq!(proxy.status("ana", Method::PUT, "/ward/4").await, 403);
+    assert_eq!(proxy.status("ana", Method::GET, "/ward/5").await, 403);
+    assert_eq!(proxy.status("ana", Method::GET, "/ward/4/notes").await, 404);
+    assert_eq!(proxy.status("ana", Method::GET, "/ward/4%0A").await, 404);
+    assert_eq!(proxy.status("bo", Method::GET, "/ward/4").await, 403);
+    assert_eq!(proxy.status("cy", Method::GET, "/ward/4").await, 401);
+
+    cluster.write([reader("ana").revoke()]).await;
+    assert_eq!(ana_reads().await, 403);
+
+    // An agent that is silent, and then one that answers but has no lease.
+    cluster.write([reader("ana").grant()]).await;
+    cluster.server(0).freeze();
+    cluster.write([reader("ana").revoke()]).await;
+    assert_eq!(ana_reads().await, 503);
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.server(0).restart().unwrap();
+    let ready = format!("{}/readyz", cluster.server(0).url.as_ref().unwrap());
+    eventually("the agent answers", async || http(Method::GET, ready.clone()).send().await.is_ok())
+        .await;
+    assert_eq!(ana_reads().await, 503);
+}
+
+struct Proxy {
+    process: Process,
+    port: Port,
+    _dir: TempDir,
+}
+
+impl Proxy {
+    async fn start(cluster: &Cluster, command: &str, configuration: &str) -> Self {
+        let application = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (agent, port) = (cluster.server(0).url.clone().unwrap(), Port::any().unwrap());
+        let ports = [
+            ("8080", port.address().port().to_string()),
+            ("8000", application.local_addr().unwrap().port().to_string()),
+            ("7480", agent.rsplit(':').next().unwrap().to_owned()),
+        ];
+        tokio::spawn(axum::serve(application, Router::new().fallback(CHART)).into_future());
+
+        let example = fs::read_to_string(Path::new(EXAMPLES).join(configuration)).unwrap();
+        let line = |line: &str| match ports.iter().find(|(usual, _)| line.contains(usual)) {
+            Some((usual, here)) => line.replace(usual, here),
+            None => line.to_owned(),
+        };
+        let dir = TempDir::with_prefix("inforce-proxy-").unwrap();
+        fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).unwrap();
+        let lines: Vec<_> = example.lines().map(line).collect();
+        fs::write(dir.path().join(configuration), lines.join("\n")).unwrap();
+        fs::copy(Path::new(EXAMPLES).join("users"), dir.path().join("users")).unwrap();
+
+        let script = format!("cd '{}' && exec {command} {configuration}", dir.path().display());
+        let argv = ["/bin/sh", "-c", &script].map(String::from).into();
+        let process = Process::new(argv, dir.path().join("log"));
+        process.start().unwrap();
+        eventually("the proxy listens", async || {
+            assert!(process.is_running(), "{}", process.last_words());
+            tokio::net::TcpStream::connect(port.address()).await.is_ok()
+        })
+        .await;
+        Self { process, port, _dir: dir }
+    }
+
+    /// Every request also claims, in the agent's own headers, to be one that may be allowed.
+    async fn status(&self, user: &str, method: Method, path: &str) -> u16 {
+        let request = http(method, format!("http://{}{path}", self.port.address()))
+            .basic_auth(user, Some("example"))
+            .header("Inforce-Subject", "ana")
+            .header("Inforce-Action", "read")
+            .header("Inforce-Resource", "ward/4");
+        let response = request.body("notes").send().await.unwrap();
+        let status = response.status().as_u16();
+        assert_eq!(response.headers().contains_key("retry-after"), status == 503);
+        assert_eq!(response.text().await.unwrap() == CHART, status == 200);
+        status
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        eprintln!("{}", self.process.last_words());
+        self.process.kill();
+    }
+}

@@ -1,0 +1,185 @@
+//! An identity provider against a real cluster. The `scim` crate's own tests cover each dialect.
+
+use inforce_api::{AuditOutcome, AuditQuery, Change, WriteRequest};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::Answer::{Allow, Deny, Refused};
+use crate::harness::{Cluster, eventually, http, reader};
+
+/// Talks SCIM to one node.
+pub(crate) struct Provider {
+    url: String,
+    token: String,
+}
+
+impl Cluster {
+    pub(crate) fn provider(&self) -> Provider {
+        Provider { url: self.nodes()[0].url.clone(), token: self.token().to_owned() }
+    }
+}
+
+impl Provider {
+    /// The path of the new resource, and its id.
+    pub(crate) async fn create(&self, endpoint: &str, document: Value) -> (String, Value) {
+        let (status, created) = self.send(Method::POST, endpoint, document).await;
+        assert_eq!(status, 201, "{created}");
+        (format!("{endpoint}/{}", created["id"].as_str().unwrap()), created["id"].clone())
+    }
+
+    async fn patch(&self, path: &str, operation: Value) {
+        let (status, reply) = self.send(Method::PATCH, path, patch(operation)).await;
+        assert!([200, 204].contains(&status), "{reply}");
+    }
+
+    async fn get(&self, path: &str) -> (u16, Value) {
+        self.send(Method::GET, path, Value::Null).await
+    }
+
+    async fn send(&self, method: Method, path: &str, body: Value) -> (u16, Value) {
+        let mut request = http(method, format!("{}/scim/v2/{path}", self.url));
+        if !body.is_null() {
+            request = request.header("content-type", "application/scim+json").json(&body);
+        }
+        let response = request.bearer_auth(&self.token).send().await.unwrap();
+        if response.status() == 204 {
+            return (204, Value::Null);
+        }
+        assert_eq!(response.headers()["content-type"], "application/scim+json");
+        (response.status().as_u16(), response.json().await.unwrap())
+    }
+}
+
+fn patch(operation: Value) -> Value {
+    json!({"schemas": ["urn:ietf:params:scim:api:messages:2.0:PatchOp"], "Operations": [operation]})
+}
+
+/// As Okta says it.
+fn active(active: bool) -> Value {
+    json!({"op": "replace", "value": {"active": active}})
+}
+
+fn suspend(subject: &str) -> Change {
+    Change::Suspend { subject: subject.parse().unwrap() }
+}
+
+#[tokio::test]
+async fn a_deactivation_returns_only_once_no_server_allows() {
+    let cluster = Cluster::start(2).await;
+    let (provider, ana) = (cluster.provider(), reader("ana"));
+    let (mut healthy, mut frozen) = (cluster.worker(0), cluster.worker(1));
+    let (user, _) = provider.create("Users", json!({"userName": "ana", "active": true})).await;
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!((healthy.check(&ana).await, frozen.check(&ana).await), (Allow, Allow));
+
+    cluster.server(1).freeze();
+    provider.patch(&user, json!({"op": "Replace", "path": "active", "value": "False"})).await;
+    assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Refused, Deny));
+    cluster.server(1).thaw();
+    assert_eq!(frozen.check_patiently(&ana).await, Deny);
+    provider.patch(&user, active(true)).await;
+    assert_eq!(healthy.check(&ana).await, Allow);
+}
+
+#[tokio::test]
+async fn a_provider_cannot_lift_an_administrators_suspension() {
+    let cluster = Cluster::start(1).await;
+    let (provider, mut worker) = (cluster.provider(), cluster.worker(0));
+    let (ana, _) = provider.create("Users", json!({"userName": "ana"})).await;
+    let (_, bo) = provider.create("Users", json!({"userName": "bo"})).await;
+    let (_, cy) = provider.create("Users", json!({"userName": "cy"})).await;
+    let members = json!({"displayName": "firm", "members": [{"value": bo}, {"value": cy}]});
+    let (firm, _) = provider.create("Groups", members).await;
+    cluster.write(["ana", "bo", "group/firm"].map(|name| reader(name).grant())).await;
+    assert_eq!(worker.check(&reader("cy")).await, Allow);
+    cluster.write([reader("cy").grant(), suspend("ana"), suspend("group/firm")]).await;
+
+    provider.patch(&ana, active(false)).await;
+    provider.patch(&ana, active(true)).await;
+    provider
+        .patch(&firm, json!({"op": "Remove", "path": "members", "value": [{"value": bo}]}))
+        .await;
+    assert_eq!(provider.get(&firm).await.1["members"][0]["value"], cy);
+    assert_eq!(provider.send(Method::DELETE, &firm, Value::Null).await.0, 204);
+    for name in ["ana", "bo", "cy"] {
+        assert_eq!(worker.check(&reader(name)).await, Deny, "{name}");
+        cluster.inforce(&format!("resume {name}")).run().await.succeeded();
+        assert_eq!(worker.check(&reader(name)).await, Allow, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_dismissed_providers_request_is_refused_at_its_position_and_audited() {
+    let cluster = Cluster::start(0).await;
+    let token = cluster.appoint("okta", "--provision").await;
+    cluster.client.only(0).write(&WriteRequest::new(Vec::new())).await.unwrap();
+    let provider = Provider { token: token.clone(), ..cluster.provider() };
+    let (user, _) = provider.create("Users", json!({"userName": "ana", "active": false})).await;
+
+    // The node asks for the body only once it has admitted the request.
+    let body = patch(active(true)).to_string();
+    let mut stream = TcpStream::connect(&provider.url["http://".len()..]).await.unwrap();
+    let head = format!(
+        "PATCH /scim/v2/{user} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
+         Expect: 100-continue\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    cluster.inforce("admin dismiss okta").run().await.succeeded();
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 401") && reply.contains("www-authenticate"), "{reply}");
+    assert_eq!(cluster.provider().get(&user).await.1["active"], false);
+
+    let query = AuditQuery { actor: "okta".parse().ok(), ..AuditQuery::default() };
+    let entries = cluster.client.audit(&query).await.unwrap().entries;
+    let outcomes: Vec<_> = entries.iter().map(|entry| entry.outcome).collect();
+    assert_eq!(outcomes, [AuditOutcome::Applied, AuditOutcome::Forbidden]);
+    let joined = json!({"op": "join", "subject": "ana", "group": "scim/deactivated"});
+    assert_eq!(json!(entries[0].changes.last()), joined);
+    cluster.inforce("audit verify").run().await.succeeded();
+}
+
+#[tokio::test]
+async fn of_simultaneous_creations_on_all_nodes_one_gets_the_name() {
+    let cluster = Cluster::start(0).await;
+    let create = async |(turn, name): (usize, &str)| {
+        let provider =
+            Provider { url: cluster.nodes()[turn % 3].url.clone(), ..cluster.provider() };
+        provider.send(Method::POST, "Users", json!({"userName": name})).await.0
+    };
+    let names = ["ana", "Ana", "ANA", "ana", "anA", "ana"].into_iter().enumerate();
+    let mut statuses = futures_util::future::join_all(names.map(create)).await;
+    statuses.sort_unstable();
+    assert_eq!(statuses, [201, 409, 409, 409, 409, 409]);
+}
+
+#[tokio::test]
+async fn a_node_that_lost_its_disk_gets_the_directory_from_a_snapshot() {
+    let cluster =
+        Cluster::start_with(|config| config.node_args = vec!["--snapshot-every=10".into()]).await;
+    let provider = cluster.provider();
+    let (_, ana) = provider.create("Users", json!({"userName": "ana"})).await;
+    provider.create("Groups", json!({"displayName": "nurses", "members": [{"value": ana}]})).await;
+    let lookup = "Groups?filter=displayName+eq+%22Nurses%22";
+    let before = provider.get(lookup).await;
+    assert_eq!(before.1["Resources"][0]["members"][0]["value"], ana);
+
+    for _ in 0..100 {
+        cluster.write([reader("bo").grant()]).await;
+    }
+    let node = &cluster.nodes()[0];
+    node.kill();
+    node.wipe().unwrap();
+    node.start().unwrap();
+    eventually("the node is back", async || {
+        let ready = cluster.http(0, Method::GET, "/readyz").send().await;
+        ready.is_ok_and(|reply| reply.status() == 200)
+    })
+    .await;
+    assert_eq!(provider.get(lookup).await, before);
+}

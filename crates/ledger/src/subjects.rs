@@ -1,0 +1,57 @@
+//! What one subject has, by name, for commands whose changes depend on the state before them.
+
+use inforce_api::{HeldGrant, Name, time};
+use inforce_index::{Edge, Id, Relation, Space};
+
+use crate::Ledger;
+use crate::pin::name_of;
+
+impl Ledger {
+    /// Its own grants.
+    pub fn grants_of(&self, subject: &Name) -> impl Iterator<Item = HeldGrant> {
+        self.edges(Relation::Grants, subject).map(|grant| HeldGrant {
+            subject: subject.clone(),
+            action: self.name(Space::Action, grant.action),
+            resource: self.name(Space::Resource, grant.to),
+            expires_at: self.expiries.by_grant().get(&grant).copied().map(time),
+        })
+    }
+
+    /// The groups that it has joined itself.
+    pub fn groups_of(&self, subject: &str) -> impl Iterator<Item = Name> + use<'_> {
+        self.edges(Relation::Groups, subject).map(|edge| self.name(Space::Subject, edge.to))
+    }
+
+    /// Its own members, but no more than `limit` of them.
+    pub fn members_of(&self, group: &str, limit: usize) -> Vec<Name> {
+        let reverse = self.reverse.pin();
+        let group = self.subject(group).into_iter();
+        let members = group.flat_map(|group| reverse.view().edges(Relation::Members, group));
+        members.take(limit).map(|edge| self.name(Space::Subject, edge.to)).collect()
+    }
+
+    /// Whether `subject` has joined `group` itself.
+    pub fn is_member(&self, subject: &str, group: &str) -> bool {
+        self.subject(subject).zip(self.subject(group)).is_some_and(|(subject, group)| {
+            self.index.view().contains(Edge::link(Relation::Groups, subject, group))
+        })
+    }
+
+    /// Whether it is suspended in its own name.
+    pub fn is_suspended(&self, subject: &str) -> bool {
+        self.edges(Relation::Suspended, subject).next().is_some()
+    }
+
+    fn edges(&self, relation: Relation, subject: &str) -> impl Iterator<Item = Edge> + use<'_> {
+        self.subject(subject).into_iter().flat_map(move |id| self.index.view().edges(relation, id))
+    }
+
+    fn subject(&self, name: &str) -> Option<Id> {
+        self.index.view().id(Space::Subject, name)
+    }
+
+    fn name(&self, space: Space, id: Id) -> Name {
+        Name::new(name_of(self.index.view(), space, id))
+            .expect("names are validated before the log")
+    }
+}

@@ -1,0 +1,150 @@
+//! The three searches of OpenID AuthZEN 1.0. They are here because only nodes index in reverse.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::{Json, middleware};
+use inforce_api::authzen::{Action, Context, Found, Page, PageRequest, Results, Search};
+use inforce_api::{Name, PageSize, Problem, ProblemKind, TypedId};
+use inforce_http::Failures;
+use inforce_http::authzen::{echo_request_id, expect_json};
+use inforce_ledger::{Pin, TooComplex};
+use inforce_rights::Need;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::admission::Caller;
+use super::questions::answer;
+use super::{Api, Shared};
+
+const DEFAULT_LIMIT: usize = 1_000;
+
+/// A token is this and then the last name listed. So it works on any node, and is never empty.
+const TOKEN_PREFIX: &str = "after:";
+
+pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(search_subject))
+        .routes(routes!(search_resource))
+        .routes(routes!(search_action))
+        .layer(middleware::from_fn(echo_request_id))
+}
+
+/// AuthZEN: list the subjects of one type that may do an action to a resource
+#[utoipa::path(
+    post,
+    path = "/access/v1/search/subject",
+    request_body = Search,
+    responses((status = OK, description = "One page.", body = Results), Failures)
+)]
+async fn search_subject(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
+    let Asked { caller, search: Search { subject, action, resource, .. }, window } = asked;
+    let (kind, action, resource) =
+        (subject.sought()?.to_owned(), action.action()?, resource.resource()?);
+    answer(&api, &caller, move |pin| {
+        let show =
+            |name: &str| TypedId::of_subject(name).filter(|it| it.kind == kind).map(Found::from);
+        window.page(pin, show, |count, wanted| {
+            pin.subjects_allowed([&action, &resource], count, wanted)
+        })
+    })
+    .await
+}
+
+/// AuthZEN: list the resources of one type that a subject may do an action to
+#[utoipa::path(
+    post,
+    path = "/access/v1/search/resource",
+    request_body = Search,
+    responses((status = OK, description = "One page.", body = Results), Failures)
+)]
+async fn search_resource(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
+    let Asked { caller, search: Search { subject, action, resource, .. }, window } = asked;
+    let (subject, action, kind) =
+        (subject.subject()?, action.action()?, resource.sought()?.to_owned());
+    answer(&api, &caller, move |pin| {
+        let show =
+            |name: &str| TypedId::of_resource(name).filter(|it| it.kind == kind).map(Found::from);
+        window.page(pin, show, |count, wanted| {
+            pin.resources_allowed([&subject, &action], count, wanted)
+        })
+    })
+    .await
+}
+
+/// AuthZEN: list the actions that a subject may do to a resource
+#[utoipa::path(
+    post,
+    path = "/access/v1/search/action",
+    request_body = Search,
+    responses((status = OK, description = "One page.", body = Results), Failures)
+)]
+async fn search_action(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
+    let Asked { caller, search, window } = asked;
+    let (subject, resource) = (search.subject.subject()?, search.resource.resource()?);
+    answer(&api, &caller, move |pin| {
+        let show = |name: &str| Some(Found::Action(Action { name: name.to_owned() }));
+        window.page(pin, show, |count, wanted| {
+            pin.actions_allowed([&subject, &resource], count, wanted)
+        })
+    })
+    .await
+}
+
+/// A search by someone who seems to have the right. That is judged again with the answer.
+struct Asked {
+    caller: Caller,
+    search: Search,
+    window: Window,
+}
+
+impl FromRequest<Arc<Api>> for Asked {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, api: &Arc<Api>) -> Result<Self, Problem> {
+        let (mut head, body) = request.into_parts();
+        let caller = Caller::from_request_parts(&mut head, api).await?;
+        api.admit(&caller, Need::Read).await?;
+        expect_json(&head.headers)?;
+        let (search, _memory) = api.documents.json::<Search>(body).await?;
+        Ok(Self { caller, window: Window::of(&search.page)?, search })
+    }
+}
+
+/// Which part of the results a page shows.
+struct Window {
+    after: String,
+    limit: usize,
+}
+
+impl Window {
+    fn of(page: &PageRequest) -> Result<Self, Problem> {
+        let token = page.token.as_deref().filter(|token| !token.is_empty());
+        let after = token.unwrap_or(TOKEN_PREFIX).strip_prefix(TOKEN_PREFIX).ok_or_else(|| {
+            Problem::new(ProblemKind::BadRequest, "pass the `next_token` of the page before")
+        })?;
+        let limit = page.limit.unwrap_or(DEFAULT_LIMIT).min(PageSize::MAX.get());
+        Ok(Self { after: after.to_owned(), limit })
+    }
+
+    /// The page of the names that `search` finds and that there is a way to `show`.
+    fn page(
+        &self,
+        pin: &Pin,
+        show: impl Fn(&str) -> Option<Found>,
+        search: impl FnOnce(usize, &dyn Fn(&str) -> bool) -> Result<Vec<Name>, TooComplex>,
+    ) -> Result<Results, TooComplex> {
+        let mut names =
+            search(self.limit + 1, &|name| *name > *self.after && show(name).is_some())?;
+        let is_last = names.len() <= self.limit;
+        names.truncate(self.limit);
+        let last = names.last().map_or(self.after.as_str(), Name::as_str);
+        let next_token = if is_last { String::new() } else { format!("{TOKEN_PREFIX}{last}") };
+        let results = names.iter().filter_map(|name| show(name)).collect();
+        Ok(Results {
+            page: Page { next_token },
+            context: Context::Position(pin.position()),
+            results,
+        })
+    }
+}

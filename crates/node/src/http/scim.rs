@@ -1,0 +1,133 @@
+//! SCIM 2.0 over HTTP. A change returns once it is in force, like any other write.
+
+mod reads;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use inforce_api::Problem;
+use inforce_http::{BaseUrl, Path, Query};
+use inforce_rights::Need;
+use inforce_scim::{Error, Id, Kind, View};
+use serde::Deserialize;
+use serde_json::Value;
+use utoipa::openapi::{self, Content, ObjectBuilder, RefOr, ResponseBuilder};
+use utoipa::{IntoParams, IntoResponses};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::admission::Caller;
+
+const BASE: &str = "/scim/v2";
+
+pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
+    let routes = OpenApiRouter::new()
+        .routes(routes!(reads::list_resources, writes::create_resource))
+        .routes(routes!(
+            reads::get_resource,
+            writes::replace_resource,
+            writes::patch_resource,
+            writes::delete_resource
+        ))
+        .routes(routes!(reads::search_resources))
+        .routes(routes!(reads::search_all_resources))
+        .routes(routes!(reads::service_provider_config))
+        .routes(routes!(reads::resource_types))
+        .routes(routes!(reads::resource_type))
+        .routes(routes!(reads::schemas))
+        .routes(routes!(reads::schema));
+    OpenApiRouter::new().nest(BASE, routes)
+}
+
+/// A request by someone who seems to have the right `provision`. That is judged again at the
+/// position of a change, and after the barrier of a read.
+struct Scim {
+    caller: Caller,
+    target: Target,
+    view: View,
+}
+
+/// What a URL names.
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Path)]
+struct Target {
+    /// `Users` or `Groups`.
+    #[param(pattern = "^(Users|Groups)$")]
+    endpoint: String,
+    /// The `id` in the resource's document.
+    id: String,
+}
+
+impl FromRequestParts<Arc<Api>> for Scim {
+    type Rejection = Failure;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
+        let caller = Caller::from_request_parts(request, api).await?;
+        api.admit(&caller, Need::Provision).await?;
+        let Path(target) = Path::from_request_parts(request, api).await?;
+        let Query(projection) = Query::from_request_parts(request, api).await?;
+        let Ok(BaseUrl(here)) = BaseUrl::from_request_parts(request, api).await;
+        Ok(Self { caller, target, view: View { base: format!("{here}{BASE}"), projection } })
+    }
+}
+
+impl Target {
+    fn kind(&self) -> Result<Kind, Error> {
+        Kind::at(&self.endpoint).ok_or(Error::NotFound)
+    }
+
+    fn id(&self) -> Result<Id, Error> {
+        Id::parse(&self.id).filter(|id| self.kind() == Ok(id.kind())).ok_or(Error::NotFound)
+    }
+}
+
+type Reply = Result<Response, Failure>;
+
+fn document(status: StatusCode, document: Value) -> Response {
+    (status, [(CONTENT_TYPE, inforce_scim::CONTENT_TYPE)], Json(document)).into_response()
+}
+
+/// Stands for every reply in a route's OpenAPI `responses`. `/Schemas` describes the documents.
+struct Documents;
+
+impl IntoResponses for Documents {
+    fn responses() -> BTreeMap<String, RefOr<openapi::Response>> {
+        let document = ResponseBuilder::new()
+            .description("A document or an error, as in RFC 7644.")
+            .content(inforce_scim::CONTENT_TYPE, Content::new(Some(ObjectBuilder::new())));
+        let nothing = ResponseBuilder::new().description("In force everywhere.");
+        BTreeMap::from([("default".into(), document.into()), ("204".into(), nothing.into())])
+    }
+}
+
+/// A provider understands only SCIM's own form of error.
+struct Failure(Error);
+
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.status()).unwrap_or(StatusCode::BAD_REQUEST);
+        let mut response = document(status, self.0.document());
+        if let Error::Problem(problem) = self.0 {
+            // Keeps `Retry-After` and `WWW-Authenticate`.
+            let mut headers = problem.into_response().into_parts().0.headers;
+            headers.remove(CONTENT_TYPE);
+            response.headers_mut().extend(headers);
+        }
+        response
+    }
+}

@@ -1,0 +1,110 @@
+//! What a provider reads: users and groups as of a position that is in force, and discovery.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use inforce_api::Problem;
+use inforce_rights::Need;
+use inforce_scim::{Directory, Error, Kind, Projection, Query, View, discovery};
+use serde_json::Value;
+
+use super::{Documents, Reply, Scim, Target, document};
+use crate::http::changes::unavailable;
+use crate::http::{Api, Shared};
+
+/// SCIM: get a user or a group
+#[utoipa::path(get, path = "/{endpoint}/{id}", params(Target, Projection), responses(Documents))]
+pub(super) async fn get_resource(State(api): Shared, scim: Scim) -> Reply {
+    let id = scim.target.id()?;
+    read(&api, scim, move |directory, view| view.get(directory, id)).await
+}
+
+/// SCIM: list users or groups
+#[utoipa::path(
+    get,
+    path = "/{endpoint}",
+    params(("endpoint" = String, Path, pattern = "^(Users|Groups)$"), Query, Projection),
+    responses(Documents)
+)]
+pub(super) async fn list_resources(
+    State(api): Shared,
+    scim: Scim,
+    query: Result<inforce_http::Query<Query>, Problem>,
+) -> Reply {
+    let (kind, inforce_http::Query(query)) = (scim.target.kind()?, query?);
+    read(&api, scim, move |directory, view| query.run(directory, &[kind], view)).await
+}
+
+/// SCIM: search users or groups
+#[utoipa::path(
+    post,
+    path = "/{endpoint}/.search",
+    params(("endpoint" = String, Path, pattern = "^(Users|Groups)$")),
+    request_body(content = Object, content_type = "application/scim+json"),
+    responses(Documents)
+)]
+pub(super) async fn search_resources(State(api): Shared, scim: Scim, body: Body) -> Reply {
+    search(&api, vec![scim.target.kind()?], scim, body).await
+}
+
+/// SCIM: search users and groups
+#[utoipa::path(
+    post,
+    path = "/.search",
+    request_body(content = Object, content_type = "application/scim+json"),
+    responses(Documents)
+)]
+pub(super) async fn search_all_resources(State(api): Shared, scim: Scim, body: Body) -> Reply {
+    search(&api, Kind::ALL.into(), scim, body).await
+}
+
+/// SCIM: see what is supported
+#[utoipa::path(get, path = "/ServiceProviderConfig", responses(Documents))]
+pub(super) async fn service_provider_config(scim: Scim) -> Reply {
+    found(Ok(discovery::configuration(&scim.view.base)))
+}
+
+/// SCIM: list the kinds of resource
+#[utoipa::path(get, path = "/ResourceTypes", responses(Documents))]
+pub(super) async fn resource_types(scim: Scim) -> Reply {
+    found(discovery::resource_types(&scim.view.base, None))
+}
+
+/// SCIM: get one kind of resource
+#[utoipa::path(get, path = "/ResourceTypes/{id}", params(("id" = String, Path)), responses(Documents))]
+pub(super) async fn resource_type(scim: Scim) -> Reply {
+    found(discovery::resource_types(&scim.view.base, Some(&scim.target.id)))
+}
+
+/// SCIM: list the schemas
+#[utoipa::path(get, path = "/Schemas", responses(Documents))]
+pub(super) async fn schemas(scim: Scim) -> Reply {
+    found(discovery::schemas(&scim.view.base, None))
+}
+
+/// SCIM: get one schema
+#[utoipa::path(get, path = "/Schemas/{id}", params(("id" = String, Path)), responses(Documents))]
+pub(super) async fn schema(scim: Scim) -> Reply {
+    found(discovery::schemas(&scim.view.base, Some(&scim.target.id)))
+}
+
+async fn search(api: &Api, kinds: Vec<Kind>, mut scim: Scim, body: Body) -> Reply {
+    let (search, _memory) = api.documents.json_into(body, |it| Ok(Query::of_search(it))).await?;
+    let query;
+    (query, scim.view.projection) = search?;
+    read(api, scim, move |directory, view| query.run(directory, &kinds, view)).await
+}
+
+async fn read(
+    api: &Api,
+    Scim { caller, view, .. }: Scim,
+    look: impl FnOnce(&Directory, &View) -> Result<Value, Error> + Send + 'static,
+) -> Reply {
+    let directory = api.node.read(|state| state.directory.clone()).await.map_err(unavailable)?;
+    api.judge(&caller, Need::Provision).map_err(Problem::from)?;
+    api.in_turn(move || found(look(&directory, &view))).await?
+}
+
+fn found(found: Result<Value, Error>) -> Reply {
+    Ok(document(StatusCode::OK, found?))
+}

@@ -1,0 +1,101 @@
+//! What a provider changes.
+
+use std::time::Instant;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::LOCATION;
+use axum::response::IntoResponse;
+use inforce_api::Problem;
+use inforce_scim::{Error, Id, Object, Operation, Revision};
+
+use super::{Documents, Reply, Scim, Target, document};
+use crate::Proposal;
+use crate::http::{Api, Shared};
+use crate::provision::Answer;
+
+/// SCIM: create a user or a group
+#[utoipa::path(
+    post,
+    path = "/{endpoint}",
+    params(("endpoint" = String, Path, pattern = "^(Users|Groups)$")),
+    request_body(
+        content = Object,
+        content_type = "application/scim+json",
+        example = json!({"userName": "ana", "displayName": "Ana", "active": true})
+    ),
+    responses(Documents)
+)]
+pub(super) async fn create_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
+    let id = Id::random(scim.target.kind()?);
+    let create = move |it| Ok(Operation::Create(id, Revision::of_document(id.kind(), &it)?));
+    let created = submit(&api, &scim, body, create).await?;
+    Ok((StatusCode::CREATED, [(LOCATION, scim.view.location(id))], created).into_response())
+}
+
+/// SCIM: replace a user or a group
+#[utoipa::path(
+    put,
+    path = "/{endpoint}/{id}",
+    params(Target),
+    request_body(content = Object, content_type = "application/scim+json"),
+    responses(Documents)
+)]
+pub(super) async fn replace_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
+    let id = scim.target.id()?;
+    let replace = move |it| Ok(Operation::Revise(id, Revision::of_document(id.kind(), &it)?));
+    submit(&api, &scim, body, replace).await
+}
+
+/// SCIM: patch a user or a group
+///
+/// Once a deactivation has returned, the user is locked out on every server.
+#[utoipa::path(
+    patch,
+    path = "/{endpoint}/{id}",
+    params(Target),
+    request_body(
+        content = Object,
+        content_type = "application/scim+json",
+        example = json!({"Operations": [{"op": "replace", "path": "active", "value": false}]})
+    ),
+    responses(Documents)
+)]
+pub(super) async fn patch_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
+    let id = scim.target.id()?;
+    let patch = move |it| Ok(Operation::Revise(id, Revision::of_patch(id.kind(), &it)?));
+    submit(&api, &scim, body, patch).await
+}
+
+/// SCIM: delete a user or a group, and all that it holds
+#[utoipa::path(delete, path = "/{endpoint}/{id}", params(Target), responses(Documents))]
+pub(super) async fn delete_resource(State(api): Shared, scim: Scim) -> Reply {
+    let delete = Operation::Delete(scim.target.id()?);
+    commit(&api, &scim, Proposal::provision(&api.node, &scim.caller.0, &delete)).await
+}
+
+async fn submit(
+    api: &Api,
+    scim: &Scim,
+    body: Body,
+    read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
+) -> Reply {
+    let (node, actor) = (api.node.clone(), scim.caller.0.clone());
+    let encode = move |body| Ok(read(body).map(|it| Proposal::provision(&node, &actor, &it)));
+    let (proposal, _memory) = api.documents.json_into(body, encode).await?;
+    commit(api, scim, proposal?).await
+}
+
+/// An error waits to be in force too: a provider takes a 404 to mean that the user is gone.
+async fn commit(api: &Api, scim: &Scim, proposal: Proposal) -> Reply {
+    let proposed = Instant::now();
+    let (answer, _, census) =
+        api.node.commit::<Answer>(proposal, |_, _| ()).await.map_err(Problem::from)?;
+    let resource = answer.map_err(Problem::from)??;
+    api.metrics.written(proposed.elapsed(), census);
+    Ok(match resource {
+        Some(resource) => document(StatusCode::OK, scim.view.show(&resource)),
+        None => StatusCode::NO_CONTENT.into_response(),
+    })
+}

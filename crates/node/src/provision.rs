@@ -1,0 +1,74 @@
+//! An identity provider's operation, judged at its own position. To the ledger, the caches and the
+//! audit trail, what comes of it is an ordinary write.
+
+use std::io;
+
+use bytes::Bytes;
+use inforce_api::{AuditOutcome, RequestId};
+use inforce_audit::{Deed, Event, Sighting};
+use inforce_ledger::{Op, Outcome, Request};
+use inforce_protocol::Position;
+use inforce_rights::{Actor, Need, Refusal};
+use inforce_scim::{Error, Operation, Provisioned, Resource};
+use serde::{Deserialize, Serialize};
+
+use crate::machine::{Consequences, State};
+
+/// Who sent an [`Operation`], as the log holds it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Provision {
+    pub(crate) actor: Actor,
+    /// SCIM has no ids for requests, so the node that takes one makes one up.
+    pub(crate) id: RequestId,
+    pub(crate) sighting: Sighting,
+}
+
+/// What became of an operation, if its actor had the right.
+pub(crate) type Answer = Result<Result<Option<Resource>, Error>, Refusal>;
+
+impl State {
+    /// Carries out an operation that the leader appended at `unix_ms`, and returns its [`Answer`].
+    pub(crate) fn provision(
+        &mut self,
+        (position, unix_ms): (Position, u64),
+        Provision { actor, id, sighting }: &Provision,
+        operation: &Operation,
+        Consequences { delta, events }: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let judged = self.register.admit(actor, Need::Provision, unix_ms);
+        let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, unix_ms));
+        let reason = operation.reason();
+        let mut request = Request {
+            id,
+            actor: &actor.name,
+            reason: Some(&reason),
+            preconditions: Vec::new(),
+            changes: Vec::new(),
+        };
+        let outcome = match &judged {
+            Ok(Ok(Provisioned { directory, changes, .. })) => {
+                request.changes = changes.iter().map(Op::from).collect();
+                let (outcome, effect) =
+                    self.ledger.apply(position, unix_ms, &request).map_err(io::Error::other)?;
+                if outcome != Outcome::Applied {
+                    return encode(&Err(Refusal::IdReused));
+                }
+                self.directory = directory.clone();
+                delta.merge(effect);
+                AuditOutcome::Applied
+            }
+            Ok(Err(_)) => AuditOutcome::Rejected,
+            Err(refusal) => refusal.outcome(),
+        };
+        if outcome != AuditOutcome::Applied {
+            self.ledger.pass(position);
+        }
+        let deed = Deed::Write(request.encode().into(), self.ledger.take_effects());
+        events.push(Event { position, unix_ms, in_force: *sighting, outcome, deed });
+        encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
+    }
+}
+
+fn encode(answer: &Answer) -> io::Result<Bytes> {
+    postcard::to_stdvec(answer).map(Bytes::from).map_err(io::Error::other)
+}

@@ -1,0 +1,121 @@
+//! What a provider's word means for access, as ordinary changes.
+//!
+//! Two rules keep a provider from undoing an administrator's work. Its deactivation is a membership
+//! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the
+//! reach of a suspension is suspended in their own name, at the same position.
+
+use std::collections::BTreeSet;
+
+use inforce_api::{Change, DEACTIVATED, HeldGrant, MAX_CHANGES, Name};
+use inforce_ledger::Ledger;
+
+use crate::Error;
+
+/// Collects the changes of one position.
+pub(crate) struct Access<'a> {
+    /// The state before them.
+    ledger: &'a Ledger,
+    changes: Vec<Change>,
+}
+
+impl<'a> Access<'a> {
+    pub(crate) fn new(ledger: &'a Ledger) -> Self {
+        Self { ledger, changes: Vec::new() }
+    }
+
+    pub(crate) fn finish(self) -> Vec<Change> {
+        self.changes
+    }
+
+    pub(crate) fn is_deactivated(&self, user: &Name) -> bool {
+        self.ledger.is_member(user, DEACTIVATED)
+    }
+
+    /// Suspends the group each time, so that the user is locked out whatever was done to it.
+    pub(crate) fn deactivate(&mut self, user: &Name) -> Result<(), Error> {
+        self.push(Change::Suspend { subject: deactivated() })?;
+        self.join(user.clone(), deactivated())
+    }
+
+    pub(crate) fn activate(&mut self, user: &Name) -> Result<(), Error> {
+        if !self.is_deactivated(user) {
+            return Ok(());
+        }
+        self.push(Change::Leave { subject: user.clone(), group: deactivated() })
+    }
+
+    pub(crate) fn join(&mut self, subject: Name, group: Name) -> Result<(), Error> {
+        self.push(Change::Join { subject, group })
+    }
+
+    /// Takes `members` out of the group that was called `before` this position, and is `now`.
+    pub(crate) fn remove(
+        &mut self,
+        members: impl Iterator<Item = Name>,
+        [before, now]: [&Name; 2],
+    ) -> Result<(), Error> {
+        let suspended = [before, now].map(|group| (group, self.is_under_suspension(group)));
+        for member in members {
+            if suspended.iter().any(|&(group, is)| is && self.ledger.is_member(&member, group)) {
+                self.push(Change::Suspend { subject: member.clone() })?;
+            }
+            self.push(Change::Leave { subject: member, group: now.clone() })?;
+        }
+        Ok(())
+    }
+
+    /// Takes every member out of a group, whoever put them there.
+    pub(crate) fn disband(&mut self, group: &Name) -> Result<(), Error> {
+        self.remove(self.ledger.members_of(group, MAX_CHANGES + 1).into_iter(), [group; 2])
+    }
+
+    /// Leaves nothing for the next holder of a name, except that a suspension stays with it.
+    pub(crate) fn vacate(&mut self, name: &Name) -> Result<(), Error> {
+        if self.is_under_suspension(name) {
+            self.push(Change::Suspend { subject: name.clone() })?;
+        }
+        self.push(Change::RevokeAll { subject: name.clone() })
+    }
+
+    /// Moves grants, groups, members and any suspension to another name.
+    pub(crate) fn rename(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
+        let ledger = self.ledger;
+        for HeldGrant { action, resource, expires_at, .. } in ledger.grants_of(old) {
+            self.push(Change::Grant { subject: new.clone(), action, resource, expires_at })?;
+        }
+        for group in ledger.groups_of(old).filter(|it| it != old && it.as_str() != DEACTIVATED) {
+            self.join(new.clone(), group)?;
+        }
+        for member in ledger.members_of(old, MAX_CHANGES).into_iter().filter(|it| it != old) {
+            self.join(member.clone(), new.clone())?;
+            self.push(Change::Leave { subject: member, group: old.clone() })?;
+        }
+        if ledger.is_suspended(old) {
+            self.push(Change::Suspend { subject: new.clone() })?;
+        }
+        self.vacate(old)
+    }
+
+    /// Whether an administrator has suspended `subject` or a group above it. Unlike a check's walk
+    /// this one has no bound, so it always has an answer.
+    fn is_under_suspension(&self, subject: &Name) -> bool {
+        let mut seen = BTreeSet::from([subject.clone(), deactivated()]);
+        let mut unvisited = vec![subject.clone()];
+        while let Some(next) = unvisited.pop() {
+            if self.ledger.is_suspended(&next) {
+                return true;
+            }
+            unvisited.extend(self.ledger.groups_of(&next).filter(|it| seen.insert(it.clone())));
+        }
+        false
+    }
+
+    fn push(&mut self, change: Change) -> Result<(), Error> {
+        self.changes.push(change);
+        if self.changes.len() > MAX_CHANGES { Err(Error::TooMany) } else { Ok(()) }
+    }
+}
+
+fn deactivated() -> Name {
+    Name::new(DEACTIVATED).expect("it is a name")
+}

@@ -1,0 +1,270 @@
+//! The users and groups as the provider has described them, at one position.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use inforce_api::{Change, Name, TypedId};
+use inforce_ledger::Ledger;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::access::Access;
+use crate::schema::{ACTIVE, EXTERNAL_ID};
+use crate::{Error, Id, Kind, Object, Revision};
+
+/// Part of the log's state. A clone shares its memory, and costs next to nothing.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Directory {
+    /// For each kind.
+    records: [OrdMap<Id, Arc<Record>>; 2],
+    /// By the [`key`] of their name, and of their `externalId`.
+    by_key: OrdSet<(u64, Id)>,
+    /// A group, then a member.
+    members: OrdSet<(Id, Id)>,
+    /// A member, then a group.
+    groups: OrdSet<(Id, Id)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    subject: Name,
+    /// As JSON, which takes a fraction of the memory of a parsed object.
+    attributes: Box<str>,
+    pub(crate) created_unix_ms: u64,
+    pub(crate) modified_unix_ms: u64,
+}
+
+/// A user or a group.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Resource {
+    pub(crate) id: Id,
+    pub(crate) record: Arc<Record>,
+    pub(crate) members: Vec<Id>,
+}
+
+/// What a provider asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Makes a resource under a new id.
+    Create(Id, Revision),
+    /// Replaces or patches one.
+    Revise(Id, Revision),
+    /// Deletes one.
+    Delete(Id),
+}
+
+/// What an operation comes to.
+pub struct Provisioned {
+    /// The directory after it.
+    pub directory: Directory,
+    /// What the ledger must apply at the same position.
+    pub changes: Vec<Change>,
+    /// What to reply with. A group is left out after a patch, since it may be huge.
+    pub resource: Option<Resource>,
+}
+
+impl Operation {
+    /// The bytes for the log. Its values need a format that describes itself.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("an operation is JSON")
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice(bytes)
+    }
+
+    /// The members that it names.
+    pub fn members(&self) -> usize {
+        match self {
+            Self::Create(_, revision) | Self::Revise(_, revision) => revision.members.len(),
+            Self::Delete(_) => 0,
+        }
+    }
+
+    /// For the audit trail.
+    pub fn reason(&self) -> String {
+        match self {
+            Self::Create(id, _) => format!("SCIM: create {id}"),
+            Self::Revise(id, _) => format!("SCIM: update {id}"),
+            Self::Delete(id) => format!("SCIM: delete {id}"),
+        }
+    }
+}
+
+impl Directory {
+    /// Judges an operation that the leader appended at `unix_ms`, by the state just before it.
+    pub fn apply(
+        &self,
+        operation: &Operation,
+        ledger: &Ledger,
+        unix_ms: u64,
+    ) -> Result<Provisioned, Error> {
+        let (mut directory, mut access) = (self.clone(), Access::new(ledger));
+        let resource = match *operation {
+            Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
+                if matches!(operation, Operation::Revise(..)) {
+                    self.record(id).ok_or(Error::NotFound)?;
+                }
+                directory.revise(id, revision, unix_ms, &mut access)?;
+                let is_shown = revision.is_whole || id.kind == Kind::User;
+                is_shown.then(|| directory.resource(id, true)).flatten()
+            }
+            Operation::Delete(id) => directory.delete(id, &mut access).map(|()| None)?,
+        };
+        Ok(Provisioned { directory, changes: access.finish(), resource })
+    }
+
+    pub(crate) fn resource(&self, id: Id, with_members: bool) -> Option<Resource> {
+        let members = if with_members { paired(&self.members, id).collect() } else { Vec::new() };
+        Some(Resource { id, record: self.record(id)?.clone(), members })
+    }
+
+    pub(crate) fn record(&self, id: Id) -> Option<&Arc<Record>> {
+        self.all(id.kind).get(&id)
+    }
+
+    pub(crate) fn all(&self, kind: Kind) -> &OrdMap<Id, Arc<Record>> {
+        &self.records[kind as usize]
+    }
+
+    /// Every resource whose name or `externalId` is `text`, and now and then some other.
+    pub(crate) fn called(&self, kind: Kind, text: &str) -> impl Iterator<Item = Id> {
+        paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
+    }
+
+    pub(crate) fn has_member(&self, group: Id, member: Id) -> bool {
+        self.members.contains(&(group, member))
+    }
+
+    fn revise(
+        &mut self,
+        id: Id,
+        revision: &Revision,
+        unix_ms: u64,
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        let old = self.take(id);
+        let attributes =
+            revision.apply(old.as_deref().map(Record::attributes).unwrap_or_default())?;
+        let subject = self.free_subject(id.kind, &attributes)?;
+        let active = attributes.get(ACTIVE).and_then(Value::as_bool);
+        let record = Record {
+            subject: subject.clone(),
+            attributes: Value::from(attributes).to_string().into(),
+            created_unix_ms: old.as_ref().map_or(unix_ms, |old| old.created_unix_ms),
+            modified_unix_ms: unix_ms,
+        };
+        self.by_key.extend(record.keys(id));
+        self.records[id.kind as usize].insert(id, record.into());
+
+        let before = old.as_ref().map_or(&subject, |old| &old.subject);
+        if *before != subject {
+            access.rename(before, &subject)?;
+        }
+        if id.kind == Kind::Group {
+            return self.revise_members(id, revision, [before, &subject], access);
+        }
+        if *before != subject {
+            access.deactivate(before)?;
+        }
+        if active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before)) {
+            access.activate(&subject)
+        } else {
+            access.deactivate(&subject)
+        }
+    }
+
+    /// Only a member who is new to the provider's list joins. So a provider that sends its whole
+    /// list again does not bring back one whom an administrator has taken out.
+    fn revise_members(
+        &mut self,
+        group: Id,
+        revision: &Revision,
+        [before, now]: [&Name; 2],
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        let mut wanted = BTreeMap::new();
+        if revision.clears_members {
+            wanted.extend(paired(&self.members, group).map(|member| (member, false)));
+        }
+        wanted.extend(revision.members.iter().copied());
+        let mut leaving = Vec::new();
+        for (member, is_in) in wanted {
+            let Some(name) = self.record(member).map(|it| it.subject.clone()) else { continue };
+            match (self.has_member(group, member), is_in) {
+                (false, true) => access.join(name, now.clone())?,
+                (true, true) => continue,
+                (_, false) => leaving.push(name),
+            }
+            self.set_member(group, member, is_in);
+        }
+        access.remove(leaving.into_iter(), [before, now])
+    }
+
+    fn delete(&mut self, id: Id, access: &mut Access<'_>) -> Result<(), Error> {
+        let record = self.take(id).ok_or(Error::NotFound)?;
+        access.vacate(&record.subject)?;
+        match id.kind {
+            Kind::User => access.deactivate(&record.subject)?,
+            Kind::Group => access.disband(&record.subject)?,
+        }
+        let (members, groups) = (self.members.clone(), self.groups.clone());
+        paired(&members, id).for_each(|member| self.set_member(id, member, false));
+        paired(&groups, id).for_each(|group| self.set_member(group, id, false));
+        Ok(())
+    }
+
+    /// The subject that these attributes name, unless another resource has it.
+    fn free_subject(&self, kind: Kind, attributes: &Object) -> Result<Name, Error> {
+        let name = attributes.get(kind.named_by()).and_then(Value::as_str).unwrap_or_default();
+        let subject = TypedId { kind: kind.subject_type(), id: name }.subject();
+        let subject = subject.map_err(|_| Error::Value(kind.named_by().to_owned()))?;
+        let mut others = self.called(kind, name).filter_map(|id| self.record(id));
+        if others.any(|other| other.subject.eq_ignore_ascii_case(&subject)) {
+            return Err(Error::Taken(kind.named_by().to_owned()));
+        }
+        Ok(subject)
+    }
+
+    fn take(&mut self, id: Id) -> Option<Arc<Record>> {
+        let record = self.records[id.kind as usize].remove(&id)?;
+        for key in record.keys(id) {
+            self.by_key.remove(&key);
+        }
+        Some(record)
+    }
+
+    fn set_member(&mut self, group: Id, member: Id, is_in: bool) {
+        if is_in {
+            self.members.insert((group, member));
+            self.groups.insert((member, group));
+        } else {
+            self.members.remove(&(group, member));
+            self.groups.remove(&(member, group));
+        }
+    }
+}
+
+impl Record {
+    pub(crate) fn attributes(&self) -> Object {
+        serde_json::from_str(&self.attributes).expect("it was written from an object")
+    }
+
+    fn keys(&self, id: Id) -> Vec<(u64, Id)> {
+        let attributes = self.attributes();
+        let texts = [id.kind.named_by(), EXTERNAL_ID].map(|name| attributes.get(name)?.as_str());
+        texts.into_iter().flatten().map(|text| (key(text), id)).collect()
+    }
+}
+
+fn key(text: &str) -> u64 {
+    xxh3_64(text.to_ascii_lowercase().as_bytes())
+}
+
+/// The ids that are paired with `first`.
+fn paired<T: Ord + Copy>(pairs: &OrdSet<(T, Id)>, first: T) -> impl Iterator<Item = Id> {
+    pairs.range((first, *Id::ALL.start())..=(first, *Id::ALL.end())).map(|&(_, id)| id)
+}

@@ -1,0 +1,80 @@
+//! Why a request was turned down, in the words that RFC 7644 §3.12 has for it.
+
+use inforce_api::{MAX_CHANGES, Problem, ProblemKind};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+/// A request that changed nothing, unless it is a [`Problem`] whose outcome is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The body is not what its method takes.
+    #[error("{0}")]
+    Syntax(String),
+    /// The filter is malformed, or needs more than `eq` and `and`.
+    #[error("a filter compares attributes that are kept here, with `eq` and `and` only")]
+    Filter,
+    /// The path of a patch is malformed, or names no attribute.
+    #[error("a path is malformed, or names no attribute")]
+    Path,
+    /// A removal has no path.
+    #[error("`remove` needs a path")]
+    NoTarget,
+    /// The value of this attribute is missing, too long or of the wrong type.
+    #[error("the value of `{0}` is missing, too long or of the wrong type")]
+    Value(String),
+    /// A patch removes this attribute, which is required.
+    #[error("`{0}` cannot be removed")]
+    Required(String),
+    /// Another resource has this value of an attribute that is unique.
+    #[error("this `{0}` is taken")]
+    Taken(String),
+    /// It would take more changes than one position may hold.
+    #[error("this takes over {MAX_CHANGES} changes at once; remove members or grants first")]
+    TooMany,
+    /// There is no such endpoint or resource.
+    #[error("there is no such resource")]
+    NotFound,
+    /// What can go wrong with any request.
+    #[error("{}", .0.detail)]
+    Problem(#[from] Problem),
+}
+
+impl Error {
+    /// The HTTP status.
+    pub fn status(&self) -> u16 {
+        match self {
+            Self::Problem(problem) => problem.status,
+            Self::NotFound => 404,
+            Self::Taken(_) => 409,
+            _ => 400,
+        }
+    }
+
+    /// The body of the reply.
+    pub fn document(&self) -> Value {
+        let mut document = json!({
+            "schemas": ["urn:ietf:params:scim:api:messages:2.0:Error"],
+            "status": self.status().to_string(),
+            "detail": self.to_string(),
+        });
+        if let Some(scim_type) = self.scim_type() {
+            document["scimType"] = scim_type.into();
+        }
+        document
+    }
+
+    fn scim_type(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::Syntax(_) => "invalidSyntax",
+            Self::Problem(problem) if problem.kind == ProblemKind::BadRequest => "invalidSyntax",
+            Self::Filter => "invalidFilter",
+            Self::Path => "invalidPath",
+            Self::NoTarget => "noTarget",
+            Self::Value(_) => "invalidValue",
+            Self::Required(_) => "mutability",
+            Self::Taken(_) => "uniqueness",
+            Self::TooMany => "tooMany",
+            Self::NotFound | Self::Problem(_) => return None,
+        })
+    }
+}

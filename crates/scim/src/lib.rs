@@ -1,0 +1,30 @@
+//! SCIM 2.0 Users and Groups (RFC 7643 and 7644), and what each change to them means for access.
+//!
+//! The node that takes a request reduces the provider's dialect to an [`Operation`], which goes
+//! into the log. Every node then applies it to its [`Directory`] at that position, and gets the
+//! ordinary changes that follow from it. The directory reads no clock and does no I/O.
+
+mod access;
+mod directory;
+pub mod discovery;
+mod edit;
+mod error;
+mod id;
+mod path;
+mod query;
+mod revision;
+mod schema;
+mod view;
+
+pub use directory::{Directory, Operation, Provisioned, Resource};
+pub use error::Error;
+pub use id::{Id, Kind};
+pub use query::Query;
+pub use revision::Revision;
+pub use view::{Projection, View};
+
+/// The media type of everything that SCIM sends.
+pub const CONTENT_TYPE: &str = "application/scim+json";
+
+/// A JSON object.
+pub type Object = serde_json::Map<String, serde_json::Value>;

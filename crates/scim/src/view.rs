@@ -1,0 +1,92 @@
+//! A resource as a provider sees it.
+
+use inforce_api::time;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use utoipa::IntoParams;
+
+use crate::path::Path;
+use crate::schema::{ID, MEMBERS};
+use crate::{Directory, Error, Id, Kind, Object, Resource};
+
+/// Which attributes a reply shows.
+#[derive(Debug, Default, Deserialize, IntoParams)]
+#[serde(rename_all = "camelCase")]
+#[into_params(parameter_in = Query)]
+pub struct Projection {
+    /// Only these, separated by commas.
+    pub(crate) attributes: Option<String>,
+    /// All but these, separated by commas.
+    pub(crate) excluded_attributes: Option<String>,
+}
+
+/// How to show resources to one client.
+pub struct View {
+    /// The URL that `/Users` and `/Groups` are under.
+    pub base: String,
+    /// What it asked to see.
+    pub projection: Projection,
+}
+
+impl View {
+    /// The document of the resource that has this id.
+    pub fn get(&self, directory: &Directory, id: Id) -> Result<Value, Error> {
+        let with_members = self.projection.shows(id.kind, MEMBERS, Some("value"));
+        Ok(self.show(&directory.resource(id, with_members).ok_or(Error::NotFound)?))
+    }
+
+    /// The document of a resource.
+    pub fn show(&self, Resource { id, record, members }: &Resource) -> Value {
+        let mut document = record.attributes();
+        if id.kind == Kind::Group {
+            let member = |&id: &Id| json!({"value": id.to_string(), "$ref": self.location(id)});
+            document.insert(MEMBERS.into(), members.iter().map(member).collect());
+        }
+        let meta = json!({
+            "resourceType": id.kind.name(),
+            "created": time(record.created_unix_ms),
+            "lastModified": time(record.modified_unix_ms),
+            "location": self.location(*id),
+        });
+        document.insert("meta".into(), meta);
+        document.retain(|name, value| self.projection.cut(id.kind, name, value));
+        document.insert(ID.into(), id.to_string().into());
+        document.insert("schemas".into(), json!([id.kind.urn()]));
+        document.into()
+    }
+
+    /// The URL of a resource.
+    pub fn location(&self, id: Id) -> String {
+        format!("{}/{}/{id}", self.base, id.kind.endpoint())
+    }
+}
+
+impl Projection {
+    /// Takes the parts that are not shown out of an attribute, and says whether any of it is shown.
+    fn cut(&self, kind: Kind, name: &str, value: &mut Value) -> bool {
+        let shown = |parts: &mut Object| {
+            parts.retain(|part, _| self.shows(kind, name, Some(part)));
+            !parts.is_empty()
+        };
+        match value {
+            Value::Object(parts) => shown(parts),
+            Value::Array(items) if !items.is_empty() => {
+                items.retain_mut(|item| item.as_object_mut().is_some_and(shown));
+                !items.is_empty()
+            }
+            _ => self.shows(kind, name, None),
+        }
+    }
+
+    fn shows(&self, kind: Kind, name: &str, part: Option<&str>) -> bool {
+        let covers = |path: Path<'_>| {
+            let is_part = |named: &str| part.is_some_and(|part| part.eq_ignore_ascii_case(named));
+            path.attribute.eq_ignore_ascii_case(name) && path.part.is_none_or(is_part)
+        };
+        let lists = |paths: &str| {
+            paths.split(',').filter_map(|path| Path::parse(kind, path.trim())).any(covers)
+        };
+        self.attributes.as_deref().filter(|paths| !paths.is_empty()).is_none_or(lists)
+            && !self.excluded_attributes.as_deref().is_some_and(lists)
+    }
+}

@@ -1,0 +1,77 @@
+//! A directory and a ledger that move together, as they do in a node.
+
+use inforce_api::{Change, Grant, Verdict, WriteRequest};
+use inforce_ledger::{Ledger, Request};
+use inforce_scim::{Directory, Error, Id, Kind, Operation, Projection, Query, Revision, View};
+use serde_json::{Value, json};
+
+pub(crate) struct Hospital {
+    pub(crate) ledger: Ledger,
+    directory: Directory,
+}
+
+fn view(projection: Projection) -> View {
+    View { base: "https://node".into(), projection }
+}
+
+pub(crate) fn reader(subject: &str) -> Grant {
+    Grant::new(subject, "read", "ward/4").unwrap()
+}
+
+impl Hospital {
+    pub(crate) fn new() -> Self {
+        Self { ledger: Ledger::new().unwrap(), directory: Directory::default() }
+    }
+
+    /// An administrator's change.
+    pub(crate) fn change(&mut self, change: Value) {
+        self.write(vec![serde_json::from_value(change).unwrap()]);
+    }
+
+    pub(crate) fn write(&mut self, changes: Vec<Change>) {
+        let (request, position) = (WriteRequest::new(changes), self.ledger.position().next());
+        self.ledger.apply(position, 0, &Request::new(&request, "root")).unwrap();
+    }
+
+    pub(crate) fn allows(&self, subject: &str) -> bool {
+        self.ledger.pin().explain(&reader(subject)).unwrap().decision == Verdict::Allow
+    }
+
+    pub(crate) fn create(&mut self, kind: Kind, document: Value) -> Result<Id, Error> {
+        let id = Id::random(kind);
+        let revision = Revision::of_document(kind, document.as_object().unwrap())?;
+        self.apply(&Operation::Create(id, revision)).map(|()| id)
+    }
+
+    pub(crate) fn user(&mut self, name: &str) -> Id {
+        self.create(Kind::User, json!({"userName": name, "active": true})).unwrap()
+    }
+
+    pub(crate) fn put(&mut self, id: Id, document: Value) -> Result<(), Error> {
+        let revision = Revision::of_document(id.kind(), document.as_object().unwrap())?;
+        self.apply(&Operation::Revise(id, revision))
+    }
+
+    pub(crate) fn patch(&mut self, id: Id, operations: Value) -> Result<(), Error> {
+        let patch = json!({"Operations": operations});
+        let revision = Revision::of_patch(id.kind(), patch.as_object().unwrap())?;
+        self.apply(&Operation::Revise(id, revision))
+    }
+
+    pub(crate) fn apply(&mut self, operation: &Operation) -> Result<(), Error> {
+        let logged = Operation::decode(&operation.encode()).unwrap();
+        let provisioned = self.directory.apply(&logged, &self.ledger, 0)?;
+        self.directory = provisioned.directory;
+        self.write(provisioned.changes);
+        Ok(())
+    }
+
+    pub(crate) fn get(&self, id: Id) -> Value {
+        view(Projection::default()).get(&self.directory, id).unwrap()
+    }
+
+    pub(crate) fn search(&self, search: Value) -> Result<Value, Error> {
+        let (query, projection) = Query::of_search(search.as_object().unwrap().clone())?;
+        query.run(&self.directory, &Kind::ALL, &view(projection))
+    }
+}

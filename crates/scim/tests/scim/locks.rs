@@ -1,0 +1,166 @@
+//! Neither a provider nor an administrator undoes the other's lock by the way.
+
+use std::collections::BTreeMap;
+
+use inforce_api::{Change, Timestamp};
+use inforce_scim::{Id, Kind, Operation};
+use proptest::prelude::*;
+use serde_json::json;
+
+use crate::hospital::{Hospital, reader};
+
+#[test]
+fn an_administrators_everyday_changes_leave_a_deactivation_in_place() {
+    let mut hospital = Hospital::new();
+    hospital.create(Kind::User, json!({"userName": "ana", "active": false})).unwrap();
+    for op in ["suspend", "resume", "revoke_all"] {
+        hospital.change(json!({"op": op, "subject": "ana"}));
+    }
+    hospital.write(vec![reader("ana").grant()]);
+    assert!(!hospital.allows("ana"));
+    hospital.change(json!({"op": "leave", "subject": "ana", "group": "scim/deactivated"}));
+    assert!(hospital.allows("ana"));
+}
+
+#[test]
+fn the_next_holder_of_a_name_inherits_nothing() {
+    let mut hospital = Hospital::new();
+    let (ana, bo) = (hospital.user("ana"), hospital.user("bo"));
+    let expires_at = Some(Timestamp::from_second(60).unwrap());
+    let [subject, action, resource] = ["bo", "read", "ward/4"].map(|name| name.parse().unwrap());
+    hospital.write(vec![Change::Grant { subject, action, resource, expires_at }]);
+    hospital.change(json!({"op": "join", "subject": "ana", "group": "bo"}));
+    assert!(hospital.allows("ana") && hospital.allows("bo"));
+
+    hospital.put(bo, json!({"userName": "bob"})).unwrap();
+    assert!(hospital.allows("ana") && hospital.allows("bob"));
+    let moved = hospital.ledger.grants_of(&"bob".parse().unwrap()).next().unwrap();
+    assert_eq!(moved.expires_at, expires_at);
+    hospital.apply(&Operation::Delete(ana)).unwrap();
+    for name in ["ana", "bo"] {
+        hospital.user(name);
+        assert!(!hospital.allows(name));
+    }
+}
+
+#[test]
+fn a_whole_list_sent_again_does_not_bring_back_whom_an_administrator_removed() {
+    let mut hospital = Hospital::new();
+    let members = [json!({"value": hospital.user("ana").to_string()})];
+    let document = json!({"displayName": "nurses", "members": members});
+    let group = hospital.create(Kind::Group, document.clone()).unwrap();
+    hospital.write(vec![reader("group/nurses").grant()]);
+    hospital.change(json!({"op": "revoke_all", "subject": "ana"}));
+    hospital.put(group, document).unwrap();
+    assert!(!hospital.allows("ana"));
+}
+
+const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+
+/// What a provider can do. Numbers pick among the names, and among the resources made so far.
+#[derive(Clone, Debug)]
+enum Step {
+    Create(Kind, usize),
+    Delete(usize),
+    Active(usize, bool),
+    Member(usize, usize, bool),
+    /// Renames, and gives a group just one member, in one request.
+    Replace(usize, usize, usize),
+}
+
+fn any_step() -> impl Strategy<Value = Step> {
+    let pick = || 0..NAMES.len();
+    prop_oneof![
+        2 => (prop::sample::select(&Kind::ALL), pick()).prop_map(|(kind, it)| Step::Create(kind, it)),
+        1 => pick().prop_map(Step::Delete),
+        1 => (pick(), any::<bool>()).prop_map(|(user, is)| Step::Active(user, is)),
+        6 => (pick(), pick(), prop::bool::weighted(0.7)).prop_map(|(a, b, is)| Step::Member(a, b, is)),
+        2 => (pick(), pick(), pick()).prop_map(|(it, name, member)| Step::Replace(it, name, member)),
+    ]
+}
+
+/// A hospital, and what each resource in it was last called.
+struct History {
+    hospital: Hospital,
+    subjects: BTreeMap<Id, String>,
+    ids: Vec<Id>,
+}
+
+impl History {
+    fn new() -> Self {
+        let mut history =
+            Self { hospital: Hospital::new(), subjects: BTreeMap::new(), ids: Vec::new() };
+        (0..3).for_each(|name| {
+            Kind::ALL.iter().for_each(|&kind| history.take(&Step::Create(kind, name)))
+        });
+        history
+    }
+
+    fn take(&mut self, step: &Step) {
+        let id = |pick: usize| self.ids[self.ids.len() - 1 - pick];
+        let named = |name: usize| json!({"userName": NAMES[name], "displayName": NAMES[name]});
+        let renamed = match *step {
+            Step::Create(kind, name) => {
+                let created = self.hospital.create(kind, named(name)).ok();
+                created.inspect(|&id| self.ids.push(id)).zip(Some(name))
+            }
+            Step::Replace(it, name, member) => {
+                let mut document = named(name);
+                document["members"] = json!([{"value": id(member).to_string()}]);
+                self.hospital.put(id(it), document).ok().map(|()| (id(it), name))
+            }
+            Step::Delete(it) => self.hospital.apply(&Operation::Delete(id(it))).ok().and(None),
+            Step::Active(it, active) => {
+                let operations = json!([{"op": "replace", "value": {"active": active}}]);
+                self.hospital.patch(id(it), operations).ok().and(None)
+            }
+            Step::Member(group, member, joins) => {
+                let (op, member) = (if joins { "add" } else { "remove" }, id(member).to_string());
+                let operations = json!([{"op": op, "path": "members", "value": [member]}]);
+                self.hospital.patch(id(group), operations).ok().and(None)
+            }
+        };
+        if let Some((id, name)) = renamed {
+            let prefix = if id.kind() == Kind::Group { "group/" } else { "" };
+            self.subjects.insert(id, format!("{prefix}{}", NAMES[name]));
+        }
+    }
+
+    /// Whether a grant of its own would be of no use to `subject`, even with no deactivation.
+    fn is_suspended(&self, subject: &str) -> bool {
+        let (ledger, mut above) = (&self.hospital.ledger, vec![subject.to_owned()]);
+        for _ in 0..2 * NAMES.len() {
+            let groups: Vec<_> = above.iter().flat_map(|it| ledger.groups_of(it)).collect();
+            above.extend(groups.iter().map(ToString::to_string));
+            above.sort();
+            above.dedup();
+        }
+        above.iter().any(|it| it != "scim/deactivated" && ledger.is_suspended(it))
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(500))]
+
+    /// The lock must follow the person to a new name, and also stay on the old one.
+    #[test]
+    fn nothing_that_a_provider_does_frees_whom_a_suspension_reaches(
+        before in prop::collection::vec(any_step(), 0..20),
+        suspended in 0..NAMES.len(),
+        after in prop::collection::vec(any_step(), 1..20),
+    ) {
+        let mut history = History::new();
+        before.iter().for_each(|step| history.take(step));
+        let subject = history.subjects[&history.ids[suspended]].clone();
+        history.hospital.change(json!({"op": "suspend", "subject": subject}));
+        for step in &after {
+            let mut locked = history.subjects.clone();
+            locked.retain(|_, subject| history.is_suspended(subject));
+            history.take(step);
+            for (id, old) in &locked {
+                let now = &history.subjects[id];
+                prop_assert!(history.is_suspended(old) && history.is_suspended(now), "{step:?} freed {old}");
+            }
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! The directory and a real ledger, without a cluster.
+
+mod dialects;
+mod hospital;
+mod locks;
