@@ -60,7 +60,8 @@ pub enum Change {
     },
     /// Takes exactly that grant away.
     Revoke { subject: Name, action: Name, resource: Name },
-    /// Removes every grant and membership of `subject`. Its own members and any suspension stay.
+    /// Removes every grant and membership of `subject`. Its own members and any suspension stay,
+    /// and so does an identity provider's deactivation.
     RevokeAll { subject: Name },
     /// Locks `subject` out whatever it holds, and all its members, however deeply nested.
     Suspend { subject: Name },

@@ -11,9 +11,6 @@ use crate::{Directory, Error, Id, Kind, Object, Projection, View};
 const DEFAULT_COUNT: i64 = 100;
 pub(crate) const MAX_COUNT: i64 = 1_000;
 
-/// A list of attributes is read again for each value shown, so no more of it than this counts.
-const MAX_PROJECTED: usize = 100;
-
 /// Which resources to list.
 #[derive(Debug, Default, Deserialize, IntoParams)]
 #[serde(rename_all = "camelCase")]
@@ -33,7 +30,7 @@ impl Query {
     pub fn of_search(search: Object) -> Result<(Self, Projection), Error> {
         let paths = |name| {
             let paths = items(field(&search, name)?).iter().filter_map(Value::as_str);
-            Some(paths.take(MAX_PROJECTED).collect::<Vec<_>>().join(","))
+            Some(paths.collect::<Vec<_>>().join(","))
         };
         let [attributes, excluded_attributes] = ["attributes", "excludedAttributes"].map(paths);
         let query = serde_json::from_value(search.into());

@@ -9,6 +9,9 @@ use crate::path::Path;
 use crate::schema::{ID, MEMBERS};
 use crate::{Directory, Error, Id, Kind, Object, Resource};
 
+/// A list of attributes is read again for each value shown, so no more of it than this counts.
+const MAX_LIST_BYTES: usize = 2_048;
+
 /// Which attributes a reply shows.
 #[derive(Debug, Default, Deserialize, IntoParams)]
 #[serde(rename_all = "camelCase")]
@@ -84,6 +87,7 @@ impl Projection {
             path.attribute.eq_ignore_ascii_case(name) && path.part.is_none_or(is_part)
         };
         let lists = |paths: &str| {
+            let paths = &paths[..paths.floor_char_boundary(MAX_LIST_BYTES)];
             paths.split(',').filter_map(|path| Path::parse(kind, path.trim())).any(covers)
         };
         self.attributes.as_deref().filter(|paths| !paths.is_empty()).is_none_or(lists)

@@ -2,8 +2,7 @@
 
 mod proxies;
 
-use std::process::Stdio;
-
+use inforce_api::WriteRequest;
 use serde_json::json;
 use tokio::process::Command;
 
@@ -13,7 +12,7 @@ use crate::harness::{Cluster, reader};
 /// Runs a program in the cluster's folder, and returns what it printed if it succeeds.
 async fn passes(cluster: &Cluster, command: &mut Command) -> String {
     command.current_dir(cluster.dir()).env("NO_PROXY", "*").env("no_proxy", "*");
-    let output = command.stderr(Stdio::inherit()).kill_on_drop(true).output().await.unwrap();
+    let output = command.kill_on_drop(true).output().await.unwrap();
     let printed = String::from_utf8_lossy(&output.stdout).into_owned();
     println!("{printed}");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -25,7 +24,7 @@ async fn passes(cluster: &Cluster, command: &mut Command) -> String {
 async fn scim2_finds_no_fault() {
     let cluster = Cluster::start(1).await;
     let token = cluster.appoint("okta", "--provision").await;
-    cluster.client.only(0).write(&inforce_api::WriteRequest::new(Vec::new())).await.unwrap();
+    cluster.client.only(0).write(&WriteRequest::new(Vec::new())).await.unwrap();
     let mut scim2 = Command::new("scim2");
     scim2.env("SCIM_CLI_HEADERS", format!("Authorization: Bearer {token}"));
     scim2.args(["--url", &format!("{}/scim/v2", cluster.nodes()[0].url), "test"]);

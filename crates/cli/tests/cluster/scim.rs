@@ -138,9 +138,9 @@ async fn a_dismissed_providers_request_is_refused_at_its_position_and_audited() 
     let query = AuditQuery { actor: "okta".parse().ok(), ..AuditQuery::default() };
     let entries = cluster.client.audit(&query).await.unwrap().entries;
     let outcomes: Vec<_> = entries.iter().map(|entry| entry.outcome).collect();
-    assert_eq!(outcomes, [AuditOutcome::Applied, AuditOutcome::Forbidden]);
+    assert_eq!(outcomes, [AuditOutcome::Forbidden, AuditOutcome::Applied], "newest first");
     let joined = json!({"op": "join", "subject": "ana", "group": "scim/deactivated"});
-    assert_eq!(json!(entries[0].changes.last()), joined);
+    assert_eq!(json!(entries[1].changes.last()), joined);
     cluster.inforce("audit verify").run().await.succeeded();
 }
 

@@ -57,6 +57,8 @@ struct Api {
     exports: Arc<Semaphore>,
     followers: Arc<Semaphore>,
     questions: Arc<Semaphore>,
+    /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
+    lookups: Arc<Semaphore>,
     searches: Arc<Semaphore>,
     watchers: Arc<Semaphore>,
     metrics: Metrics,
@@ -85,6 +87,7 @@ pub fn router(node: Node, access: Access) -> Router {
         exports: Arc::new(Semaphore::new(EXPORTS)),
         followers: Arc::new(Semaphore::new(follow::AT_ONCE)),
         questions: Arc::new(Semaphore::new(questions::AT_ONCE)),
+        lookups: Arc::new(Semaphore::new(questions::AT_ONCE)),
         searches: Arc::new(Semaphore::new(SEARCHES)),
         watchers: Arc::new(Semaphore::new(WATCHERS)),
         metrics: Metrics::new(),

@@ -1,5 +1,7 @@
 //! An administrator's questions: each is answered by a thread from a pin, while writes go on.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -10,6 +12,7 @@ use inforce_api::{
 use inforce_http::{Failures, Query};
 use inforce_ledger::{Pin, TooComplex};
 use inforce_rights::Need;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Duration, timeout};
 
@@ -120,21 +123,19 @@ pub(super) async fn answer<T: Send + 'static>(
     ask: impl FnOnce(&Pin) -> Result<T, TooComplex> + Send + 'static,
 ) -> Result<Json<T>, Problem> {
     let pin = api.read(caller).await?;
-    let answer = api.in_turn(move || ask(&pin)).await?;
+    let answer = in_turn(&api.questions, move || ask(&pin)).await?;
     answer.map(Json).map_err(|error| Problem::new(ProblemKind::TooComplex, error))
 }
 
-impl Api {
-    /// Works out an answer on a thread, once few enough others are at it.
-    pub(super) async fn in_turn<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Problem> {
-        let turn = timeout(PATIENCE, self.questions.clone().acquire_owned()).await;
-        let turn =
-            turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;
-        // The thread keeps the turn, since it works on even if the client hangs up.
-        let answer = spawn_blocking(move || (work(), turn).0).await;
-        answer.map_err(|error| Problem::new(ProblemKind::Internal, error))
-    }
+/// Works out an answer on a thread, once it has one of the `turns`.
+pub(super) async fn in_turn<T: Send + 'static>(
+    turns: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Problem> {
+    let turn = timeout(PATIENCE, turns.clone().acquire_owned()).await;
+    let turn =
+        turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;
+    // The thread keeps the turn, since it works on even if the client hangs up.
+    let answer = spawn_blocking(move || (work(), turn).0).await;
+    answer.map_err(|error| Problem::new(ProblemKind::Internal, error))
 }

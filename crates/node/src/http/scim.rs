@@ -12,7 +12,6 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use inforce_api::Problem;
 use inforce_http::{BaseUrl, Path, Query};
 use inforce_rights::Need;
 use inforce_scim::{Error, Id, Kind, View};

@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use super::{Documents, Reply, Scim, Target, document};
 use crate::http::changes::unavailable;
+use crate::http::questions::in_turn;
 use crate::http::{Api, Shared};
 
 /// SCIM: get a user or a group
@@ -102,7 +103,7 @@ async fn read(
 ) -> Reply {
     let directory = api.node.read(|state| state.directory.clone()).await.map_err(unavailable)?;
     api.judge(&caller, Need::Provision).map_err(Problem::from)?;
-    api.in_turn(move || found(look(&directory, &view))).await?
+    in_turn(&api.lookups, move || found(look(&directory, &view))).await?
 }
 
 fn found(found: Result<Value, Error>) -> Reply {
