@@ -90,6 +90,8 @@ pub enum Event {
     Casualty(Moment, String),
     /// The administrator asked a node what is allowed.
     Inquiry(Inquiry),
+    /// The administrator followed the audit trail from the first change to the last.
+    Trail(Trail),
 }
 
 /// The setting of a run on one machine.
@@ -181,6 +183,15 @@ pub struct Inquiry {
     pub asked: Vec<Triple>,
     /// Those that the reply allows. A row that is no check of this ward is none.
     pub allowed: Vec<Option<Triple>>,
+}
+
+/// The audit trail, as a client saw it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trail {
+    /// What a watch gave, in its order: each position, and the request there if it names one.
+    pub watched: Vec<(Position, Option<u64>)>,
+    /// Each node's hash of its own copy in the end, or what it found wrong.
+    pub hashes: Vec<Result<String, String>>,
 }
 
 /// One injury and its end.

@@ -58,6 +58,7 @@ impl<'a> Checker<'a> {
         rules::writes::judge(self, &mut report);
         rules::exports::judge(self, &mut report);
         rules::inquiries::judge(self, &mut report);
+        rules::trail::judge(self, &mut report);
         rules::waits::judge(self, &mut report);
         rules::evidence::judge(self, &mut report);
         report

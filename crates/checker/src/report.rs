@@ -40,6 +40,8 @@ pub enum Rule {
     Export,
     /// What a node lists or explains is what a check at that position answers, and is fresh.
     Inquiry,
+    /// The trail has each applied request once, in order, and is the same on every node.
+    Trail,
     /// Writes go on without a minority, and everything comes back by itself.
     Progress,
     /// The run put the other rules to the test.
@@ -72,6 +74,7 @@ pub enum Count {
     PreconditionsFailed,
     Exports,
     Inquiries,
+    Watched,
     WaitsTimed,
     WaitsTimedInSilence,
 }
@@ -101,6 +104,7 @@ impl Count {
             Self::PreconditionsFailed => "preconditions that failed",
             Self::Exports => "exports compared",
             Self::Inquiries => "lists and explanations compared",
+            Self::Watched => "entries of the audit trail watched",
             Self::WaitsTimed => "waits held against the bound",
             Self::WaitsTimedInSilence => "  while a cache was unreachable",
         }

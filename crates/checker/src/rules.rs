@@ -4,5 +4,6 @@ pub(crate) mod checks;
 pub(crate) mod evidence;
 pub(crate) mod exports;
 pub(crate) mod inquiries;
+pub(crate) mod trail;
 pub(crate) mod waits;
 pub(crate) mod writes;

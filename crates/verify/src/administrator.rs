@@ -1,6 +1,7 @@
 //! The administrator: sends requests at a steady rate to any node, and records every attempt.
 
 mod reads;
+mod trail;
 
 use std::{
     sync::Arc,
@@ -13,7 +14,7 @@ use inforce_api::{
     client::{Client, Error},
 };
 use inforce_checker::{
-    history::{Attempt, Event, Moment, Outcome, Request},
+    history::{Attempt, Event, Moment, Outcome, Position, Request},
     ward::{Op, TRIPLES, Triple, Ward},
 };
 use parking_lot::Mutex;
@@ -69,12 +70,21 @@ pub(crate) struct Administrator {
     decided: Mutex<Vec<Arc<Letter>>>,
     /// When the youngest of the acknowledged requests was first sent.
     youngest_success: Mutex<Moment>,
+    watched: Mutex<Vec<(Position, Option<u64>)>>,
 }
 
 impl Administrator {
     pub(crate) fn new(client: Client, herald: Herald, clock: Clock, scribe: Scribe) -> Arc<Self> {
-        let (decided, youngest_success) = Default::default();
-        Arc::new(Self { herald, clock, scribe, client: client.into(), decided, youngest_success })
+        let (decided, youngest_success, watched) = Default::default();
+        Arc::new(Self {
+            herald,
+            clock,
+            scribe,
+            client: client.into(),
+            decided,
+            youngest_success,
+            watched,
+        })
     }
 
     /// Talks to these nodes from now on.
@@ -100,6 +110,7 @@ impl Administrator {
         let [mut writes, mut bursts, mut exports] = periods.map(interval);
         writes.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut errands = JoinSet::new();
+        let watcher = tokio::spawn(self.clone().watch());
         let mut closing = std::pin::pin!(closing);
         let result = loop {
             let room = errands.len() < MAX_IN_FLIGHT;
@@ -125,6 +136,8 @@ impl Administrator {
             }
         };
         self.close(errands).await;
+        watcher.abort();
+        self.herald.announce(|notice| notice.over = true);
         result
     }
 
@@ -139,7 +152,7 @@ impl Administrator {
         if timeout(CLOSING_TIME, last_export).await.is_err() {
             self.scribe.record(&Event::Casualty(self.clock.now(), "no last export".into()));
         }
-        self.herald.announce(|notice| notice.over = true);
+        self.close_trail().await;
     }
 
     /// Sends a request until its fate is known. Some go to two nodes at once, and some are given

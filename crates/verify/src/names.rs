@@ -8,6 +8,8 @@ use inforce_checker::{
 
 use crate::clock::Clock;
 
+const ID_PREFIX: &str = "verify-";
+
 /// Subjects, actions and resources share their names, so that confusing two kinds shows. Some
 /// wards have long names that differ only at the end, and some have names that CSV must quote.
 pub(crate) fn spell(ward: Ward, number: u8) -> String {
@@ -45,11 +47,16 @@ pub(crate) fn recognise(row: &Grant) -> Option<(Ward, Triple)> {
 
 pub(crate) fn request(request: &Request, clock: Clock) -> WriteRequest {
     WriteRequest {
-        id: format!("verify-{}", request.id).parse().expect("a valid id"),
+        id: format!("{ID_PREFIX}{}", request.id).parse().expect("a valid id"),
         reason: None,
         preconditions: request.precondition.into_iter().map(precondition).collect(),
         changes: request.changes.iter().map(|(ward, op)| change(*ward, op, clock)).collect(),
     }
+}
+
+/// The number of the request that was sent under this id.
+pub(crate) fn request_number(id: &str) -> Option<u64> {
+    id.strip_prefix(ID_PREFIX)?.parse().ok()
 }
 
 fn precondition(wanted: Precondition) -> inforce_api::Precondition {

@@ -6,9 +6,14 @@ use crate::{
 };
 
 pub(crate) fn judge(checker: &Checker, report: &mut Report) {
-    for count in
-        [Count::JustChanged, Count::Racing, Count::Allowed, Count::Exports, Count::Inquiries]
-    {
+    for count in [
+        Count::JustChanged,
+        Count::Racing,
+        Count::Allowed,
+        Count::Exports,
+        Count::Inquiries,
+        Count::Watched,
+    ] {
         require_some(count, report);
     }
     let (answered, refused) = (report.count(Count::Answered), report.count(Count::Refused));

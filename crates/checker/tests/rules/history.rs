@@ -14,6 +14,8 @@ pub(crate) struct History {
     pub(crate) events: Vec<Event>,
     /// One handle on each of two servers.
     pub(crate) rounds: [Vec<Round>; 2],
+    /// It gains an entry for each request that is first acknowledged.
+    pub(crate) trail: Trail,
 }
 
 pub(crate) fn at(ms: u64) -> Moment {
@@ -32,7 +34,9 @@ impl History {
     /// A grant, a revocation, and a second server that is frozen from 1 s to 3 s.
     pub(crate) fn sound() -> Self {
         let stage = Stage { lease: Duration::from_millis(500), servers: 2 };
-        let mut history = Self { events: vec![Event::Staged(stage)], rounds: Default::default() };
+        let trail = Trail { watched: vec![], hashes: vec![Ok("a".into()); 3] };
+        let mut history =
+            Self { events: vec![Event::Staged(stage)], rounds: Default::default(), trail };
         history.write(10, span(90, 100), vec![grant(CHART)]);
         history.check(0, 110, 10, Reply::Allow(0));
         history.export(10, 10, &[CHART]);
@@ -68,6 +72,13 @@ impl History {
             _ => None,
         });
         let told = acknowledged.max().unwrap_or(0);
+        let watched = &mut self.trail.watched;
+        if let Outcome::InForce(position) = outcome
+            && !watched.iter().any(|&(_, it)| it == Some(request))
+        {
+            watched.push((position, Some(request)));
+            watched.sort_unstable();
+        }
         self.events.push(Event::Attempt(Attempt { request, altered: false, told, span, outcome }));
         let Some(Event::Attempt(attempt)) = self.events.last_mut() else { unreachable!() };
         attempt
@@ -107,8 +118,13 @@ impl History {
         &mut rounds[place]
     }
 
+    pub(crate) fn all_events(&self) -> Vec<Event> {
+        [&self.events[..], &[Event::Trail(self.trail.clone())]].concat()
+    }
+
     pub(crate) fn report(&self) -> Report {
-        let checker = Checker::new(&self.events);
+        let events = self.all_events();
+        let checker = Checker::new(&events);
         checker.conclude(self.rounds.iter().enumerate().map(|(server, rounds)| {
             checker.judge_handle(&Handle { server, name: "worker".into() }, rounds.iter().cloned())
         }))

@@ -60,7 +60,7 @@ fn files_keep_a_flaw_even_if_their_recorder_was_killed_in_the_middle_of_a_record
     history.check(1, 61_000, 30, Reply::Deny(0));
     let folder = tempfile::tempdir().unwrap();
     let mut events = Recorder::of_events(folder.path(), "all").unwrap();
-    history.events.iter().for_each(|event| events.record(event).unwrap());
+    history.all_events().iter().for_each(|event| events.record(event).unwrap());
     events.flush().unwrap();
     for (server, rounds) in history.rounds.iter().enumerate() {
         let handle = Handle { server, name: format!("worker-{server}") };

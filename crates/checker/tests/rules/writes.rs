@@ -16,7 +16,7 @@ fn a_position_given_out_twice_shows_a_lost_write() {
     let mut history = History::sound();
     history.request(31, vec![], None);
     history.attempt(31, span(1020, 1500), Outcome::InForce(30));
-    history.breaks(&[Rule::Order]);
+    history.breaks(&[Rule::Order, Rule::Trail]);
 }
 
 #[test]
@@ -106,6 +106,22 @@ fn a_list_must_be_whole_exact_and_fresh() {
         let inquiry = Inquiry { told, position, ward: WARD, asked: vec![CHART], allowed };
         history.events.push(Event::Inquiry(inquiry));
         history.breaks(broken);
+    }
+}
+
+#[test]
+fn the_trail_must_be_whole_exact_in_order_and_the_same_everywhere() {
+    let flaws: [fn(&mut Trail); 5] = [
+        |trail| _ = trail.watched.pop(),
+        |trail| trail.watched.push((40, Some(10))),
+        |trail| trail.watched.reverse(),
+        |trail| trail.hashes[1] = Ok("b".into()),
+        |trail| trail.hashes.fill(Err("a volume is missing".into())),
+    ];
+    for flaw in flaws {
+        let mut history = History::sound();
+        flaw(&mut history.trail);
+        history.breaks(&[Rule::Trail]);
     }
 }
 
