@@ -96,6 +96,12 @@ impl<'a> View<'a> {
         (name.length > 0).then(|| intact(String::from_utf8(name.to_vec())))
     }
 
+    /// The same as bytes in `buffer`, so that reading millions of names allocates nothing.
+    pub fn name_in(self, space: Space, id: Id, buffer: &mut Vec<u8>) -> Option<&[u8]> {
+        self.record(space, id)?.name.copy_to(buffer);
+        (!buffer.is_empty()).then_some(buffer)
+    }
+
     /// Asks for the memory that looking up these names will read. A few dozen at a time then wait
     /// for their cache misses together.
     pub fn prefetch_names<'n>(self, names: impl Iterator<Item = (Space, &'n str)>) {

@@ -15,18 +15,20 @@ const SHOWN = 12;
 const FETCHED = 100;
 
 export function directory({ prefix = "" }, left) {
-  const results = h(
-    "div",
-    loading(() => search(prefix)),
-  );
+  const results = h("div");
+  const show = (typed) =>
+    new Promise((settled) =>
+      fill(
+        results,
+        loading(() => search(typed).finally(settled)),
+      ),
+    );
   const oninput = afterTyping((typed) => {
     if (left.aborted) return;
     history.replaceState(null, "", link("directory", { prefix: typed }));
-    fill(
-      results,
-      loading(() => search(typed)),
-    );
+    return show(typed);
   });
+  show(prefix);
   const hint = "Type how the name starts. Capitals count.";
   return [
     heading("People and resources", "See what anyone holds, and who can reach anything."),

@@ -5,7 +5,7 @@ import { fill, h, newId } from "./dom.js";
 import { icon } from "./icon.js";
 
 /** Each search reads every name of its kind, so one is not sent for every key. */
-const TYPING_PAUSE_MS = 150;
+const TYPING_PAUSE_MS = 100;
 
 const SUGGESTIONS = 10;
 
@@ -36,15 +36,14 @@ export function field(label, { hint, ...attributes }, ...more) {
   );
 }
 
-/** A field that suggests the names of one `kind` that start with what has been typed. */
+/** A field that suggests the names of one `kind` that start with what has been typed, if it can. */
 export function nameField(label, kind, attributes) {
   const list = h("datalist", { id: newId() });
   const suggest = afterTyping(async (prefix) => {
-    // Suggestions are a courtesy: the field works without them.
-    const page = await get("names", { kind, prefix, limit: SUGGESTIONS }).catch(() => null);
+    const { names } = await get("names", { kind, prefix, limit: SUGGESTIONS });
     fill(
       list,
-      page?.names.map((value) => h("option", { value })),
+      names.map((value) => h("option", { value })),
     );
   });
   return field(label, { list: list.id, oninput: suggest, onfocus: suggest, ...attributes }, list);
@@ -55,11 +54,17 @@ export function reasonField(attributes) {
   return field("Reason", { name: "reason", required: true, hint, ...attributes });
 }
 
-/** A listener that calls `act` with a field's value once the typing pauses. */
-export function afterTyping(act) {
-  let timer;
+/**
+ * A listener that calls `search` with a field's value once the typing pauses. Searches never
+ * overlap, and of those that had to wait only the last is made. A failure is for `search` to show.
+ */
+export function afterTyping(search) {
+  let [timer, turn] = [undefined, Promise.resolve()];
   return ({ target }) => {
     clearTimeout(timer);
-    timer = setTimeout(() => act(target.value), TYPING_PAUSE_MS);
+    const mine = setTimeout(() => {
+      turn = turn.then(() => timer === mine && search(target.value)).catch(() => {});
+    }, TYPING_PAUSE_MS);
+    timer = mine;
   };
 }

@@ -106,9 +106,15 @@ impl StoredName<'_> {
 
     pub(crate) fn to_vec(self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(8 * self.words.len());
+        self.copy_to(&mut bytes);
+        bytes
+    }
+
+    #[inline]
+    pub(crate) fn copy_to(self, bytes: &mut Vec<u8>) {
+        bytes.clear();
         self.words().for_each(|word| bytes.extend_from_slice(&word.to_le_bytes()));
         bytes.truncate(self.length);
-        bytes
     }
 }
 

@@ -74,11 +74,14 @@ impl Pin {
             NameKind::Role => (Space::Action, Some(Relation::Actions)),
             NameKind::Resource => (Space::Resource, None),
         };
-        let of_kind = |id| must_have.is_none_or(|has| self.edges(has, id).next().is_some());
-        let ids = (0..self.view().id_limit(space)).map(Id);
-        let first = self.first_names(space, ids, limit.get() + 1, |id, name| {
-            let is_new = after.as_deref().is_none_or(|after| name > after);
-            name.starts_with(prefix) && is_new && of_kind(id)
+        // Few subjects are groups, and it is far cheaper to learn that than to read a name.
+        let must_have = must_have.map(|relation| (self.region(relation), relation));
+        let of_kind =
+            |&id: &Id| must_have.is_none_or(|(view, has)| view.edges(has, id).next().is_some());
+        let ids = (0..self.view().id_limit(space)).map(Id).filter(of_kind);
+        let first = self.first_names(space, ids, limit.get() + 1, |_, name| {
+            let is_new = after.as_deref().is_none_or(|after| name > after.as_bytes());
+            is_new && name.starts_with(prefix.as_bytes())
         });
         let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
         let next = cut(&mut names, *limit).cloned();
@@ -154,14 +157,16 @@ impl Pin {
         space: Space,
         ids: impl IntoIterator<Item = Id>,
         count: usize,
-        wanted: impl Fn(Id, &str) -> bool,
+        wanted: impl Fn(Id, &[u8]) -> bool,
     ) -> Vec<Id> {
-        let mut first = BinaryHeap::with_capacity(count + 1);
-        for id in prefetched(self.view(), ids.into_iter(), |&id| (space, id)) {
-            let Some(name) = self.view().name(space, id) else { continue };
-            let fits = first.len() < count || first.peek().is_some_and(|(last, _)| name < *last);
-            if fits && wanted(id, &name) {
-                first.push((name, id));
+        let (view, mut buffer) = (self.view(), Vec::new());
+        let mut first = BinaryHeap::<(Vec<u8>, Id)>::with_capacity(count + 1);
+        for id in prefetched(view, ids.into_iter(), |&id| (space, id)) {
+            let Some(name) = view.name_in(space, id, &mut buffer) else { continue };
+            let fits =
+                first.len() < count || first.peek().is_some_and(|(last, _)| name < &last[..]);
+            if fits && wanted(id, name) {
+                first.push((name.to_vec(), id));
                 if first.len() > count {
                     first.pop();
                 }
@@ -244,8 +249,8 @@ impl Window<'_> {
         self.limit.get() + 2
     }
 
-    fn includes(self, name: &str) -> bool {
-        self.after.is_none_or(|after| name >= after.name.as_str())
+    fn includes(self, name: &[u8]) -> bool {
+        self.after.is_none_or(|after| name >= after.name.as_bytes())
     }
 }
 
