@@ -11,7 +11,7 @@ test("the demo's workers stop allowing the firm once it is offboarded", async ({
   await expect.poll(() => cluster.said).toContain("2 allow, 0 deny");
   await visit(page, "offboard", { group: cluster.said.match(/Offboard (\S+)/)[1] });
   await enter(page, { Reason: "Just looking" });
-  await press(page, "Offboard 46 people");
+  await press(page, "Offboard 34 people");
   await expect(headline(page)).toContainText(DONE);
   await expect.poll(() => cluster.said).toContain("0 allow, 2 deny");
 });

@@ -39,6 +39,8 @@ test("of 1,200 servers, a poll touches only the one that changed", async ({ page
   const status = await cluster.api("status");
   const copy = (_, index) => ({ ...status.caches[0], name: `server-${index + 1}` });
   const caches = Array.from({ length: 1_200 }, copy);
+  // What a server that has been rebooted leaves behind.
+  caches.push({ ...caches[0], state: "refusing" });
   await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, caches } }));
   await expect(wall(page)).toHaveAccessibleName("1200 current, 0 refusing, 0 lagging");
   const touched = await wall(page).evaluateHandle((element) => {

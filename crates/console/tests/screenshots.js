@@ -1,4 +1,4 @@
-// Takes the pictures in docs/console from real clusters: `npm run screenshots`.
+// Takes the pictures in docs/console from the demo, all but that of 1,200 servers: `npm run screenshots`.
 
 import { whileFrozen } from "./cluster.js";
 import { DONE, enter, expect, headline, press, test, visit } from "./harness.js";
@@ -6,7 +6,7 @@ import { DONE, enter, expect, headline, press, test, visit } from "./harness.js"
 /** The chart is two minutes wide. */
 const CHART_MS = 120_000;
 
-test.use({ flags: `--demo --servers ${process.env.SERVERS ?? 12}` });
+test.use({ flags: "--demo" });
 
 async function shoot(page, name, colorScheme) {
   await page.emulateMedia({ colorScheme });
@@ -14,32 +14,28 @@ async function shoot(page, name, colorScheme) {
   await page.screenshot({ path: `../../docs/console/${name}.png` });
 }
 
-test("the fleet", async ({ page, cluster }) => {
+test("the fleet", async ({ page }) => {
   test.setTimeout(2 * CHART_MS);
   await page.waitForTimeout(CHART_MS);
   await expect(page.getByRole("row", { name: "Refusing" }).first()).toBeVisible({
     timeout: 30_000,
   });
-  await shoot(
-    page,
-    `fleet-${cluster.servers.length}`,
-    cluster.servers.length > 100 ? "dark" : "light",
-  );
+  await shoot(page, "fleet", "light");
 });
 
 test("a tour", async ({ page, cluster }) => {
   await page.goto(await cluster.appoint("maria.santos", { read: true, change: true }));
   await expect(page.getByText("maria.santos")).toBeVisible();
   await visit(page, "subject", { name: "ana.ruiz" });
-  await shoot(page, "person", "light");
+  await shoot(page, "person", "dark");
   await visit(page, "check", { subject: "ana.ruiz", action: "read", resource: "chart/1004" });
-  await shoot(page, "check", "dark");
+  await shoot(page, "check", "light");
 
   await visit(page, "offboard", { group: "northwind-staffing" });
   await enter(page, { Reason: "Contract ended, ticket HR-2291" });
   await shoot(page, "offboard-preview", "light");
   await whileFrozen(cluster.servers[6], async () => {
-    await press(page, "Offboard 46 people");
+    await press(page, "Offboard 34 people");
     await expect(page.locator(".delays li")).toHaveText([/server-7/]);
     await shoot(page, "offboard-waiting", "light");
     await expect(headline(page)).toContainText(DONE);

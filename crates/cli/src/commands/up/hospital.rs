@@ -32,7 +32,7 @@ const CHARTS_PER_WARD: usize = 12;
 
 /// The first people are the hospital's own, and the rest come from the firm.
 const STAFF: usize = 120;
-const CONTRACTORS: usize = 46;
+const CONTRACTORS: usize = 34;
 
 /// The firm that there is to offboard.
 pub(super) const FIRM: &str = "northwind-staffing";

@@ -1,4 +1,5 @@
-// From the caches that a node lists to servers. One with private caches has several.
+// From the caches that a node lists to servers. A server has several if its workers keep private
+// ones, or if one died without a word: a node lists that as refusing for ten more minutes.
 
 /** Each state's name, the most urgent first. */
 export const STATES = {
@@ -8,16 +9,20 @@ export const STATES = {
   current: "Current",
 };
 
+/** The first of these that any of a server's caches is in counts as the server's. */
+const PRECEDENCE = ["lagging", "current", "loading", "refusing"];
+
 const BY_NUMBER = new Intl.Collator("en", { numeric: true });
 
-/** Each server as the cache of it that is worst off, with server-2 before server-10. */
+/** One cache for each server, with server-2 before server-10. */
 export function serversOf(caches) {
-  const worst = new Map();
+  const rank = ({ state }) => PRECEDENCE.indexOf(state);
+  const servers = new Map();
   for (const cache of caches) {
-    const other = worst.get(cache.name);
-    if (!other || urgency(cache) < urgency(other)) worst.set(cache.name, cache);
+    const other = servers.get(cache.name);
+    if (!other || rank(cache) < rank(other)) servers.set(cache.name, cache);
   }
-  return [...worst.values()].sort((one, other) => BY_NUMBER.compare(one.name, other.name));
+  return [...servers.values()].sort((one, other) => BY_NUMBER.compare(one.name, other.name));
 }
 
 /** Lower is more urgent. */

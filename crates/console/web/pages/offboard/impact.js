@@ -19,7 +19,7 @@ export function impactOf({
     figures(
       ["People locked out", number(people.total), `${number(already)} suspended already`],
       ["Groups", number(groups.total), "Nested ones included"],
-      ["Grants they can no longer use", number(grants), "Their own and their groups'"],
+      ["Grants lost", number(grants), "Their own and their groups'"],
       ["Resources", number(resources.total), "And everything under them"],
     ),
     unknown.total > 0 && strangers(unknown),

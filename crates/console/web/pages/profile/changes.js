@@ -15,7 +15,7 @@ export function grant(kind, own) {
     required("Action or role", "action"),
     expiryField(),
   ];
-  const about = [kind === "subject" ? "To " : "On ", name(own), ", and all that it contains."];
+  const about = [kind === "subject" ? "To " : "On ", name(own), "."];
   offer({ title: "Grant access", verb: "Grant", kind: "primary", about, fields }, (values) => {
     const { expiry, ...names } = values;
     return { op: "grant", [kind]: own, ...names, expires_at: instant(expiry) };
