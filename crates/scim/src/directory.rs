@@ -11,7 +11,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::Access;
-use crate::schema::{ACTIVE, EXTERNAL_ID};
+use crate::schema::{ACTIVE, EMAILS, EXTERNAL_ID, items};
 use crate::{Error, Id, Kind, Object, Revision};
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
@@ -19,7 +19,7 @@ use crate::{Error, Id, Kind, Object, Revision};
 pub struct Directory {
     /// For each kind.
     records: [OrdMap<Id, Arc<Record>>; 2],
-    /// By the [`key`] of their name, and of their `externalId`.
+    /// By the [`key`] of their name, their `externalId` and each of their emails.
     by_key: OrdSet<(u64, Id)>,
     /// A group, then a member.
     members: OrdSet<(Id, Id)>,
@@ -130,7 +130,7 @@ impl Directory {
         &self.records[kind as usize]
     }
 
-    /// Every resource whose name or `externalId` is `text`, and now and then some other.
+    /// Every resource whose name, `externalId` or email is `text`, and now and then some other.
     pub(crate) fn called(&self, kind: Kind, text: &str) -> impl Iterator<Item = Id> {
         paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
     }
@@ -255,8 +255,14 @@ impl Record {
 
     fn keys(&self, id: Id) -> Vec<(u64, Id)> {
         let attributes = self.attributes();
-        let texts = [id.kind.named_by(), EXTERNAL_ID].map(|name| attributes.get(name)?.as_str());
-        texts.into_iter().flatten().map(|text| (key(text), id)).collect()
+        let names = [id.kind.named_by(), EXTERNAL_ID].map(|name| attributes.get(name));
+        let emails = attributes.get(EMAILS).into_iter().flat_map(items).map(|it| it.get("value"));
+        names
+            .into_iter()
+            .chain(emails)
+            .filter_map(|text| text?.as_str())
+            .map(|text| (key(text), id))
+            .collect()
     }
 }
 

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use utoipa::IntoParams;
 
 use crate::path::Term;
-use crate::schema::{EXTERNAL_ID, ID, MEMBERS, field, items};
+use crate::schema::{EMAILS, EXTERNAL_ID, ID, MEMBERS, field, items};
 use crate::{Directory, Error, Id, Kind, Object, Projection, View};
 
 const DEFAULT_COUNT: i64 = 100;
@@ -80,9 +80,10 @@ fn matching(directory: &Directory, kinds: &[Kind], filter: &str) -> Result<Vec<I
 
 /// A provider looks each person up before it touches them, so those lookups must not scan.
 fn candidates(directory: &Directory, kind: Kind, terms: &[Term]) -> Vec<Id> {
-    let indexed = |term: &Term| match term.attribute.name {
-        ID => Some(Id::parse(term.text()).into_iter().filter(|id| id.kind == kind).collect()),
-        name if name == EXTERNAL_ID || name == kind.named_by() => {
+    let keyed = [(kind.named_by(), kind.named_by()), (EXTERNAL_ID, EXTERNAL_ID), (EMAILS, "value")];
+    let indexed = |term: &Term| match (term.attribute.name, term.wanted.last()?.0.name) {
+        (ID, _) => Some(Id::parse(term.text()).into_iter().filter(|id| id.kind == kind).collect()),
+        compared if keyed.contains(&compared) => {
             Some(directory.called(kind, term.text()).collect())
         }
         _ => None,

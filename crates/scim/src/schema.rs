@@ -9,6 +9,7 @@ use serde_json::Value;
 use crate::{Error, Kind, Object};
 
 pub(crate) const ACTIVE: &str = "active";
+pub(crate) const EMAILS: &str = "emails";
 pub(crate) const EXTERNAL_ID: &str = "externalId";
 pub(crate) const ID: &str = "id";
 pub(crate) const MEMBERS: &str = "members";
@@ -48,7 +49,7 @@ const USER: &[Attribute] = &[
     text("displayName"),
     attribute("name", Shape::Object(&[text("formatted"), text("givenName"), text("familyName")])),
     attribute(
-        "emails",
+        EMAILS,
         Shape::List(&[text("value"), text("type"), attribute("primary", Shape::Flag)]),
     ),
 ];

@@ -139,6 +139,8 @@ fn filters_find_what_providers_look_for() {
         ("externalId eq \"e1\"", None),
         ("emails[type eq \"work\"].value eq \"a@x\"", Some(ana)),
         ("emails[type eq \"work\"].value eq \"b@x\"", None),
+        ("emails eq \"B@x\"", Some(ana)),
+        ("emails[type eq \"home\"]", Some(ana)),
         ("active eq true", Some(bo)),
         ("displayName eq \"bo\"", Some(group)),
         (&format!("id eq \"{group}\" and members[value eq \"{ana}\"]"), Some(group)),
