@@ -62,6 +62,9 @@ half a fix of the same bug, came at seed 126,493.
   the change at 11". A restore had dropped an election's blank entry, and the next election, in a term that
   repeated, wrote the same entry again. The product's hashes rightly called them one entry, and the judge
   called them two. It now compares their authors in full.
+- The modelled node surveyed the fleet every 25 ms to save steps, and the real one does every 10. The wait for a
+  survey counts as the fleet's own slowness, so a slow cache on a 100 ms lease was sometimes fenced out late.
+  With every seed made that drill, 7 of about 9,200 failed at 25 ms and none of 20,000 at 10. They now share the constant.
 - "A grant not atomic with vouching" survived at first. The edit recorded the lease just after the next call to
   vouch, which always comes at the same instant and so has nothing new to say. The edit was harmless, not
   the simulation blind. With the record put off until the next survey, seed 3 fails.

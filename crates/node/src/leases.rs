@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_link::Dialer;
-use inforce_protocol::node::{CacheView, Grantor, InForce};
+use inforce_protocol::node::{CacheView, Grantor, InForce, SURVEY_EVERY};
 use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Report, Rosters};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -21,9 +21,6 @@ use self::gossip::Newsroom;
 pub(crate) use self::gossip::{Service, tell_peer};
 use self::tally::Tally;
 use crate::clock;
-
-/// How often the fleet's pace is measured. A survey reads every record.
-const SURVEY_EVERY: Duration = Duration::from_millis(10);
 
 /// A node's leases, its vouches, and those that it has heard from others.
 pub(crate) struct Leases {

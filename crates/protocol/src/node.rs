@@ -9,6 +9,6 @@ mod timeline;
 mod window;
 
 pub use collector::{Collector, InForce};
-pub use grantor::Grantor;
+pub use grantor::{Grantor, SURVEY_EVERY};
 pub use record::{CacheView, Standing};
 pub use window::Window;

@@ -45,6 +45,7 @@ pub(crate) trait Ledger {
 pub(crate) trait Index {
     fn load(snapshot: &[u8], position: Position) -> Self;
 
+    /// Applies a delta, or several that have been put end to end.
     fn apply(&mut self, delta: &[u8], position: Position);
 
     /// The state, for [`Index::load`].

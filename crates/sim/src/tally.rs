@@ -44,6 +44,7 @@ pub(crate) enum Count {
     PredecessorsClosed,
     CheckpointsLoaded,
     OverlappingRanges,
+    RangesJoined,
     ReloadsAfterCompaction,
     Restores,
     ReloadsAfterRestore,

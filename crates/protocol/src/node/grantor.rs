@@ -1,6 +1,7 @@
 //! Granting leases and vouching (N1 to N4).
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use foldhash::fast::FixedState;
 
@@ -12,6 +13,10 @@ use crate::{
     CacheName, Census, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE,
     Mark, Moment, Position, Report, Vouch, Withheld,
 };
+
+/// How often to call [`Grantor::survey`], which reads every record. The wait for a survey passes for
+/// slowness of the fleet, so with a longer one a slow cache on a short lease is hard to tell apart.
+pub const SURVEY_EVERY: Duration = Duration::from_millis(10);
 
 /// One life of a node's lease table.
 ///
@@ -141,7 +146,7 @@ impl Grantor {
         }
     }
 
-    /// Measures the fleet's pace and forgets what no longer matters. Call it every few milliseconds.
+    /// Measures the fleet's pace and forgets what no longer matters.
     pub fn survey(&mut self, now: Moment) {
         self.records.retain(|_, record| !record.can_be_forgotten(now));
         self.bequests.retain(|_, conduct| !conduct.is_clean(now));

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use inforce_protocol::node::{Collector, Grantor};
+use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
 use inforce_protocol::{
     Gossip, Incarnation, LeaseRequest, MAX_LEASE, Moment, Position, Report, ToFeeder, ToGrantor,
 };
@@ -18,8 +18,6 @@ use crate::log::Entry;
 use crate::party::{NodeId, Party, ServerId};
 use crate::store::Ledger;
 use crate::tally::Count;
-
-const SURVEY_EVERY: Duration = ms(25);
 
 /// After this long a node repeats its vouch and looks for commits, in case either was missed.
 const HEARTBEAT: Duration = ms(200);

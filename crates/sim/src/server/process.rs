@@ -168,7 +168,12 @@ impl<I: Index> Process<I> {
         }
     }
 
-    fn offer(&mut self, env: &mut Env, host: &Host, TrueRange { range, end }: TrueRange) {
+    /// Hands the follower a range, joined with those that wait behind it.
+    fn offer(&mut self, env: &mut Env, host: &Host, TrueRange { mut range, mut end }: TrueRange) {
+        while let Some(next) = self.inbox.pop_front_if(|next| range.join(&next.range)) {
+            env.tally.count(Count::RangesJoined);
+            end = next.end;
+        }
         let position = self.region.state().position();
         let overlaps = range.span.after < position && position < range.span.upto;
         env.tally.add(Count::OverlappingRanges, overlaps.into());

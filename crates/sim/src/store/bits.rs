@@ -68,8 +68,10 @@ impl Index for Bits {
         decode(snapshot)
     }
 
-    fn apply(&mut self, delta: &[u8], _: Position) {
-        self.0 = decode::<Assignment>(delta).over(self.0);
+    fn apply(&mut self, mut deltas: &[u8], _: Position) {
+        while let Ok((delta, rest)) = postcard::take_from_bytes::<Assignment>(deltas) {
+            (self.0, deltas) = (delta.over(self.0), rest);
+        }
     }
 
     fn checkpoint(&self) -> Bytes {
