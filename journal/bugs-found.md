@@ -41,3 +41,9 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | A cluster of one node that was idle for a second refused every write from then on. A leader is doubted once no majority has answered it for that long, and a lone voter has nobody to hear from. | A lone voter is never doubted. | `an_idle_leader_is_not_taken_for_an_isolated_one` |
+
+## By the benchmark
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| With the leader frozen for 3 s, one run in four had writes waiting until it thawed, although another led after 0.6 s. A follower answered "unknown", the client failed over to the frozen node, and requests queued for it learned of its silence only a hundred at a time. | When one request finds a node silent, the client moves them all. A node proposes a write once more to the new leader before it says "unknown". | `writes_that_queue_for_a_frozen_node_all_move_on` in `crates/http/tests/client.rs` |

@@ -74,6 +74,17 @@ async fn a_write_passes_dead_frozen_and_unavailable_nodes_under_one_id() {
     assert_eq!(client.write_once(1, &request).await.unwrap_err().outcome(), Outcome::Unknown);
 }
 
+/// A frozen node opens no streams, so most of these never leave the client, and no ping fails for them.
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_that_queue_for_a_frozen_node_all_move_on() {
+    let (_never_served, frozen) = listen(None);
+    let client = Client::new([frozen, node(async |_| Ok(()))], "t").unwrap();
+    let client = client.with_patience(Duration::from_secs(10));
+    let write = |client: Client| tokio::spawn(async move { client.write(&request()).await });
+    let replies = try_join_all(vec![client; 3_000].into_iter().map(write)).await.unwrap();
+    assert!(replies.into_iter().all(|reply| reply.unwrap() == REPLY));
+}
+
 #[tokio::test]
 async fn a_write_that_waits_out_a_lease_is_not_given_up() {
     let slow = node(async |_| {

@@ -25,6 +25,8 @@ const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
 pub struct Proposal {
     command: Bytes,
     changes: usize,
+    /// Whether it has an id under which it applies only once.
+    repeatable: bool,
 }
 
 impl Proposal {
@@ -33,13 +35,13 @@ impl Proposal {
         let changes = request.changes.len();
         let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
         let command = postcard::to_stdvec(&(command, Request::new(request, &actor.name)));
-        Self { command: command.expect("commands suit postcard").into(), changes }
+        Self { command: command.expect("commands suit postcard").into(), changes, repeatable: true }
     }
 
     /// Encodes a request about the service itself.
     pub fn act(node: &Node, act: Act) -> Self {
         let command = Command::Act(Box::new(act), node.sighting()).encode();
-        Self { command, changes: 0 }
+        Self { command, changes: 0, repeatable: false }
     }
 
     /// Encodes an identity provider's request.
@@ -48,7 +50,7 @@ impl Proposal {
             Provision { actor: actor.clone(), id: RequestId::random(), sighting: node.sighting() };
         let command =
             [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
-        Self { command: command.into(), changes: operation.members() }
+        Self { command: command.into(), changes: operation.members(), repeatable: false }
     }
 }
 
@@ -90,12 +92,26 @@ impl Node {
         proposal: Proposal,
         committed: impl FnOnce(Position),
     ) -> Result<Written, WriteError> {
-        let tell = |outcome: &Result<Outcome, Refusal>, position| {
-            if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome {
+        let mut committed = Some(committed);
+        let mut tell = |outcome: &Result<Outcome, Refusal>, position| {
+            if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome
+                && let Some(committed) = committed.take()
+            {
                 committed(position);
             }
         };
-        let (outcome, position, census) = self.commit(proposal, tell).await?;
+        let (outcome, position, census) = match self.commit(proposal.clone(), &mut tell).await {
+            // The leader was lost with the request. Asking its successor spares the client a retry
+            // that it might well send to the lost leader.
+            Err(WriteError::Log(ProposeError::Unknown))
+                if proposal.repeatable && self.log.status().leader.is_some() =>
+            {
+                let again = self.commit(proposal, tell).await.ok();
+                // A failure or a refusal now says nothing about the first attempt.
+                again.filter(|(outcome, ..)| outcome.is_ok()).ok_or(ProposeError::Unknown)?
+            }
+            first => first?,
+        };
         let position = if let Ok(Outcome::Repeated { first }) = outcome { first } else { position };
         Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })
     }

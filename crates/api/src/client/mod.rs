@@ -21,6 +21,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::audit::Watch;
@@ -41,6 +42,9 @@ pub struct Client {
     nodes: Arc<[Url]>,
     /// The node to try first. Requests that saw it fail agree on the next one.
     preferred: Arc<AtomicUsize>,
+    /// The last turn at which a node was found silent. Requests that are still queued for it would
+    /// each find that out on a connection of their own, a hundred at a time, so they follow this.
+    silent: watch::Sender<Option<usize>>,
     patience: Duration,
 }
 
@@ -62,8 +66,8 @@ impl Client {
             return Err(BadConfig::NoNodes);
         }
         let http = to_nodes(trusting(&nodes, pem)?, token)?;
-        let preferred = Arc::default();
-        Ok(Self { http: http.build()?, nodes, preferred, patience: DEFAULT_PATIENCE })
+        let (preferred, silent) = Default::default();
+        Ok(Self { http: http.build()?, nodes, preferred, silent, patience: DEFAULT_PATIENCE })
     }
 
     /// Gives up on a call after `patience`, retries included, instead of after 30 s.
@@ -80,7 +84,8 @@ impl Client {
     /// A client that talks only to the node at this place in `urls`, counting round and round.
     #[must_use]
     pub fn only(&self, node: usize) -> Self {
-        Self { nodes: Arc::new([self.node(node).clone()]), ..self.clone() }
+        let (preferred, silent) = Default::default();
+        Self { nodes: Arc::new([self.node(node).clone()]), preferred, silent, ..self.clone() }
     }
 
     /// Makes the changes, and returns once they are in force.
@@ -127,7 +132,7 @@ impl Client {
         let (mut pause, mut in_doubt, mut failures) = (FIRST_PAUSE, false, 0);
         loop {
             let node = self.preferred();
-            let error = match within(deadline, attempt(node)).await {
+            let error = match within(deadline, self.unless_silent(node, attempt(node))).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };
@@ -142,6 +147,25 @@ impl Client {
                 pause = LONGEST_PAUSE.min(pause * 2);
             }
         }
+    }
+
+    /// Gives up `attempt` as soon as any request finds that `node` does not answer.
+    async fn unless_silent<T>(
+        &self,
+        node: usize,
+        attempt: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut silent = self.silent.subscribe();
+        let outcome = tokio::select! {
+            biased;
+            outcome = attempt => outcome,
+            _ = silent.wait_for(|&silent| silent >= Some(node)) => return Err(Error::TimedOut),
+        };
+        if matches!(outcome, Err(Error::NoReply(_))) && *silent.borrow() < Some(node) {
+            self.pass_over(node);
+            self.silent.send_modify(|silent| *silent = Some(node).max(*silent));
+        }
+        outcome
     }
 
     fn preferred(&self) -> usize {
