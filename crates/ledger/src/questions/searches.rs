@@ -21,7 +21,7 @@ impl Pin {
         let Some((action_id, resource)) = ids else { return Ok(Vec::new()) };
         let subjects = self.reaching(resource, Some(action))?;
         let first = self.first_names(Space::Subject, subjects, count, |id, name| {
-            wanted(name) && !matches!(self.suspension(id), Ok(Some(_)))
+            str::from_utf8(name).is_ok_and(&wanted) && !matches!(self.suspension(id), Ok(Some(_)))
         });
         self.confirmed(Space::Subject, first, |subject| Edge::grant(subject, action_id, resource))
     }
@@ -37,7 +37,9 @@ impl Pin {
             self.view().id(Space::Subject, subject).zip(self.view().id(Space::Action, action));
         let Some((subject, action_id)) = ids else { return Ok(Vec::new()) };
         let resources = self.reached_by(subject, Some(action))?;
-        let first = self.first_names(Space::Resource, resources, count, |_, name| wanted(name));
+        let first = self.first_names(Space::Resource, resources, count, |_, name| {
+            str::from_utf8(name).is_ok_and(&wanted)
+        });
         self.confirmed(Space::Resource, first, |resource| Edge::grant(subject, action_id, resource))
     }
 
@@ -52,7 +54,9 @@ impl Pin {
         let ids = view.id(Space::Subject, subject).zip(view.id(Space::Resource, resource));
         let Some((subject, resource)) = ids else { return Ok(Vec::new()) };
         let actions = self.closure(Relation::Actions, self.granted_actions(subject, resource)?);
-        let first = self.first_names(Space::Action, actions, count, |_, name| wanted(name));
+        let first = self.first_names(Space::Action, actions, count, |_, name| {
+            str::from_utf8(name).is_ok_and(&wanted)
+        });
         self.confirmed(Space::Action, first, |action| Edge::grant(subject, action, resource))
     }
 
