@@ -39,7 +39,7 @@ use crate::scenario::Scenario;
 use crate::size::Wishes;
 
 /// Enough to send a burst of single requests without being what is measured.
-const LOAD_THREADS: usize = 4;
+const LOAD_THREADS: usize = 8;
 
 /// Measure how long changes take to be in force, on a fleet under load and faults.
 ///

@@ -45,9 +45,8 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let fleet = runtime.block_on(Fleet::start(config))?;
     let servers = Servers::plan(&site(&fleet, &size), &size, &args.programme.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
-    let (clients, audience) =
-        ([(); 2].map(|()| Arc::new(fleet.client()) as _), Arc::new(noticeboard));
-    let load = Load::new(&size, runtime.handle().clone(), clients, audience, traffic(&fleet)?);
+    let (connect, audience) = (|| Ok(Arc::new(fleet.client()) as _), Arc::new(noticeboard));
+    let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic(&fleet)?)?;
 
     load.import()?;
     eprintln!("the grants are in force after {:.1?}", started.elapsed());

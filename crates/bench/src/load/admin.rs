@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
 use inforce_api::client::Client;
 use inforce_api::{Grant, WriteRequest};
 use inforce_protocol::Position;
@@ -17,16 +18,32 @@ use crate::news::{Audience, News};
 
 /// A change that takes longer than this, retries included, ends the run.
 const PATIENCE: Duration = Duration::from_secs(120);
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 
 /// What the administrator sends changes to.
 pub(crate) trait Service: Send + Sync {
     fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>>;
+
+    /// Makes one attempt. `None` means that it should be made again.
+    fn offer<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Option<Position>>> {
+        self.write(draft).map_ok(Some).boxed()
+    }
 }
 
 impl Service for Client {
     fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>> {
         let client = self.clone().with_patience(PATIENCE);
         Box::pin(async move { Ok(client.write(&draft.request).await?.position) })
+    }
+
+    fn offer<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Option<Position>>> {
+        Box::pin(async move {
+            match self.write_once(rand::random::<u16>().into(), &draft.request).await {
+                Ok(reply) => Ok(Some(reply.position)),
+                Err(error) if error.is_retryable() => Ok(None),
+                Err(error) => Err(error.into()),
+            }
+        })
     }
 }
 
@@ -58,7 +75,7 @@ impl Draft {
         self.request.changes.len()
     }
 
-    /// For grants that the history assumes from the start.
+    /// For grants that the history assumes from the start, or that nobody asks about.
     pub(super) fn unannounced(self) -> Self {
         Self { toggles: Vec::new(), ..self }
     }
@@ -80,12 +97,29 @@ impl Admin {
         let flight = self.flights.lock().depart();
         let position = self.service.write(&draft).await.context("a change failed")?;
         let acknowledged = Instant::now();
+        self.announce(flight, draft, position)?;
+        Ok(acknowledged)
+    }
 
+    /// Like `send`, but returns how often the request was turned away.
+    pub(super) async fn insist(&self, draft: Draft) -> Result<u64> {
+        let (flight, began) = (self.flights.lock().depart(), Instant::now());
+        let mut turned_away = 0;
+        while began.elapsed() < PATIENCE {
+            if let Some(position) = self.service.offer(&draft).await.context("a change failed")? {
+                return self.announce(flight, draft, position).map(|()| turned_away);
+            }
+            turned_away += 1;
+            tokio::time::sleep(BETWEEN_ATTEMPTS).await;
+        }
+        bail!("a request was turned away for {PATIENCE:?}")
+    }
+
+    fn announce(&self, flight: u64, draft: Draft, position: Position) -> Result<()> {
         // Told under the lock, so that `settled` never overtakes a change that it covers.
         let mut flights = self.flights.lock();
         let settled = flights.land(flight, position);
-        self.audience.tell(News::InForce { toggles: draft.toggles, position, settled })?;
-        Ok(acknowledged)
+        self.audience.tell(News::InForce { toggles: draft.toggles, position, settled })
     }
 }
 

@@ -4,6 +4,7 @@
 //! its wait is timed from then.
 
 mod admin;
+mod overload;
 mod picker;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::task::JoinHandle;
 
 use self::admin::Admin;
 pub(crate) use self::admin::{Draft, Service};
+pub(crate) use self::overload::Overload;
 use self::picker::Picker;
 use crate::board::Toggle;
 use crate::clock::sleep_until;
@@ -33,6 +35,9 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const BETWEEN_BURSTS: Duration = Duration::from_secs(4);
 const BETWEEN_FLOOR_ROUNDS: Duration = Duration::from_millis(20);
 
+/// Many requests come from many clients. One connection would be the bottleneck.
+const COLLEAGUES: usize = 8;
+
 const IMPORT_BATCH: u64 = 100_000;
 const IMPORTS_AT_ONCE: usize = 3;
 const RESTORE_BATCH: usize = 10_000;
@@ -42,6 +47,7 @@ const RESTORE_BATCH: usize = 10_000;
 pub(crate) struct Writes {
     pub waits: Vec<Wait>,
     pub bursts: Vec<BurstWait>,
+    pub overload: Option<Overload>,
     /// All that the nodes sent to caches, if they are on this machine.
     pub bytes: Option<u64>,
 }
@@ -68,7 +74,8 @@ pub(crate) struct Load {
     runtime: Handle,
     audience: Arc<dyn Audience>,
     admin: Admin,
-    burst_admin: Admin,
+    /// They send the bursts.
+    colleagues: Vec<Admin>,
     traffic: Traffic,
 }
 
@@ -76,14 +83,15 @@ impl Load {
     pub(crate) fn new(
         size: &Size,
         runtime: Handle,
-        [service, burst_service]: [Arc<dyn Service>; 2],
+        connect: impl Fn() -> Result<Arc<dyn Service>>,
         audience: Arc<dyn Audience>,
         traffic: Traffic,
-    ) -> Self {
-        let admin = Admin::new(service, audience.clone());
-        let burst_admin = admin.colleague(burst_service);
+    ) -> Result<Self> {
+        let admin = Admin::new(connect()?, audience.clone());
+        let colleagues = (0..COLLEAGUES).map(|_| Ok(admin.colleague(connect()?)));
+        let colleagues = colleagues.collect::<Result<_>>()?;
         let (size, data) = (size.clone(), size.data());
-        Self { size, data, runtime, audience, admin, burst_admin, traffic }
+        Ok(Self { size, data, runtime, audience, admin, colleagues, traffic })
     }
 
     /// Makes the grants that the run begins with.
@@ -122,10 +130,14 @@ impl Load {
             self.cue(Cue::Begin)?;
             let before = self.traffic.read();
             let bursts = self.bursts(bursts.unwrap_or_default(), begin)?;
-            sleep_until(begin + scenario.length(&self.size));
+            let end = begin + scenario.length(&self.size);
+            let overload =
+                (scenario == Scenario::Overload).then(|| self.overload(end)).transpose()?;
+            sleep_until(end);
             self.cue(Cue::End)?;
             let bytes = self.traffic.since(before);
-            Ok(Writes { waits: waits.join().expect("the pacer does not panic")?, bursts, bytes })
+            let waits = waits.join().expect("the pacer does not panic")?;
+            Ok(Writes { waits, bursts, overload, bytes })
         })
     }
 
@@ -175,8 +187,8 @@ impl Load {
     fn burst(&self, drafts: Vec<Draft>, begin: Instant) -> Result<Wait> {
         self.cue(Cue::BurstBegins)?;
         let due = Instant::now();
-        let sent: Vec<_> =
-            drafts.into_iter().map(|draft| self.dispatch(&self.burst_admin, draft)).collect();
+        let shared_out = self.colleagues.iter().cycle().zip(drafts);
+        let sent: Vec<_> = shared_out.map(|(admin, draft)| self.dispatch(admin, draft)).collect();
         let mut last = due;
         for request in sent {
             last = last.max(self.runtime.block_on(request)??);

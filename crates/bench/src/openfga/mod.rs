@@ -56,7 +56,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let board = Arc::new(Board::create(memory.path(), &size, 1)?);
     let (noticeboard, cues) = Noticeboard::new(board.clone());
     let (handle, audience) = (runtime.handle().clone(), Arc::new(noticeboard));
-    let load = Load::new(&size, handle, [peer.clone(), peer.clone()], audience, Traffic::default());
+    let load = Load::new(&size, handle, || Ok(peer.clone()), audience, Traffic::default())?;
     load.import()?;
 
     let Size { grants, checks_per_second, .. } = size;

@@ -80,8 +80,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (run, runtime) = (Run::new(&args.programme)?, crate::runtime()?);
     inforce_fleet::raise_open_file_limit()?;
     let bulletin = Arc::new(Bulletin::default());
-    let (clients, handle) = ([client(args)?, client(args)?], runtime.handle().clone());
-    let load = Load::new(&run.size, handle, clients, bulletin.clone(), Traffic::default());
+    let (connect, handle) = (|| client(args), runtime.handle().clone());
+    let load = Load::new(&run.size, handle, connect, bulletin.clone(), Traffic::default())?;
     load.import()?;
     eprintln!("the grants are in force; waiting for {} servers", run.size.servers);
     let machines = gather(args.listen, &run)?;

@@ -22,6 +22,7 @@ pub(super) struct Figures {
     pub wait_in_onset_ms: Option<Spread>,
     pub percent_over_100_ms: f64,
     pub bursts: Vec<BurstFigures>,
+    pub overload: Option<OverloadFigures>,
     pub checks_per_second: f64,
     pub check_call_ms: Spread,
     pub check_from_due_ms: Spread,
@@ -50,6 +51,12 @@ pub(super) struct BurstFigures {
     pub bytes_per_revocation_per_cache: Option<f64>,
 }
 
+#[derive(Debug, Serialize)]
+pub(super) struct OverloadFigures {
+    pub changes_per_second: u64,
+    pub turned_away: u64,
+}
+
 impl Figures {
     pub(super) fn new(size: &Size, scenario: Scenario, writes: &Writes, checks: &Checks) -> Self {
         let mut waits: Vec<_> = writes.waits.iter().map(|wait| wait.took).collect();
@@ -64,6 +71,10 @@ impl Figures {
             wait_ms: Spread::of_samples(waits),
             wait_in_onset_ms: onset,
             bursts: writes.bursts.iter().map(|burst| BurstFigures::new(size, burst)).collect(),
+            overload: writes.overload.map(|overload| OverloadFigures {
+                changes_per_second: overload.changes / size.length.as_secs(),
+                turned_away: overload.turned_away,
+            }),
             checks_per_second: (counts.answered + counts.refused + counts.excused) as f64 / seconds,
             check_call_ms: Spread::of_histogram(&checks.latencies.call),
             check_from_due_ms: Spread::of_histogram(&checks.latencies.from_due),

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::figures::{Figures, Spread};
+use super::figures::{Figures, OverloadFigures, Spread};
 
 pub(super) struct Table<'a>(pub &'a Figures);
 
@@ -49,6 +49,12 @@ impl Table<'_> {
     fn writes(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Figures { writes, percent_over_100_ms, bursts, .. } = self.0;
         writeln!(f, "  waits    {writes}, {percent_over_100_ms:.2}% of them over 100 ms")?;
+        if let Some(OverloadFigures { changes_per_second, turned_away }) = self.0.overload {
+            writeln!(
+                f,
+                "  overload {changes_per_second} changes a second, {turned_away} attempts turned away"
+            )?;
+        }
         for burst in bursts {
             let (revocations, took) = (burst.revocations, Short(burst.in_force_ms));
             write!(f, "  burst    {revocations} revocations in force in {took} ms")?;
@@ -84,6 +90,9 @@ impl Display for Line<'_> {
         write!(f, "{}: wait {}/{}/{}", figures.scenario, Short(p50), Short(p99), Short(max))?;
         if let Some(onset) = figures.wait_in_onset_ms {
             write!(f, " (onset p99 {})", Short(onset.p99))?;
+        }
+        if let Some(OverloadFigures { changes_per_second, turned_away }) = figures.overload {
+            write!(f, " took {changes_per_second}/s, turned away {turned_away};")?;
         }
         let (mut call, mut from_due) = (figures.check_call_ms, figures.check_from_due_ms);
         if let Some(burst) = figures.slowest_burst() {
