@@ -18,6 +18,9 @@ const FORGIVEN_ONE_IN: u32 = 32;
 /// A cache is warned once it owes this fraction of a lease, a sixth of its limit.
 const WARNING_ONE_IN: u32 = 4;
 
+/// Long enough for most caches on a lossy network to have had a hiccup.
+const LATELY: Duration = Duration::from_secs(30);
+
 /// One cache's record of lateness.
 #[derive(Debug, Default)]
 pub(super) struct Conduct {
@@ -43,6 +46,10 @@ impl Conduct {
     pub(super) fn deserves_warning(&self, now: Moment, lease: LeaseLength) -> bool {
         let a_while = lease.get() / WARNING_ONE_IN;
         self.debt > a_while && now.since(self.charged_at) < a_while
+    }
+
+    pub(super) fn was_late_lately(&self, now: Moment) -> bool {
+        self.charged_at > Moment::ZERO && now.since(self.charged_at) < LATELY
     }
 
     pub(super) fn is_fenced_out(&self, now: Moment) -> bool {
