@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Cut;
+use super::pacing::Stopwatch;
 use crate::Node;
 
 /// A cache that is catching up gets this many ranges in one write.
@@ -25,7 +26,7 @@ pub(crate) async fn serve_follower(
     link: Link,
 ) -> Result<(), LinkError> {
     node.leases.report(Report::Applied(incarnation, applied));
-    let follower = Follower { node, incarnation, timing: Mutex::default() };
+    let follower = Follower { node, incarnation, stopwatch: Mutex::default() };
     let (sender, receiver) = link.split();
     tokio::select! {
         ended = follower.send_ranges(applied.position, sender) => ended,
@@ -36,8 +37,7 @@ pub(crate) async fn serve_follower(
 struct Follower {
     node: Node,
     incarnation: Incarnation,
-    /// The range that is being timed for the pacing, and when it was cut.
-    timing: Mutex<Option<(Position, Instant)>>,
+    stopwatch: Mutex<Stopwatch>,
 }
 
 impl Follower {
@@ -50,7 +50,7 @@ impl Follower {
                 Next::Compacted => return link.send(&FromFeeder::Compacted).await,
                 Next::Nothing => window.changed().await.map_err(|_| LinkError::Closed)?,
                 Next::Frames { upto, cut_at } => {
-                    self.timing.lock().get_or_insert((upto, cut_at));
+                    self.stopwatch.lock().start(upto, cut_at);
                     timeout(STALLED, link.send_frames(&frames))
                         .await
                         .map_err(|_| LinkError::TimedOut)??;
@@ -63,10 +63,8 @@ impl Follower {
     async fn hear_reports(&self, mut link: Receiver) -> Result<(), LinkError> {
         while let ToFeeder::Applied(mark) = link.receive().await? {
             self.node.leases.report(Report::Applied(self.incarnation, mark));
-            if let Some((_, cut_at)) =
-                self.timing.lock().take_if(|(upto, _)| *upto <= mark.position)
-            {
-                self.node.feed.pacing.observe(cut_at.elapsed(), self.node.feed.followers());
+            if let Some(queued) = self.stopwatch.lock().stop(mark.position, Instant::now()) {
+                self.node.feed.pacing.observe(queued, self.node.feed.followers());
             }
         }
         Ok(())

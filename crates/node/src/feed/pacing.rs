@@ -2,23 +2,26 @@
 //!
 //! A range costs every follower a wake-up, whatever it holds, so ranges sent too often leave the
 //! fleet no time for checks or leases. What is too often depends on the fleet, the machines and the
-//! network, so it is measured: a follower reports later than the quickest one ever did by however
-//! long it had to queue, and the pause is a multiple of that.
+//! network, so it is measured: a follower reports later than it has at its quickest by however long
+//! it had to queue, and the pause is a multiple of that.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use inforce_protocol::Position;
 
 /// The queueing that counts is that of the follower at this fraction of the way from the quickest
-/// to the slowest. Frozen followers then count for nothing, and nor do those at a distant site.
+/// to the slowest. Frozen followers then count for nothing.
 const QUANTILE_ONE_IN: u64 = 4;
 
 /// The pause, as a multiple of that queueing.
 const PAUSE_FACTOR: u32 = 8;
 
-/// The pause stays within these, for each follower, whatever is measured.
+/// The pause stays within these, for each follower, whatever is measured. A network's jitter looks
+/// just like queueing, and the upper bound is what keeps it from costing much.
 const LEAST_PAUSE_EACH: Duration = Duration::from_micros(15);
-const MOST_PAUSE_EACH: Duration = Duration::from_micros(500);
+const MOST_PAUSE_EACH: Duration = Duration::from_micros(80);
 
 /// A cache takes a feed that is quiet for much longer than this to be broken.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -26,13 +29,15 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// One range raises the estimate by at most about one part in this many, so a burst barely does.
 const INERTIA: u64 = 8;
 
+/// A link's first reports only establish how quick it can be. Counted as samples they would say
+/// "no queueing", most of all when an overloaded fleet keeps changing feeders.
+const WARM_UP_REPORTS: u32 = 8;
+
 /// A running estimate of how long followers queue for a range.
 ///
 /// Every follower updates it, without a lock. A step that is lost to another's does no harm.
 #[derive(Debug)]
 pub(super) struct Pacing {
-    /// Taken to be the network's part of every report.
-    quickest_ns: AtomicU64,
     queueing_ns: AtomicU64,
 }
 
@@ -41,7 +46,7 @@ impl Default for Pacing {
     /// swamp a large fleet before the estimate has caught up.
     fn default() -> Self {
         let queueing = LONGEST_PAUSE / PAUSE_FACTOR;
-        Self { quickest_ns: u64::MAX.into(), queueing_ns: (queueing.as_nanos() as u64).into() }
+        Self { queueing_ns: (queueing.as_nanos() as u64).into() }
     }
 }
 
@@ -55,13 +60,12 @@ impl Pacing {
             .min(LONGEST_PAUSE)
     }
 
-    /// Notes that a follower reported a range this long after it was cut.
+    /// Notes that a follower has `queued` this long for a range.
     ///
     /// The estimate steps towards the sample, by an amount that does not depend on how far away
     /// that is, and so settles where the steps up and down cancel: on the quantile.
-    pub(super) fn observe(&self, took: Duration, followers: usize) {
-        let took = took.as_nanos() as u64;
-        let queued = took.saturating_sub(self.quickest_ns.fetch_min(took, Relaxed));
+    pub(super) fn observe(&self, queued: Duration, followers: usize) {
+        let queued = queued.as_nanos() as u64;
         let estimate = self.queueing_ns.load(Relaxed);
         let step = estimate / (INERTIA * followers.max(1) as u64) + 1;
         let next = if queued > estimate {
@@ -75,6 +79,31 @@ impl Pacing {
     }
 }
 
+/// Times one follower's reports, one range at a time.
+#[derive(Debug, Default)]
+pub(super) struct Stopwatch {
+    timing: Option<(Position, Instant)>,
+    /// Taken to be the network's part of every report.
+    quickest: Option<Duration>,
+    reports: u32,
+}
+
+impl Stopwatch {
+    /// The range up to `upto`, which was cut at `cut_at`, is being sent.
+    pub(super) fn start(&mut self, upto: Position, cut_at: Instant) {
+        self.timing.get_or_insert((upto, cut_at));
+    }
+
+    /// How long the follower queued, if a report of `applied` at `now` tells.
+    pub(super) fn stop(&mut self, applied: Position, now: Instant) -> Option<Duration> {
+        let (_, cut_at) = self.timing.take_if(|(upto, _)| *upto <= applied)?;
+        let took = now - cut_at;
+        let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
+        (self.quickest, self.reports) = (Some(quickest), self.reports.saturating_add(1));
+        (self.reports > WARM_UP_REPORTS).then_some(took - quickest)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -83,28 +112,36 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    /// The pause after a hundred ranges to 400 followers, each of which takes `took` to report.
-    fn settle(pacing: &Pacing, took: impl Fn(u64) -> Duration) -> Duration {
-        (0..400)
-            .cycle()
-            .take(40_000)
-            .for_each(|follower| pacing.observe(took(follower * 7 % 400), 400));
+    /// The pause after a hundred ranges to 400 followers, each of which has `queued` this long.
+    fn settle(pacing: &Pacing, queued: impl Fn(u32) -> Duration) -> Duration {
+        let followers = (0..400).map(|nth| nth * 7 % 400).cycle().take(40_000);
+        followers.for_each(|follower| pacing.observe(queued(follower), 400));
         pacing.pause(400)
     }
 
     #[test]
-    fn the_pause_follows_queueing_and_not_distance() {
-        let queue_of = |length: Duration| move |nth| ms(30) + length * nth as u32 / 400;
+    fn the_pause_follows_the_queue_up_and_down() {
         let pacing = Pacing::default();
-        for length in [ms(8), ms(40), ms(4)] {
-            let expected = length / QUANTILE_ONE_IN as u32 * PAUSE_FACTOR;
-            assert!(settle(&pacing, queue_of(length)).abs_diff(expected) < expected / 8);
+        for queue in [ms(8), ms(14), ms(4)] {
+            let expected = queue / QUANTILE_ONE_IN as u32 * PAUSE_FACTOR;
+            assert!(settle(&pacing, |nth| queue * nth / 400).abs_diff(expected) < expected / 8);
         }
     }
 
     #[test]
     fn frozen_followers_do_not_slow_the_rest() {
-        let took = |nth| if nth < 200 { ms(1) } else { ms(3_000) };
-        assert_eq!(settle(&Pacing::default(), took), LEAST_PAUSE_EACH * 400);
+        let queued = |nth| if nth < 200 { ms(0) } else { ms(3_000) };
+        assert_eq!(settle(&Pacing::default(), queued), LEAST_PAUSE_EACH * 400);
+    }
+
+    #[test]
+    fn distance_is_not_queueing_and_a_new_link_says_nothing() {
+        let (mut stopwatch, cut_at) = (Stopwatch::default(), Instant::now());
+        let mut report_after = |took| {
+            stopwatch.start(Position(1), cut_at);
+            stopwatch.stop(Position(1), cut_at + took)
+        };
+        assert!((0..WARM_UP_REPORTS).all(|_| report_after(ms(30)).is_none()));
+        assert_eq!(report_after(ms(32)), Some(ms(2)));
     }
 }
