@@ -18,8 +18,9 @@ const FORGIVEN_ONE_IN: u32 = 32;
 /// A cache is warned once it owes this fraction of a lease, a sixth of its limit.
 const WARNING_ONE_IN: u32 = 4;
 
-/// Long enough for most caches on a lossy network to have had a hiccup.
-const LATELY: Duration = Duration::from_secs(30);
+/// Hiccups that are much rarer than this never add up to the limit. Any longer, and one upset of
+/// the whole fleet would go on excusing a slow cache well after it was over.
+const LATELY: Duration = Duration::from_secs(5);
 
 /// One cache's record of lateness.
 #[derive(Debug, Default)]
