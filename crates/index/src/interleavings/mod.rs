@@ -27,7 +27,7 @@ fn race<T: Ord + Send + 'static>(
     let collected = Arc::clone(&outcomes);
     let mut model = loom::model::Builder::new();
     model.max_branches = 100_000;
-    model.preemption_bound = Some(2);
+    model.preemption_bound = Some(3);
     model.check(move || {
         let outcomes = Arc::clone(&collected);
         let both = spawn(move || {
