@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Change, Name, PageSize, Reason, RequestId, RightsChange};
+use crate::{Change, Name, PageSize, Reason, RequestId, RightsChange, RosterChange};
 
 /// One request that reached the log, or one round of expiries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -105,6 +105,10 @@ pub enum Administration {
         #[schema(value_type = String, format = DateTime)]
         before: Timestamp,
     },
+    /// A change of the roster was begun, or taken up again after a wait.
+    Roster(RosterChange),
+    /// A backup was begun. It holds this entry.
+    Backup {},
 }
 
 /// `GET /v1/audit`: the entries that match every filter given.

@@ -81,6 +81,6 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
             Appoint { name, .. } | Dismiss { name } | RevokeToken { name, .. },
         )
         | Administration::IssueToken { name, .. } => Some(name),
-        Administration::Trim { .. } => None,
+        Administration::Trim { .. } | Administration::Roster(_) | Administration::Backup {} => None,
     }
 }

@@ -5,9 +5,10 @@ mod plan;
 
 use std::time::Duration;
 
-use inforce_api::{Drain, Progress, RosterChange};
+use inforce_api::{Administration, Drain, Progress, RosterChange};
 use inforce_log::{Change, ChangeError, Members};
 use inforce_protocol::{NodeName, Position, Roster};
+use inforce_rights::Actor;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::plan::Refusal;
@@ -25,6 +26,8 @@ pub(crate) enum RosterError {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
+    Forbidden(#[from] inforce_rights::Refusal),
+    #[error(transparent)]
     Log(#[from] ChangeError),
     #[error(transparent)]
     Unavailable(#[from] WriteError),
@@ -34,13 +37,15 @@ impl Node {
     /// R3.
     pub(crate) async fn change_roster(
         &self,
+        actor: Actor,
         change: &RosterChange,
     ) -> Result<Progress, RosterError> {
-        self.pursue(|view| view.step_towards(change)).await
+        let deed = Administration::Roster(change.clone());
+        self.pursue(Some((actor, deed)), |view| view.step_towards(change)).await
     }
 
     pub(crate) async fn drain(&self, drain: &Drain) -> Result<Progress, RosterError> {
-        self.pursue(|view| view.step_to_drain(drain)).await
+        self.pursue(None, |view| view.step_to_drain(drain)).await
     }
 
     /// Whether the roster is known, and this node is joining it or has left it.
@@ -49,8 +54,10 @@ impl Node {
         !roster.is_empty() && !roster.contains(&self.name)
     }
 
+    /// The `request` is audited before the first change, so a call that only waits leaves no entry.
     async fn pursue(
         &self,
+        mut request: Option<(Actor, Administration)>,
         next: impl Fn(&View) -> Result<Step, Refusal>,
     ) -> Result<Progress, RosterError> {
         let deadline = Instant::now() + PATIENCE;
@@ -70,6 +77,9 @@ impl Node {
                 }
                 Step::HandOver(from) => self.log.hand_over_leadership(from).await?,
                 Step::Change(change) => {
+                    if let Some((actor, deed)) = request.take() {
+                        self.announce(actor, deed).await??;
+                    }
                     let leaves = change == Change::RemoveLearner(self.name);
                     self.log.change_members(change, basis).await?;
                     if leaves {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{RequestId, WriteRequest};
+use inforce_api::{Administration, RequestId, WriteRequest};
 use inforce_ledger::{Outcome, Request};
 use inforce_log::ProposeError;
 use inforce_protocol::node::InForce;
@@ -127,11 +127,31 @@ impl Node {
         }
         let room = self.room.take(proposal.changes, self.leases.leaseholders()).await;
         let _room = room.ok_or(WriteError::Overloaded)?;
-        let (position, reply) = self.log.propose(proposal.command).await?;
-        let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
+        let (position, reply) = self.decide(proposal).await?;
         committed(&reply, position);
         let InForce { census, .. } = self.wait_until_in_force(position).await?;
         Ok((reply, position, census))
+    }
+
+    /// Enters in the audit trail what `actor` is about to do outside the log, and judges their right
+    /// at that position. It changes no answer, so it waits for no cache.
+    pub(crate) async fn announce(
+        &self,
+        actor: Actor,
+        deed: Administration,
+    ) -> Result<Result<(), Refusal>, WriteError> {
+        let act = Act { actor, id: None, reason: None, deed, secret_hash: None };
+        let (_, outcome) = self.decide::<Result<Outcome, _>>(Proposal::act(self, act)).await?;
+        Ok(outcome.map(drop))
+    }
+
+    async fn decide<Reply: DeserializeOwned>(
+        &self,
+        proposal: Proposal,
+    ) -> Result<(Position, Reply), WriteError> {
+        let (position, reply) = self.log.propose(proposal.command).await?;
+        let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
+        Ok((position, reply))
     }
 
     /// Waits until no check can be answered from before `position`.

@@ -160,7 +160,9 @@ impl Register {
             Administration::Trim { before } if unix_ms(*before) > now_ms => {
                 Err(invalid("`before` is in the future"))
             }
-            Administration::Trim { .. } => Ok(()),
+            Administration::Trim { .. } | Administration::Roster(_) | Administration::Backup {} => {
+                Ok(())
+            }
         }
     }
 

@@ -266,3 +266,25 @@ async fn a_watch_shows_only_what_applied_and_ends_with_its_watchers_dismissal() 
     assert_eq!(watch.next().await.unwrap_err().kind(), Some(ProblemKind::Unauthenticated));
     cluster.inforce("watch --after 99999").run().await.ended(2, "another cluster");
 }
+
+#[tokio::test]
+async fn a_backup_and_a_change_of_roster_are_recorded_with_their_actor() {
+    let cluster = Cluster::start_with(|config| config.spare_nodes = 1).await;
+    let newcomer = &cluster.nodes()[3];
+    newcomer.start().unwrap();
+    let appoint = ["admin appoint omar --read --operate", "admin issue-token omar --out omar"];
+    cluster.run_all(&appoint).await;
+    let replace = format!("roster replace node-1 {} --token-file omar", newcomer.address);
+    cluster.run_all(&["backup monday --token-file omar", &replace]).await;
+
+    let trail = cluster.audit("--actor omar").await;
+    let (backup, changes) = trail.split_last().unwrap();
+    assert_eq!(backup["administration"], json!({"backup": {}}));
+    let change = json!({"roster": {"add": newcomer.address, "remove": "node-1", "force": false}});
+    assert!(!changes.is_empty() && changes.iter().all(|entry| entry["administration"] == change));
+    let in_words = format!("roster add {} remove node-1", newcomer.address);
+    cluster.inforce("audit --actor omar").run().await.ended(0, &in_words);
+
+    cluster.run_all(&[&replace]).await;
+    assert_eq!(cluster.audit("--actor omar").await.len(), trail.len(), "nothing was left to do");
+}

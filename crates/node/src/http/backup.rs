@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use inforce_api::{POSITION_HEADER, Problem};
+use inforce_api::{Administration, POSITION_HEADER, Problem};
 use inforce_http::Failures;
 use inforce_rights::Need;
 
@@ -34,6 +34,7 @@ pub(super) async fn backup(
 ) -> Result<impl IntoResponse, Problem> {
     api.read(&caller).await?;
     api.judge(&caller, Need::Operate)?;
+    api.node.announce(caller.0, Administration::Backup {}).await.map_err(unavailable)??;
     let backup = api.node.log().backup().await.map_err(unavailable)?;
     let position = [(POSITION_HEADER, backup.position().0)];
     let file = api.download(move |pipe| backup.write_to(pipe))?;

@@ -22,11 +22,11 @@ use crate::roster::RosterError;
 )]
 pub(super) async fn change(
     State(api): Shared,
-    _: Operator,
+    Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (change, _memory) = api.bodies.json_into(body, well_formed).await?;
-    Ok(Json(api.node.change_roster(&change).await?))
+    Ok(Json(api.node.change_roster(actor, &change).await?))
 }
 
 /// Prepare a node to be stopped
@@ -58,6 +58,7 @@ impl From<RosterError> for Problem {
     fn from(error: RosterError) -> Self {
         match error {
             RosterError::Refused(_) => Self::new(ProblemKind::BadRequest, error),
+            RosterError::Forbidden(refusal) => refusal.into(),
             RosterError::Log(_) | RosterError::Unavailable(_) => {
                 Self::unknown(ProblemKind::Unavailable, error)
             }

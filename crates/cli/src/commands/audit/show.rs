@@ -3,7 +3,9 @@
 use std::io::Write;
 
 use anyhow::Result;
-use inforce_api::{Administration, AuditEntry, AuditOutcome, Change, Effect, Name, RightsChange};
+use inforce_api::{
+    Administration, AuditEntry, AuditOutcome, Change, Effect, Name, RightsChange, RosterChange,
+};
 
 use crate::commands::admin::spell;
 use crate::output::{count, harmless, word};
@@ -105,6 +107,13 @@ fn administration(deed: &Administration) -> String {
             format!("{} until {expires_at:.0}", phrase("issue-token", [name]))
         }
         Administration::Trim { before } => format!("trim before {before:.0}"),
+        Administration::Roster(RosterChange { add, remove, force }) => {
+            let add = add.as_ref().map(|node| format!(" add {}", harmless(&node.to_string())));
+            let remove = remove.map(|node| format!(" remove {node}"));
+            let force = if *force { " --force" } else { "" };
+            format!("roster{}{}{force}", add.unwrap_or_default(), remove.unwrap_or_default())
+        }
+        Administration::Backup {} => "backup".to_owned(),
     }
 }
 

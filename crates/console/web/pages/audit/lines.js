@@ -45,7 +45,14 @@ function changed(it, { subject, action, resource, time }) {
   return sentences[it.op]();
 }
 
-function administered({ rights, issue_token: issued, trim }, { text, resource, time }) {
+function administered(deed, { text, resource, time }) {
+  const { rights, issue_token: issued, trim, roster, backup } = deed;
+  if (backup) return ["Back up the cluster"];
+  if (roster) {
+    const added = roster.add ? [["add ", text(roster.add.name)]] : [];
+    const removed = roster.remove ? [["remove ", text(roster.remove)]] : [];
+    return ["Change the roster: ", joined([...added, ...removed], ", ")];
+  }
   if (trim) return ["Trim the trail before ", time(trim.before)];
   if (issued) return ["Issue a token to ", text(issued.name), " until ", time(issued.expires_at)];
   const { appoint, dismiss, revoke_token: revoked } = rights;
