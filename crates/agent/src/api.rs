@@ -10,6 +10,7 @@ use axum::routing::any;
 use inforce_api::{Problem, ProblemKind};
 use inforce_cache::Progress;
 use inforce_http::{Bodies, Secret};
+use inforce_link::Credentials;
 use inforce_worker::Cache;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -30,6 +31,7 @@ const MAX_WAITING: usize = 1_024;
 pub(crate) struct Api {
     pub(crate) cache: Cache,
     pub(crate) progress: watch::Receiver<Progress>,
+    pub(crate) credentials: Credentials,
     pub(crate) bodies: Bodies,
     pub(crate) waiting: Semaphore,
     /// Checks by what came of them.
@@ -53,6 +55,7 @@ struct Document;
 pub(crate) fn router(
     place: PathBuf,
     progress: watch::Receiver<Progress>,
+    credentials: Credentials,
     Http { token, search_url, .. }: Http,
 ) -> Router {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
@@ -67,6 +70,7 @@ pub(crate) fn router(
     inforce_http::finish(routes).with_state(Arc::new(Api {
         cache: Cache::open(place),
         progress,
+        credentials,
         bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
         waiting: Semaphore::new(MAX_WAITING),
         checks: Family::default(),

@@ -49,6 +49,7 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
     );
     scrape.gauge("position", "The position that workers see", progress.position.0);
     scrape.gauge("region_bytes", "The size of the shared memory", progress.region_bytes);
+    scrape.certificate(&api.credentials.certificate());
     scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
     scrape.counter("feed_bytes", "Bytes of log received", progress.feed_bytes);
     scrape.add("http_checks", "Checks over HTTP by result, without the workers' own", &api.checks);

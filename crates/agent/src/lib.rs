@@ -62,12 +62,13 @@ pub enum Error {
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let Config { dialer, nodes, lease, cache: place, data, http } = config;
     let port = http.map(Http::open).transpose()?;
+    let credentials = dialer.credentials().clone();
     let (layout, data) = (Layout::Shared(place.clone()), Some(data));
     let cache = RunningCache::start(inforce_cache::Config { dialer, nodes, lease, layout, data })?;
     tracing::info!(cache = %place.display(), "the agent has started");
     let serve = async {
         let Some((listener, http)) = port else { return std::future::pending().await };
-        listener.serve(api::router(place, cache.progress(), http)).await
+        listener.serve(api::router(place, cache.progress(), credentials, http)).await
     };
     tokio::select! {
         () = stop => {}

@@ -9,6 +9,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::{Metric, Registry};
+use x509_parser::parse_x509_certificate;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -39,6 +40,18 @@ impl Scrape {
     /// Adds a length of time.
     pub fn seconds(&mut self, name: &str, help: &str, value: std::time::Duration) {
         self.0.register(name, help, ConstGauge::new(value.as_secs_f64()));
+    }
+
+    /// Adds when a member's certificate expires. Open links outlive that, so nothing else would
+    /// show it until the member next had to dial.
+    pub fn certificate(&mut self, der: &[u8]) {
+        let expiry = parse_x509_certificate(der).map(|(_, it)| it.validity.not_after.timestamp());
+        let help = "When the certificate for its links expires";
+        self.0.register(
+            "certificate_expiry_timestamp_seconds",
+            help,
+            ConstGauge::new(expiry.unwrap_or(0)),
+        );
     }
 
     /// Adds a whole number for each value of one label.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, CommonState, ServerConfig};
 use webpki::EndEntityCert;
 
@@ -51,6 +52,11 @@ impl Credentials {
     /// The identity in the certificate. No renewal changes it.
     pub fn identity(&self) -> &Identity {
         &self.0.identity
+    }
+
+    /// The certificate that it would present now.
+    pub fn certificate(&self) -> CertificateDer<'static> {
+        self.current().certificate.clone()
     }
 
     pub(crate) fn client_config(&self) -> Arc<ClientConfig> {

@@ -40,6 +40,11 @@ impl Dialer {
         self.credentials.identity()
     }
 
+    /// What it proves that with.
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
     /// Connects to `node`, which has proven its name when this returns.
     pub async fn dial(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
         let route = self.routes.iter().find(|route| route.name == node.name).unwrap_or(node);

@@ -79,6 +79,7 @@ pub struct Node(Arc<Parts>);
 /// What a node is made of.
 pub struct Parts {
     pub(crate) name: NodeName,
+    pub(crate) credentials: Credentials,
     pub(crate) lanes: Lanes,
     pub(crate) log: Log,
     pub(crate) state: SharedState,
@@ -132,6 +133,7 @@ impl Node {
         let (snapshots, room) = (Snapshots::new(state.clone()), Room::default());
         let node = Self(Arc::new(Parts {
             name,
+            credentials: credentials.clone(),
             lanes,
             log,
             state,

@@ -54,6 +54,7 @@ impl Stamps {
 #[derive(Debug)]
 pub(super) struct Loaded {
     pub(super) identity: Identity,
+    pub(super) certificate: CertificateDer<'static>,
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
     revoked: Vec<CertRevocationList<'static>>,
@@ -72,8 +73,15 @@ impl Loaded {
             .map(|list| OwnedCertRevocationList::from_der(list).map(Into::into))
             .collect::<Result<_, _>>()
             .map_err(blame(&crl_path))?;
+        let certificate = key.cert[0].clone();
         let (client, server) = configure(provider, roots, lists, key).map_err(blame(folder))?;
-        Ok(Self { identity, client: Arc::new(client), server: Arc::new(server), revoked })
+        Ok(Self {
+            identity,
+            certificate,
+            client: Arc::new(client),
+            server: Arc::new(server),
+            revoked,
+        })
     }
 
     pub(super) fn revokes(&self, issuer: &[u8], serial: &[u8]) -> bool {

@@ -72,6 +72,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     );
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
+    scrape.certificate(&api.node.credentials.certificate());
     add_status(&mut scrape, &api.node.status());
     scrape
 }
