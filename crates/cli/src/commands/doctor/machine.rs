@@ -1,5 +1,6 @@
 //! What inforce needs of the kernel.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Context;
@@ -35,10 +36,11 @@ pub(super) fn shared_memory(cache: Option<&Path>) -> Verdict {
     let folder = cache.ancestors().skip(1).find(|folder| folder.exists()).context("no folder")?;
     let space = rustix::fs::statvfs(folder)?;
     let free_mb = space.f_bavail * space.f_frsize / 1_000_000;
+    let region_mb = cache.metadata().map_or(0, |region| region.blocks() * 512 / 1_000_000);
     let free = format!("{free_mb} MB free in {}", folder.display());
     Ok(if rustix::fs::statfs(folder)?.f_type != TMPFS_MAGIC {
         (Grade::Warning, format!("{free}, but on a disk: put the cache under /dev/shm"))
-    } else if free_mb < AMPLE_SHARED_MB {
+    } else if free_mb < AMPLE_SHARED_MB.max(region_mb) {
         (Grade::Warning, format!("only {free}: a restarting agent holds two regions for a moment"))
     } else {
         (Grade::Ok, free)
