@@ -28,9 +28,13 @@ pub(crate) fn need(probe: &str, install: &str) -> Result<()> {
 /// Installs a Debian package unless `probe` succeeds.
 pub(crate) fn need_package(probe: &str, package: &str) -> Result<()> {
     let apt = format!("apt-get update -qq && apt-get install -y -qq {package}");
-    let sudo = if read("id -u")?.trim() == "0" { "" } else { "sudo " };
-    need(probe, &format!("{sudo}sh -c '{apt}'"))
+    need(probe, &format!("{}sh -c '{apt}'", sudo()?))
         .with_context(|| format!("install {package}, so that `{probe}` works"))
+}
+
+/// What to put before a command that needs root.
+pub(crate) fn sudo() -> Result<&'static str> {
+    Ok(if read("id -u")?.trim() == "0" { "" } else { "sudo " })
 }
 
 /// A toolchain that only some stages need is missing, and could not be installed.

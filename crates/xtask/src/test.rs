@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 
 use crate::shell::{NoToolchain, need, need_package, need_toolchain, sh};
-use crate::{sdks, standards, tidy};
+use crate::{deploy, sdks, standards, tidy};
 
 #[derive(clap::Args)]
 #[command(after_help = format!("Stages: {}", STAGES.iter().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
@@ -70,6 +70,7 @@ const STAGES: &[Stage] = &[
     Stage { name: "envoy", quick: false, run: standards::envoy },
     Stage { name: "scim", quick: false, run: standards::scim },
     Stage { name: "openapi", quick: false, run: standards::openapi },
+    Stage { name: "deploy", quick: false, run: deploy::run },
     Stage { name: "verify", quick: false, run: verify },
 ];
 

@@ -1,0 +1,143 @@
+//! A real Prometheus watches a cluster, with the configuration, rules and dashboard that we ship.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use inforce_api::{Change, Grant, Timestamp};
+use inforce_fleet::{Port, Process};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, eventually, http, reader};
+
+const SHIPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/monitoring");
+
+/// A rate needs two samples in its window, on a busy machine too.
+const RATE_WINDOW: &str = "1m";
+
+fn shipped(file: &str) -> String {
+    fs::read_to_string(Path::new(SHIPPED).join(file)).unwrap()
+}
+
+struct Prometheus {
+    port: Port,
+    _process: Process,
+}
+
+impl Prometheus {
+    /// It differs from the shipped one only in looking every second, and without TLS.
+    fn watch(cluster: &Cluster) -> Self {
+        let (port, dir) = (Port::any().unwrap(), cluster.dir().join("prometheus"));
+        let targets = |urls: Vec<String>| {
+            let targets: Vec<_> = urls.iter().map(|url| url.replace("http://", "")).collect();
+            json!([{"targets": targets, "labels": {"__scheme__": "http"}}]).to_string()
+        };
+        let files = [
+            ("prometheus.yml", shipped("prometheus.yml").replace("15s", "1s")),
+            ("alerts.yml", shipped("alerts.yml")),
+            ("https-ca.pem", fs::read_to_string(cluster.operator_tls().join("ca.pem")).unwrap()),
+            ("nodes.yml", targets(cluster.nodes().iter().map(|it| it.url.clone()).collect())),
+            (
+                "agents.yml",
+                targets(cluster.servers().iter().flat_map(|it| it.url.clone()).collect()),
+            ),
+        ];
+        fs::create_dir(&dir).unwrap();
+        files.iter().for_each(|(name, text)| fs::write(dir.join(name), text).unwrap());
+        let argv = vec![
+            "prometheus".to_owned(),
+            format!("--config.file={}/prometheus.yml", dir.display()),
+            format!("--storage.tsdb.path={}/data", dir.display()),
+            format!("--web.listen-address={}", port.address()),
+        ];
+        let process = Process::new(argv, dir.join("log"));
+        process.start().unwrap();
+        Self { port, _process: process }
+    }
+
+    /// The series that `query` gives, and none while Prometheus is starting.
+    async fn series(&self, query: &str) -> Vec<Value> {
+        let url = format!("http://{}/api/v1/query", self.port.address());
+        let url = reqwest::Url::parse_with_params(&url, [("query", query)]).unwrap();
+        let reply = http(Method::GET, url.into()).send().await;
+        let Some(reply) = reply.ok().filter(|it| it.status() != 503) else { return Vec::new() };
+        let reply: Value = reply.json().await.unwrap();
+        reply["data"]["result"].as_array().unwrap_or_else(|| panic!("{query}: {reply}")).clone()
+    }
+
+    async fn sees(&self, query: &str) {
+        eventually(query, async || !self.series(query).await.is_empty()).await;
+    }
+
+    /// Pending counts: how long each alert waits is tested with `promtool`, on simulated time.
+    async fn raises(&self, alerts: &[&str]) {
+        for alert in alerts {
+            self.sees(&format!("ALERTS{{alertname='Inforce{alert}'}}")).await;
+        }
+    }
+}
+
+fn metrics_named_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    words.filter(|word| word.starts_with("inforce_")).collect()
+}
+
+fn dashboard_queries() -> Vec<String> {
+    let dashboard: Value = serde_json::from_str(&shipped("dashboard.json")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter();
+    let targets = panels.flat_map(|panel| panel["targets"].as_array().unwrap());
+    targets
+        .map(|it| it["expr"].as_str().unwrap().replace("$__rate_interval", RATE_WINDOW))
+        .collect()
+}
+
+#[tokio::test]
+#[ignore = "it needs Prometheus; `cargo xtask test deploy` runs it"]
+async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts() {
+    let cluster = Cluster::start_with(|config| (config.servers, config.server.http) = (3, true));
+    let cluster = cluster.await;
+    let (prometheus, nodes) = (Prometheus::watch(&cluster), cluster.nodes());
+    let busy = cluster.under_load(async |_| {
+        prometheus.sees("sum(up) == 6").await;
+        prometheus.sees("sum(rate(inforce_write_wait_seconds_count[1m])) > 0").await;
+    });
+    busy.await;
+    assert_eq!(prometheus.series("ALERTS").await, [] as [Value; 0]);
+
+    cluster
+        .inforce("cert renew --valid-for 1day --ca ca")
+        .arg(&nodes[0].tls)
+        .run()
+        .await
+        .succeeded();
+    cluster
+        .inforce("cert renew --valid-for 1day --ca ca")
+        .arg(&cluster.server(0).tls)
+        .run()
+        .await
+        .succeeded();
+    prometheus.sees("count(ALERTS{alertname='InforceCertificateExpiring'}) == 2").await;
+
+    cluster.server(2).kill();
+    nodes[2].kill();
+    prometheus.raises(&["AgentDown", "NodeDown", "NoNodeToSpare"]).await;
+
+    let Grant { subject, action, resource } = reader("locum");
+    let expires_at = Some(Timestamp::now() + Duration::from_secs(5));
+    cluster.write([Change::Grant { subject, action, resource, expires_at }]).await;
+    nodes[1].kill();
+    prometheus
+        .raises(&["NoMajority", "ServerRefusing", "ManyServersRefusing", "ExpiryOverdue"])
+        .await;
+
+    let (rules, queries) = (shipped("alerts.yml"), dashboard_queries());
+    let runbook = shipped("../../docs/runbook.md");
+    for metric in metrics_named_in(&[rules, runbook, queries.join(" ")].join(" ")) {
+        prometheus.sees(metric).await;
+    }
+    for query in &queries {
+        prometheus.sees(query).await;
+    }
+}

@@ -1,0 +1,133 @@
+# For one cluster to a Prometheus. Each `runbook` is a section of docs/runbook.md.
+# `critical` means that checks or revocations fail now, or are one fault away from it.
+groups:
+  - name: inforce-nodes
+    rules:
+      - alert: InforceNoMajority
+        expr: |
+          max(inforce_voters_serving) <= max(inforce_voters) / 2 or absent(inforce_voters_serving)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No majority of the nodes serves, so every check is refused."
+          runbook: a-lost-majority
+
+      - alert: InforceNoNodeToSpare
+        expr: max(inforce_voters_serving) == floor(max(inforce_voters) / 2) + 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The loss of one more node would refuse every check."
+          runbook: a-lost-node
+
+      - alert: InforceNodeDown
+        expr: up{job="inforce-node"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: a-lost-node
+
+      - alert: InforceNodeNotServing
+        expr: inforce_node_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but grants no leases or does not vouch."
+          runbook: a-lost-node
+
+      - alert: InforceNoLeader
+        expr: max(inforce_node_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "There is no leader, so nothing can be granted or revoked."
+          runbook: writes-that-fail
+
+  - name: inforce-writes
+    rules:
+      - alert: InforceWritesStuck
+        expr: max(inforce_in_force_position) < max(inforce_committed_position offset 30s)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Changes are committed, but do not come into force."
+          runbook: writes-that-fail
+
+      - alert: InforceRequestsFailing
+        expr: |
+          sum(rate(inforce_http_replies_total{status=~"5.."}[5m]))
+            / sum(rate(inforce_http_replies_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes fail {{ $value | humanizePercentage }} of requests."
+          runbook: writes-that-fail
+
+      - alert: InforceWritesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(inforce_write_wait_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One write in a hundred waits {{ $value | humanizeDuration }} or more."
+          runbook: a-slow-server
+
+      - alert: InforceExpiryOverdue
+        expr: max(inforce_expiry_overdue_seconds) > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "A grant expired {{ $value | humanizeDuration }} ago, and has not been revoked."
+          runbook: an-overdue-expiry
+
+  - name: inforce-servers
+    rules:
+      - alert: InforceManyServersRefusing
+        expr: avg(inforce_agent_current or up{job="inforce-agent"}) < 0.9
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the servers answer checks."
+          runbook: a-server-that-refuses
+
+      - alert: InforceServerRefusing
+        expr: inforce_agent_current == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses every check."
+          runbook: a-server-that-refuses
+
+      - alert: InforceAgentDown
+        expr: up{job="inforce-agent"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} does not answer."
+          runbook: a-server-that-refuses
+
+      - alert: InforceServerKeepsLapsing
+        expr: changes(inforce_agent_current[30m]) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost its leases again and again."
+          runbook: a-slow-server
+
+  - name: inforce-upkeep
+    rules:
+      - alert: InforceAuditVolumesMissing
+        expr: inforce_audit_volumes_missing > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} volumes of the audit trail."
+          runbook: missing-audit-volumes
+
+      - alert: InforceCertificateExpiring
+        expr: |
+          (inforce_certificate_expiry_timestamp_seconds
+            or inforce_agent_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: certificates-and-tokens

@@ -1,0 +1,108 @@
+# For `promtool test rules`. Each case names all the alerts that fire, so none can fire unasked.
+rule_files: [../monitoring/alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy cluster, through the restart of a node and of an agent
+    interval: 1m
+    input_series:
+      - &five {series: inforce_voters, values: 5x60}
+      - {series: inforce_voters_serving, values: 5x8 4 5x50}
+      - {series: 'up{job="inforce-node"}', values: 1x8 0 1x50}
+      - {series: inforce_node_serving, values: 1x8 0 0 1x49}
+      - {series: inforce_node_has_leader, values: 1x60}
+      - {series: inforce_committed_position, values: 10+100x60}
+      - {series: inforce_in_force_position, values: 5+100x60}
+      - {series: 'inforce_http_replies_total{status="200"}', values: 0+100x60}
+      - {series: 'inforce_http_replies_total{status="503"}', values: 0+1x60}
+      - {series: 'inforce_write_wait_seconds_bucket{le="0.25"}', values: 0+995x60}
+      - {series: 'inforce_write_wait_seconds_bucket{le="0.55"}', values: 0+1000x60}
+      - {series: 'inforce_write_wait_seconds_bucket{le="+Inf"}', values: 0+1000x60}
+      - {series: inforce_expiry_overdue_seconds, values: 1x60}
+      - {series: inforce_audit_volumes_missing, values: 0x8 90 40 0x49}
+      - {series: inforce_certificate_expiry_timestamp_seconds, values: 9000000x60}
+      - {series: 'inforce_agent_current{job="inforce-agent", instance="0"}', values: 1x8 0 1x50}
+      - {series: 'up{job="inforce-agent", instance="1"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="2"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="3"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="4"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="5"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="6"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="7"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="8"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="9"}', values: 1x60}
+      - {series: 'up{job="inforce-agent", instance="10"}', values: 1x60}
+    promql_expr_test:
+      - expr: &ever_fired group by (alertname) (last_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 1h
+        exp_samples: []
+
+  - name: two of five nodes are lost
+    interval: 1m
+    input_series:
+      - *five
+      - {series: inforce_voters_serving, values: 3x60}
+      - {series: 'up{job="inforce-node"}', values: 0x60}
+      - {series: inforce_node_serving, values: 0x60}
+      - {series: inforce_audit_volumes_missing, values: 7x60}
+    promql_expr_test:
+      - expr: *ever_fired
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{alertname="InforceNoNodeToSpare"}', value: 1}
+          - {labels: '{alertname="InforceNodeDown"}', value: 1}
+          - {labels: '{alertname="InforceNodeNotServing"}', value: 1}
+          - {labels: '{alertname="InforceAuditVolumesMissing"}', value: 1}
+
+  - name: the majority is lost
+    interval: 1m
+    input_series:
+      - *five
+      - {series: inforce_voters_serving, values: 2x60}
+      - {series: inforce_node_has_leader, values: 0x60}
+      - {series: inforce_committed_position, values: 10x60}
+      - {series: inforce_in_force_position, values: 9x60}
+      - {series: inforce_expiry_overdue_seconds, values: 0+60x60}
+      - {series: 'inforce_http_replies_total{status="503"}', values: 0+100x60}
+      - {series: inforce_agent_current, values: 0x60}
+    promql_expr_test:
+      - expr: *ever_fired
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{alertname="InforceNoMajority"}', value: 1}
+          - {labels: '{alertname="InforceNoLeader"}', value: 1}
+          - {labels: '{alertname="InforceWritesStuck"}', value: 1}
+          - {labels: '{alertname="InforceExpiryOverdue"}', value: 1}
+          - {labels: '{alertname="InforceRequestsFailing"}', value: 1}
+          - {labels: '{alertname="InforceServerRefusing"}', value: 1}
+          - {labels: '{alertname="InforceManyServersRefusing"}', value: 1}
+
+  - name: nothing answers a scrape
+    interval: 1m
+    input_series:
+      - {series: 'up{job="inforce-agent"}', values: 0x60}
+    promql_expr_test:
+      - expr: *ever_fired
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="InforceNoMajority"}', value: 1}
+          - {labels: '{alertname="InforceAgentDown"}', value: 1}
+          - {labels: '{alertname="InforceManyServersRefusing"}', value: 1}
+
+  - name: a server is slow, and its certificate is old
+    interval: 15s
+    input_series:
+      - {series: inforce_voters, values: 5x240}
+      - {series: inforce_voters_serving, values: 5x240}
+      - {series: inforce_agent_current, values: 1x9 0 1x9 0 1x9 0 1x200}
+      - {series: inforce_agent_certificate_expiry_timestamp_seconds, values: 86400x240}
+      - {series: 'inforce_write_wait_seconds_bucket{le="0.25"}', values: 0+900x240}
+      - {series: 'inforce_write_wait_seconds_bucket{le="0.55"}', values: 0+1000x240}
+      - {series: 'inforce_write_wait_seconds_bucket{le="+Inf"}', values: 0+1000x240}
+    promql_expr_test:
+      - expr: *ever_fired
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="InforceWritesSlow"}', value: 1}
+          - {labels: '{alertname="InforceServerKeepsLapsing"}', value: 1}
+          - {labels: '{alertname="InforceCertificateExpiring"}', value: 1}

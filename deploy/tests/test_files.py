@@ -1,0 +1,50 @@
+"""The manifests suit Kubernetes and our command line, and each alert is tested and explained."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import kubernetes_validate
+import pytest
+import yaml
+
+DEPLOY = Path(__file__).parents[1]
+BINARY = DEPLOY.parent / "target/debug/inforce"
+
+MANIFESTS = [
+    manifest
+    for file in sorted(DEPLOY.glob("kubernetes/**/*.yaml"))
+    for manifest in yaml.safe_load_all(file.read_text())
+]
+PODS = [it["spec"]["template"]["spec"] for it in MANIFESTS if "template" in it.get("spec", {})]
+ALERTS = [
+    rule
+    for group in yaml.safe_load((DEPLOY / "monitoring/alerts.yml").read_text())["groups"]
+    for rule in group["rules"]
+]
+
+
+@pytest.mark.parametrize("manifest", MANIFESTS, ids=lambda it: it["kind"])
+def test_a_manifest_fits_its_schema(manifest):
+    kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
+
+
+@pytest.mark.parametrize("pod", PODS, ids=lambda it: it["containers"][0]["name"])
+def test_a_container_gets_past_its_flags_and_names_only_mounted_paths(pod):
+    (container,) = pod["containers"]
+    (settings,) = (it["data"] for it in MANIFESTS if it["kind"] == "ConfigMap")
+    args = [arg.replace("$(NODES)", settings["nodes"]) for arg in container["args"]]
+    mounts = [mount["mountPath"] for mount in container["volumeMounts"]]
+    paths = re.findall(r"=(/\S+)", " ".join(args))
+    assert all(any(Path(path).is_relative_to(mount) for mount in mounts) for path in paths)
+
+    without_files = [arg.replace("=/", "=/nonexistent/") for arg in args]
+    ran = subprocess.run([BINARY, *without_files], capture_output=True, text=True, timeout=60)
+    assert "/nonexistent/etc/inforce/tls/cert.pem" in ran.stderr
+
+
+@pytest.mark.parametrize("alert", ALERTS, ids=lambda it: it["alert"])
+def test_an_alert_has_a_test_and_a_section_of_the_runbook(alert):
+    assert f'"{alert["alert"]}"' in (DEPLOY / "tests/alerts.yml").read_text()
+    headings = re.findall(r"^## (.*)", (DEPLOY.parent / "docs/runbook.md").read_text(), re.M)
+    assert alert["annotations"]["runbook"] in [it.lower().replace(" ", "-") for it in headings]
