@@ -28,11 +28,14 @@ from cluster import PATIENCE, ROOT, eventually, started
 BUILT = ROOT / "target/sdks"
 JAVA = ["java", "-cp", f"{BUILT}/java:{BUILT}/java/*"]
 
+# Right for a test, which starts a JVM of its own, and wrong for a benchmark.
+STRICT_AND_QUICK_TO_START = ["-Xcheck:jni", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
+
 DRIVERS = {
     "python": [sys.executable, ROOT / "sdks/conformance/python/driver.py"],
     "nodejs": ["node", ROOT / "sdks/conformance/node/driver.mjs"],
     "golang": [BUILT / "go-driver"],
-    "java": [*JAVA, "-Xcheck:jni", "Driver"],
+    "java": [*JAVA, *STRICT_AND_QUICK_TO_START, "Driver"],
     "c99": [BUILT / "c-driver"],
 }
 

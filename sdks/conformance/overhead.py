@@ -9,7 +9,7 @@ import statistics
 from contextlib import ExitStack
 
 from cluster import ROOT, grant, running
-from drivers import DRIVERS, driving
+from drivers import DRIVERS, JAVA, driving
 
 QUESTIONS, ROUNDS, WARM_UPS, RUNS = 1000, 20, 10, 41
 SHAPES = {
@@ -18,9 +18,7 @@ SHAPES = {
     "not ASCII": ("看護師/{:06}", "閲覧", "Göteborg/{:06}"),
     "three names of 256 bytes": ("s{:0255}", "a" * 256, "r{:0255}"),
 }
-PROGRAMS = {"rust": [ROOT / "target/release/examples/floor"]} | {
-    language: [word for word in argv if word != "-Xcheck:jni"] for language, argv in DRIVERS.items()
-}
+PROGRAMS = {"rust": [ROOT / "target/release/examples/floor"], **DRIVERS, "java": [*JAVA, "Driver"]}
 
 
 def nanoseconds(driver, questions):
