@@ -79,8 +79,9 @@ impl Delta {
 
     /// The bytes that [`Writer::apply`](crate::Writer::apply) takes. An empty delta has none.
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(8 * self.len());
         let names: Vec<_> = self.names().collect();
+        let name_bytes: usize = names.iter().map(|(.., name)| name.map_or(0, str::len)).sum();
+        let mut out = Vec::with_capacity(8 * self.len() + name_bytes);
         for section in names.chunk_by(|a, b| a.0 == b.0) {
             encode_names(&mut out, section);
         }

@@ -86,7 +86,10 @@ impl<'a> Batch<'a> {
                 delta.set_name(space, id, None);
             }
         }
-        for ((space, name), id) in self.fresh {
+        // In the delta's own order, so that encoding it reads memory from front to back.
+        let mut fresh = Vec::from_iter(self.fresh);
+        fresh.sort_unstable_by_key(|&((space, _), id)| (space, id));
+        for ((space, name), id) in fresh {
             if !self.names.release(space, id) {
                 delta.set_name(space, id, Some(name));
             }

@@ -89,7 +89,9 @@ impl Uncut {
     fn cut(&mut self) {
         let upto = self.upto.history.position();
         if upto > self.from.history.position() {
-            let delta = Bytes::from(std::mem::take(&mut self.delta).encode());
+            // Freeing a large delta takes longer than encoding it, so it lives until it is sent.
+            let taken = std::mem::take(&mut self.delta);
+            let delta = Bytes::from(taken.encode());
             let frames = frames(self.upto.range_since(&self.from, delta));
             let bytes = RANGE_OVERHEAD + frames.iter().map(Frame::size).sum::<usize>();
             let cut = Cut { at: Instant::now(), frames };
