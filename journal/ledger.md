@@ -52,6 +52,10 @@ node, but "who can reach this" would read every grant, for seconds, instead of t
 A single grant or revocation took 5 µs with the reverse edge included, and 6.3 to 6.5 µs for a subject with 780,000 grants or a
 resource with 1.2 million holders.
 
+On a whole cluster, the import went from 218 s on a busy machine, where it also got a healthy server fenced out
+([bugs-found.md](bugs-found.md)), to 122 to 134 s on a quiet one. Those two figures are not comparable: we never ran the first version
+on a quiet machine, so it may have met the target there too.
+
 ## The size of an import's batches
 
 The log is a queue, so a revocation waits behind whatever an import has in flight. Importing 12 million shuffled rows, four

@@ -19,7 +19,7 @@ use crate::{Format, Machine};
 
 /// Measure a cluster that holds 60 million grants: import, memory, restarts and snapshots
 ///
-/// At the default size it takes about five minutes, 12 GB of memory and 10 GB of disk.
+/// At the default size it takes about five minutes, 10 GB of memory and 8 GB of disk.
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  inforce bench scale --grants 6000000 --requests 180000")]
 pub(crate) struct Args {
