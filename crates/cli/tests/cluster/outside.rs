@@ -39,15 +39,17 @@ async fn schemathesis_finds_no_server_error() {
     cluster.write([reader("ana").grant()]).await;
     cluster.provider().create("Users", json!({"userName": "bo"})).await;
     let (node, agent) = (&cluster.nodes()[0].url, cluster.server(0).url.clone().unwrap());
-    for url in [node, &agent] {
+    // A process each, since its `--workers` are threads that now and then break Python 3.11's parser.
+    let fuzz = async |url: &str| {
         let mut run = Command::new("schemathesis");
         run.args(["run", &format!("{url}/v1/openapi.json"), "--header"]);
         run.arg(format!("Authorization: Bearer {}", cluster.token()));
         // A watch never ends. Every other endpoint is tried, and with every right.
-        run.args("--exclude-path /v1/watch --max-examples 25 --workers 2 --checks".split(' '));
+        run.args("--exclude-path /v1/watch --max-examples 25 --checks".split(' '));
         run.arg("not_a_server_error,content_type_conformance,response_schema_conformance");
         passes(&cluster, &mut run).await;
-    }
+    };
+    tokio::join!(fuzz(node), fuzz(&agent));
     assert!(cluster.nodes().iter().all(|node| node.is_running()));
     cluster.write([reader("cy").grant()]).await;
     assert_eq!(cluster.worker(0).check(&reader("cy")).await, Allow);

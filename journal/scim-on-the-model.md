@@ -1,0 +1,73 @@
+# How SCIM's state maps onto the model
+
+An identity provider is a second writer, and an unusual one. It sends states rather than decisions, sends them again on
+a schedule, has no ids for its requests, and knows nothing of what administrators have done. Okta updates a user by a
+GET and then a whole PUT, so `active: true` arrives with every change of surname. None of that may let anybody back in.
+What the two providers send comes from the design study that preceded the project; we have not run against either.
+
+## Deactivation
+
+| option | verdict |
+| --- | --- |
+| `suspend` and `resume` | No. The next routine PUT lifts an administrator's suspension. |
+| the same, with the nodes noting who suspended | Every `suspend` and `resume` on the ordinary path would consult the directory, and `resume` would sometimes do nothing. |
+| a second kind of suspension in the index | Clean, but it changes the region's format, the evaluator, the deltas and the checker's model. |
+| **membership of a suspended group, `scim/deactivated`** | Chosen. Checks, caches, `explain` and the audit trail need no change, and `explain` names the cause. |
+
+The choice had one hole: `revoke_all` ends memberships, and "`revoke_all`, then a few grants" is the documented way to
+replace what somebody holds. It would have unlocked a deactivated person. So `revoke_all` spares that one membership, which
+costs it one lookup of a name. That is all that SCIM adds to an ordinary write.
+
+## Leaving a suspended group
+
+A firm is offboarded by suspending its group. The provider then tidies up: it removes the members, or deletes the
+group. In the plain model each of them would have their own grants back.
+
+- *Refuse the request.* The provider retries for ever, and may stop sending anything else.
+- *Keep the membership.* Resuming the group would give its grants to people who have left it.
+- *End it when the group is resumed.* Every `resume` would have to look into the directory.
+- *Move them to a second suspended group.* One `resume` would release them all, but the next removal suspends that group
+  again, and with it those who had been released.
+- **Suspend each in their own name.** Chosen. It errs towards the lock, the trail shows it, and the price is that an
+  administrator must resume them one by one.
+
+## Names
+
+Applications check a login, so the subject is the `userName` and not our id. That makes a rename a way out of a suspension,
+and a reissued name a way into somebody else's grants. We considered making the new name a member of the old, which is one
+change and inherits everything. But the old name then still works, for whoever is given it next. So a rename moves the
+grants, and a deletion removes them; a suspension goes with the person *and* stays on the old name.
+
+A property test draws a provider's requests at random, among nested groups, and demands that none frees anybody whom a
+suspension reached. We took out each of the three lines that carry a suspension over, and it failed each time.
+
+## Where a request is judged
+
+The node that takes a request could read the directory, work out the changes and propose them on condition that nothing has
+moved. But those changes depend on suspensions too, so the condition would have to cover an unbounded part of the ledger, and
+each request would wait for the fleet twice. Instead that node only reduces the dialect to five kinds of edit, and drops
+passwords; every node applies those at the entry's position. The risk is that a panic there would stop all nodes at once, so
+the edits are few and bounded, and another property test throws malformed patches at them.
+
+## What it costs
+
+One process holding a million users, each with a name and an email; the everyday build, on a very busy machine; three runs.
+
+| | |
+| --- | --- |
+| memory | 770 bytes a user, so about 2.3 GB on each node for three million, and none in the caches |
+| applying a creation, to the directory alone | 32 to 49 µs |
+| applying a deactivation | 40 to 72 µs |
+| finding a user by name | 40 to 84 µs |
+| finding one by email | 58 to 71 µs |
+| the last page of the whole list | 52 to 82 ms |
+| creating a group of 100,000, or deleting it | 0.53 to 0.74 s, and 0.36 to 0.52 s, during which the log waits |
+| removing one member, just after that creation | 37 to 58 ms for the first, and 0.02 to 3.6 ms for the next two; we did not find out why |
+
+Emails were not indexed at first, on the guess that nobody would look one up. Entra can be set to match people by email, and
+that scan took 2.7 to 3.9 s.
+
+## Left open
+
+With no ids, a request that its sender gave up on can apply after a later one: a stale `active: true` that sat in a paused
+node could undo a deactivation. ETags would close that, but only for providers that send `If-Match`.
