@@ -24,9 +24,13 @@ use crate::{
     notice::{Ear, Notice},
 };
 
-const CHECKS_IN_A_ROUND: usize = 8;
-/// A probe that is killed loses the evidence of this long.
-const FLUSH_EVERY: Duration = Duration::from_millis(250);
+/// Checks in a round. Where each probe makes few checks there are thousands of probes, and waking
+/// them costs more than their checks do, so they make long rounds.
+const SHORT_ROUND: usize = 8;
+const LONG_ROUND: usize = 32;
+const FEW_CHECKS: u32 = 500;
+/// A probe that is killed loses the evidence of up to this many rounds.
+const FLUSH_EVERY: usize = 32;
 /// A probe that was frozen makes up for this much of the time that it lost.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(100);
 
@@ -88,15 +92,16 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
     std::fs::create_dir_all(&args.records)?;
     let mut recorder = Recorder::of_rounds(&args.records, &handle)?;
     let clock = args.epoch.map_or_else(Clock::start, Clock::since);
-    let mut asker = Asker { cache, clock, last_error: None };
+    let length = if args.checks < FEW_CHECKS { LONG_ROUND } else { SHORT_ROUND };
+    let mut asker = Asker { cache, clock, length, last_error: None };
 
-    let period = Duration::from_secs(CHECKS_IN_A_ROUND as u64) / args.checks;
-    let (mut due, mut flushed) = (Instant::now(), Instant::now());
-    loop {
+    let period = Duration::from_secs(length as u64) / args.checks;
+    let mut due = Instant::now();
+    for round in 1.. {
         thread::park_timeout(due.saturating_duration_since(Instant::now()));
         let notice = ear.latest()?;
         if notice.over {
-            return Ok(recorder.flush()?);
+            break;
         }
         if notice.token.is_some() {
             recorder.record(&asker.round(&notice))?;
@@ -105,16 +110,17 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
         if now >= due {
             due = due.max(now - LONGEST_BACKLOG) + period;
         }
-        if now >= flushed + FLUSH_EVERY {
+        if round % FLUSH_EVERY == 0 {
             recorder.flush()?;
-            flushed = now;
         }
     }
+    Ok(recorder.flush()?)
 }
 
 struct Asker<'a> {
     cache: &'a Cache,
     clock: Clock,
+    length: usize,
     last_error: Option<CheckError>,
 }
 
@@ -133,7 +139,7 @@ impl Asker<'_> {
         };
         let names: Vec<_> = (0..SUBJECTS).map(|number| names::spell(ward, number)).collect();
         let name = |number| names[usize::from(number)].as_str();
-        let questions: Vec<_> = (first.onwards().take(CHECKS_IN_A_ROUND))
+        let questions: Vec<_> = (first.onwards().take(self.length))
             .map(|it| Question {
                 subject: name(it.subject()),
                 action: name(it.action()),
@@ -158,7 +164,7 @@ impl Asker<'_> {
         token: Option<Token>,
     ) -> Vec<Result<(bool, Position), CheckError>> {
         if manner == Manner::Together {
-            let mut allowed = [false; CHECKS_IN_A_ROUND];
+            let mut allowed = vec![false; questions.len()];
             let position = self.cache.check_many(questions, &mut allowed, Demand::default());
             return allowed.iter().map(|&allowed| Ok((allowed, position?.0))).collect();
         }
