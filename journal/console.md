@@ -39,7 +39,8 @@ With 3 million subjects and 3 million resources, in ms (medians of five, with an
 | at first | 301 to 339 | 308 to 727 | 252 to 347 | 702 to 1,189 |
 | now | 248 to 262 | 32 to 33 | 166 to 185 | 332 to 400 |
 
-We guessed that allocating each name was most of the cost. Removing it gave only a fifth to two fifths. The gain came from
+We guessed that allocating each name was most of the cost. Removing it gave a fifth to two fifths at most: the
+machine was also quieter for that run. The clear gain came from
 groups: few subjects have members, and that is known without reading a name. The page makes three searches and a node runs two
 at once, so making one of them short removed a whole round. A shorter pause after typing gave 50 ms more.
 
