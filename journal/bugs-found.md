@@ -48,3 +48,9 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | With the leader frozen for 3 s, one run in four had writes waiting until it thawed, although another led after 0.6 s. A follower answered "unknown", the client failed over to the frozen node, and requests queued for it learned of its silence only a hundred at a time. | When one request finds a node silent, the client moves them all. A node proposes a write once more to the new leader before it says "unknown". | `writes_that_queue_for_a_frozen_node_all_move_on` in `crates/http/tests/client.rs` |
+
+## By the test of another release's disk
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| A node whose log had stopped sometimes exited with "cannot write the audit trail: its thread has ended", in place of the real reason. The log drops the scribe as it stops, and the two reports raced. | A scribe that was only dropped reports nothing. | `a_scribe_that_is_dropped_has_not_failed` in `crates/audit/src/scribe.rs` |

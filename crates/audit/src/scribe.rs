@@ -144,11 +144,34 @@ impl Archive {
             // Waking for every write would cost more than noticing a little later.
             tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         }
+        if self.backlog.state.lock().1.is_none() {
+            // It was only dropped, as when the log stops, and must not hide the reason for that.
+            std::future::pending::<()>().await;
+        }
         self.backlog.failure()
     }
 
     /// The sealed volumes.
     pub fn shelf(&self) -> &Shelf {
         &self.shelf
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    fn a_scribe_that_is_dropped_has_not_failed() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_, archive) = Scribe::start(dir.path()).unwrap();
+        while archive.trail.has_changed().is_ok() {
+            std::thread::yield_now();
+        }
+        let mut context = Context::from_waker(Waker::noop());
+        assert!(pin!(archive.stopped()).poll(&mut context).is_pending());
     }
 }
