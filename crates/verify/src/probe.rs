@@ -2,6 +2,7 @@
 
 use std::{
     net::SocketAddr,
+    num::NonZero,
     path::PathBuf,
     thread,
     time::{Duration, Instant},
@@ -24,13 +25,8 @@ use crate::{
     notice::{Ear, Notice},
 };
 
-/// Checks in a round. Where each probe makes few checks there are thousands of probes, and waking
-/// them costs more than their checks do, so they make long rounds.
-const SHORT_ROUND: usize = 8;
-const LONG_ROUND: usize = 32;
-const FEW_CHECKS: u32 = 500;
-/// A probe that is killed loses the evidence of up to this many rounds.
-const FLUSH_EVERY: usize = 32;
+/// A probe that is killed loses the evidence of this long.
+const FLUSH_EVERY: Duration = Duration::from_millis(250);
 /// A probe that was frozen makes up for this much of the time that it lost.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(100);
 
@@ -46,6 +42,9 @@ pub(crate) struct Args {
     /// Checks a second, besides those made at once after each acknowledgement
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
     checks: u32,
+    /// Checks in a row, each time that it wakes
+    #[arg(long, default_value = "8")]
+    round: NonZero<u8>,
     /// Where `inforce verify administer` listens
     #[arg(long, required_unless_present = "board")]
     administrator: Option<SocketAddr>,
@@ -92,16 +91,15 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
     std::fs::create_dir_all(&args.records)?;
     let mut recorder = Recorder::of_rounds(&args.records, &handle)?;
     let clock = args.epoch.map_or_else(Clock::start, Clock::since);
-    let length = if args.checks < FEW_CHECKS { LONG_ROUND } else { SHORT_ROUND };
-    let mut asker = Asker { cache, clock, length, last_error: None };
+    let mut asker = Asker { cache, clock, length: args.round.get().into(), last_error: None };
 
-    let period = Duration::from_secs(length as u64) / args.checks;
-    let mut due = Instant::now();
-    for round in 1.. {
+    let period = Duration::from_secs(args.round.get().into()) / args.checks;
+    let (mut due, mut flushed) = (Instant::now(), Instant::now());
+    loop {
         thread::park_timeout(due.saturating_duration_since(Instant::now()));
         let notice = ear.latest()?;
         if notice.over {
-            break;
+            return Ok(recorder.flush()?);
         }
         if notice.token.is_some() {
             recorder.record(&asker.round(&notice))?;
@@ -110,11 +108,11 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
         if now >= due {
             due = due.max(now - LONGEST_BACKLOG) + period;
         }
-        if round % FLUSH_EVERY == 0 {
+        if now >= flushed + FLUSH_EVERY {
             recorder.flush()?;
+            flushed = now;
         }
     }
-    Ok(recorder.flush()?)
 }
 
 struct Asker<'a> {

@@ -211,6 +211,7 @@ impl Briefing<'_> {
             format!("--records={}", self.records.display()),
             format!("--server={}", index + 1),
             format!("--checks={}", checks.div_ceil((servers * workers) as u64)),
+            format!("--round={}", self.args.round),
             format!("--epoch={}", self.clock.epoch),
         ];
         argv.push(match on_wire {

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    num::NonZero,
     path::{Path, PathBuf},
     process::ExitCode,
     time::Duration,
@@ -35,6 +36,9 @@ pub(crate) struct Args {
     /// Checks a second, by all workers together
     #[arg(long, default_value_t = 20_000)]
     pub(crate) checks: u64,
+    /// Checks in a row, each time that a worker wakes. More costs less CPU, and looks less often
+    #[arg(long, default_value = "8")]
+    pub(crate) round: NonZero<u8>,
     #[command(flatten)]
     pub(crate) load: Load,
     /// How long to go on with faults. Every kind comes up within about four minutes
