@@ -62,6 +62,7 @@ impl RunningCache {
     pub fn start(config: Config) -> Result<Self, CacheError> {
         let runtime = Builder::new_current_thread()
             .enable_all()
+            .thread_name("inforce-spare")
             .thread_keep_alive(SPARE_THREAD_LINGERS)
             .on_thread_start(|| _ = rustix::process::nice(SPARE_THREAD_NICENESS))
             .build()?;

@@ -40,10 +40,10 @@ pub(crate) struct Feed {
 
 impl Feed {
     /// An empty feed, and the cutter that fills it.
-    pub(crate) fn start() -> io::Result<(Arc<Self>, Cutter)> {
+    pub(crate) fn start(in_force: watch::Receiver<Position>) -> io::Result<(Arc<Self>, Cutter)> {
         let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
         let feed = Arc::new(Self { window, pacing: Pacing::default() });
-        Ok((Arc::clone(&feed), Cutter::start(feed)?))
+        Ok((Arc::clone(&feed), Cutter::start(feed, in_force)?))
     }
 
     /// How many caches this node feeds.

@@ -113,7 +113,7 @@ impl Node {
 
         let state = Arc::new(Mutex::new(State::empty()?));
         let leases = leases::start(name, dialer.clone(), &lanes.leases);
-        let (feed, cutter) = Feed::start()?;
+        let (feed, cutter) = Feed::start(leases.watch_in_force())?;
         let (scribe, archive) = Scribe::start(&data.join(AUDIT_FOLDER))?;
         let (register, audit) = (SharedRegister::default(), Audit::new(archive));
         let next_expiry = NextExpiry::none();

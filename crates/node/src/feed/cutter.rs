@@ -6,15 +6,24 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inforce_index::Delta;
 use inforce_link::Frame;
 use inforce_protocol::node::Window;
-use inforce_protocol::{FromFeeder, Head, Range};
+use inforce_protocol::{FromFeeder, Head, Position, Range};
+use tokio::sync::watch;
 
+use super::pacing::LONGEST_PAUSE;
 use super::{Cut, Feed, PART_BYTES, WINDOW_BYTES};
+
+/// No write after a range of this size can be in force before that range is. Until then, more
+/// ranges would only take time and bandwidth from the caches that are still busy with it.
+const BURST_BYTES: usize = 32 << 10;
+
+/// How often the cutter looks whether a burst is in force.
+const LOOK_AGAIN: Duration = Duration::from_millis(2);
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
 const QUEUE: usize = 1024;
@@ -33,11 +42,17 @@ enum Step {
 pub(crate) struct Cutter(SyncSender<Step>);
 
 impl Cutter {
-    pub(super) fn start(feed: Arc<Feed>) -> io::Result<Self> {
+    pub(super) fn start(feed: Arc<Feed>, in_force: watch::Receiver<Position>) -> io::Result<Self> {
         let (steps, queue) = sync_channel(QUEUE);
-        let uncut =
-            Uncut { feed, from: Head::default(), upto: Head::default(), delta: Delta::default() };
-        thread::Builder::new().name("cutter".into()).spawn(move || uncut.run(&queue))?;
+        let uncut = Uncut {
+            feed,
+            from: Head::default(),
+            upto: Head::default(),
+            delta: Delta::default(),
+            cut_at: Instant::now(),
+            burst_upto: Position::ZERO,
+        };
+        thread::Builder::new().name("cutter".into()).spawn(move || uncut.run(&queue, &in_force))?;
         Ok(Self(steps))
     }
 
@@ -56,20 +71,27 @@ struct Uncut {
     from: Head,
     upto: Head,
     delta: Delta,
+    cut_at: Instant,
+    /// The end of the last range that held a burst.
+    burst_upto: Position,
 }
 
 impl Uncut {
-    fn run(mut self, steps: &Receiver<Step>) {
-        let mut due = Instant::now();
+    fn run(mut self, steps: &Receiver<Step>, in_force: &watch::Receiver<Position>) {
         while let Ok(first) = steps.recv() {
             self.take(first);
-            while let Some(wait) = due.checked_duration_since(Instant::now())
-                && let Ok(step) = steps.recv_timeout(wait)
-            {
-                self.take(step);
+            loop {
+                let awaiting_burst = *in_force.borrow() < self.burst_upto;
+                let pause = if awaiting_burst {
+                    LONGEST_PAUSE
+                } else {
+                    self.feed.pacing.pause(self.feed.followers())
+                };
+                let Some(wait) = pause.checked_sub(self.cut_at.elapsed()) else { break };
+                let wait = if awaiting_burst { wait.min(LOOK_AGAIN) } else { wait };
+                steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
             }
             self.cut();
-            due = Instant::now() + self.feed.pacing.pause(self.feed.followers());
         }
     }
 
@@ -94,7 +116,11 @@ impl Uncut {
             let delta = Bytes::from(taken.encode());
             let frames = frames(self.upto.range_since(&self.from, delta));
             let bytes = RANGE_OVERHEAD + frames.iter().map(Frame::size).sum::<usize>();
-            let cut = Cut { at: Instant::now(), frames };
+            if bytes > BURST_BYTES {
+                self.burst_upto = upto;
+            }
+            self.cut_at = Instant::now();
+            let cut = Cut { at: self.cut_at, frames };
             self.feed.window.send_modify(|window| window.push(upto, cut, bytes));
             self.from = self.upto.clone();
         }

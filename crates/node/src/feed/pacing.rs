@@ -24,7 +24,7 @@ const LEAST_PAUSE_EACH: Duration = Duration::from_micros(15);
 const MOST_PAUSE_EACH: Duration = Duration::from_micros(80);
 
 /// A cache takes a feed that is quiet for much longer than this to be broken.
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// One range raises the estimate by at most about one part in this many, so a burst barely does.
 const INERTIA: u64 = 8;
