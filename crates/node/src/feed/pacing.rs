@@ -16,7 +16,7 @@ use inforce_protocol::Position;
 const QUANTILE_ONE_IN: u64 = 4;
 
 /// The pause, as a multiple of that queueing.
-const PAUSE_FACTOR: u32 = 8;
+const PAUSE_FACTOR: u32 = 5;
 
 /// The pause stays within these, for each follower, whatever is measured. A network's jitter looks
 /// just like queueing, and the upper bound is what keeps it from costing much.
