@@ -45,6 +45,12 @@ for nice -10, which it gets only if it is allowed to. We did not measure the thr
 **That a bound on memory is back-pressure enough.** A cache that falls 2 s behind must refuse (N2), however
 politely its queue is bounded. So the changes that a node admits at once shrink as the fleet grows.
 
+**That a lossy network shows as most caches being late.** On 20 machines with 1% of packets lost each way, one or
+two healthy servers of 300 were fenced out in each run (0 to 111 refusals in 100,000, with a 500 ms lease). Commit
+`9a242cc` forgave half a lease of each spell whenever most of the fleet had been late lately. Two more runs
+refused 0 to 66 in 100,000, so it did not clearly help, and it was removed. A 1 s lease refused nothing on that
+network, and is the answer for now.
+
 ## A restarted agent leaves for its predecessor
 
 A killed agent's workers go on answering until its deadline, so writes must wait its lease out. But its successor

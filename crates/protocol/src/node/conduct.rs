@@ -18,10 +18,6 @@ const FORGIVEN_ONE_IN: u32 = 32;
 /// A cache is warned once it owes this fraction of a lease, a sixth of its limit.
 const WARNING_ONE_IN: u32 = 4;
 
-/// Hiccups that are much rarer than this never add up to the limit. Any longer, and one upset of
-/// the whole fleet would go on excusing a slow cache well after it was over.
-const LATELY: Duration = Duration::from_secs(5);
-
 /// One cache's record of lateness.
 #[derive(Debug, Default)]
 pub(super) struct Conduct {
@@ -47,10 +43,6 @@ impl Conduct {
     pub(super) fn deserves_warning(&self, now: Moment, lease: LeaseLength) -> bool {
         let a_while = lease.get() / WARNING_ONE_IN;
         self.debt > a_while && now.since(self.charged_at) < a_while
-    }
-
-    pub(super) fn was_late_lately(&self, now: Moment) -> bool {
-        self.charged_at > Moment::ZERO && now.since(self.charged_at) < LATELY
     }
 
     pub(super) fn is_fenced_out(&self, now: Moment) -> bool {

@@ -151,16 +151,14 @@ impl Grantor {
         self.records.retain(|_, record| !record.can_be_forgotten(now));
         self.bequests.retain(|_, conduct| !conduct.is_clean(now));
         let mut reported = Vec::with_capacity(self.records.len());
-        let mut late_lately = 0;
         for record in self.records.values_mut() {
             record.match_report(&self.history);
             if record.holds_lease(now) {
                 reported.push(record.applied());
-                late_lately += usize::from(record.was_late_lately(now));
             }
         }
         self.leaseholders = reported.len() as u32;
-        self.pace.observe(now, &mut reported, late_lately);
+        self.pace.observe(now, &mut reported);
     }
 
     /// How many caches held a lease from this node at the last survey.

@@ -19,9 +19,6 @@ const SLACK_FACTOR: u32 = 2;
 /// And this fraction of its lease on top, so a distant server is accommodated by a longer lease.
 const PATIENCE_ONE_IN: u32 = 8;
 
-/// This many caches may each have troubles of their own, however small the fleet.
-const COINCIDENCE: usize = 4;
-
 /// When each position falls due, given how fast the leaseholders applied it.
 #[derive(Debug, Default)]
 pub(super) struct Pace {
@@ -29,8 +26,6 @@ pub(super) struct Pace {
     /// their caches with them, so that time has to count towards the slack.
     offered: Timeline,
     due: Timeline,
-    /// Most caches have been late lately, if not all at once. That is the network's doing.
-    rough: bool,
 }
 
 impl Pace {
@@ -42,21 +37,14 @@ impl Pace {
         self.offered.ago(now, age)
     }
 
-    /// Takes note of what the leaseholders have `reported`, and how many were `late_lately`.
-    pub(super) fn observe(&mut self, now: Moment, reported: &mut [Position], late_lately: usize) {
-        self.rough = late_lately > (reported.len() / 2).max(COINCIDENCE);
+    /// Takes note of what the leaseholders have `reported`.
+    pub(super) fn observe(&mut self, now: Moment, reported: &mut [Position]) {
         let Some(last) = reported.len().checked_sub(1) else { return };
         let stragglers = (reported.len() / STRAGGLERS_ONE_IN).max(1).min(last);
         let (_, &mut reached, _) = reported.select_nth_unstable(stragglers);
         if let Some(offered) = self.offered.passed(reached.previous()) {
             self.due.raise(now, now + now.since(offered) * SLACK_FACTOR, reached);
         }
-    }
-
-    /// How much of each spell of lateness is not held against a cache. On a rough network that is
-    /// enough for TCP to send a lost packet again.
-    pub(super) fn grace(&self, lease: LeaseLength) -> Duration {
-        if self.rough { lease.get() / 2 } else { Duration::ZERO }
     }
 
     /// Since when a cache that is still at `applied` has been late, if it is.

@@ -89,10 +89,6 @@ impl Record {
         self.client.as_ref().is_some_and(|it| it.conduct.deserves_warning(now, it.length))
     }
 
-    pub(super) fn was_late_lately(&self, now: Moment) -> bool {
-        self.client.as_ref().is_some_and(|it| it.conduct.was_late_lately(now))
-    }
-
     pub(super) fn holds_lease(&self, now: Moment) -> bool {
         self.unexpired(now).next().is_some()
     }
@@ -101,7 +97,7 @@ impl Record {
         if let Some(client) = &mut self.client
             && let Some(since) = pace.late_since(now, self.applied, client.length)
         {
-            client.conduct.charge(now, since + pace.grace(client.length), client.length);
+            client.conduct.charge(now, since, client.length);
         }
         if mark.position > self.reported.position {
             self.advanced_at = (self.reported != Mark::default()).then_some(now);

@@ -1,9 +1,6 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
-use std::time::Duration;
-
 use inforce_protocol::cache::{Effect, Reload};
-use inforce_protocol::node::Grantor;
 use inforce_protocol::{Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, server};
@@ -125,29 +122,4 @@ fn a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with() {
     stage.wait(LEASE);
     assert!(stage.grant().iter().all(|(_, reply)| reply.floor == Err(Withheld::Behind)));
     assert_eq!(stage.in_force(), position);
-}
-
-/// Every few moments another of twelve caches waits 250 ms for a lost packet.
-#[test]
-fn hiccups_that_the_whole_fleet_shares_fence_nobody_out() {
-    let fenced_out = |unlucky: fn(usize) -> u8| {
-        let Stage { mut now, log, nodes: [mut grantor, ..], .. } = Stage::new();
-        let mut withheld = false;
-        for (position, head) in log.iter().enumerate().skip(2) {
-            grantor.advance(now, head.history.clone());
-            let ask = |grantor: &mut Grantor, now, cache| {
-                let request = request(cache, head.history.mark(), LeaseLength::DEFAULT);
-                grantor.request(now, server("ward"), request).floor == Err(Withheld::FencedOut)
-            };
-            for cache in (1..=12).filter(|&cache| cache != unlucky(position)) {
-                withheld |= ask(&mut grantor, now, cache);
-            }
-            grantor.survey(now);
-            now = now + Duration::from_millis(250);
-            withheld |= ask(&mut grantor, now, unlucky(position));
-        }
-        withheld
-    };
-    assert!(!fenced_out(|turn| (turn % 12) as u8 + 1));
-    assert!(fenced_out(|turn| if turn % 12 == 0 { 1 } else { 2 }));
 }
