@@ -122,7 +122,7 @@ mod tests {
     #[test]
     fn the_pause_follows_the_queue_up_and_down() {
         let pacing = Pacing::default();
-        for queue in [ms(8), ms(14), ms(4)] {
+        for queue in [ms(12), ms(22), ms(6)] {
             let expected = queue / QUANTILE_ONE_IN as u32 * PAUSE_FACTOR;
             assert!(settle(&pacing, |nth| queue * nth / 400).abs_diff(expected) < expected / 8);
         }
