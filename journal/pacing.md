@@ -52,6 +52,19 @@ win a quarter of a pause; we did not measure it there.
 It took each link's quickest report as that link's network time, and started from zero. With 3,600
 private caches the first pause was far too short; caches fell behind and changed feeders; every new link's
 first report counted as no queueing at all; and the estimate stayed near 0.5 ms while waits reached 11 s and
-83% of checks were refused. Now there is one baseline for the node, the estimate starts high and falls, and it
-follows the lower quartile, so that frozen or distant followers do not lengthen everybody's pause. The same
-fleet then waited 306/477 ms with no refusal.
+83% of checks were refused. Now the estimate starts high and falls, a link's first reports are not counted, and
+it follows the lower quartile, so that frozen followers do not lengthen everybody's pause. The pause is five times that;
+eight left half the machine idle at a p50 of 40 ms.
+
+## A wrong guess about real networks
+
+A run on 20 machines showed the wait doubled, and we blamed the estimator for taking jitter for queueing. We capped the
+pause at 80 µs a follower. The cause turned out to be the hosts taking processor time from the nodes' machines, and the
+cap did harm wherever cores are few. It is 500 µs again:
+
+| | cap of 80 µs | cap of 500 µs |
+| --- | --- | --- |
+| 75 agents on 2 cores | 50/90 | 32/62 |
+| 150 agents on 4 cores | 18/33 | 21/37 |
+| the same at 5,000 changes a second | 80/204 | 64/161 |
+| 1,800 private caches on 6 cores, 2 s lease | 2,160/4,413, and 39% refused | 234/388, none refused |

@@ -18,10 +18,10 @@ const QUANTILE_ONE_IN: u64 = 4;
 /// The pause, as a multiple of that queueing.
 const PAUSE_FACTOR: u32 = 5;
 
-/// The pause stays within these, for each follower, whatever is measured. A network's jitter looks
-/// just like queueing, and the upper bound is what keeps it from costing much.
+/// The pause stays within these, for each follower, whatever is measured. Jitter looks just like
+/// queueing, and the upper bound keeps it from costing a handful of caches much.
 const LEAST_PAUSE_EACH: Duration = Duration::from_micros(15);
-const MOST_PAUSE_EACH: Duration = Duration::from_micros(80);
+const MOST_PAUSE_EACH: Duration = Duration::from_micros(500);
 
 /// A cache takes a feed that is quiet for much longer than this to be broken.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_millis(250);
