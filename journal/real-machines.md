@@ -1,0 +1,58 @@
+# What separate machines showed
+
+Loopback has no latency, loses nothing, and gives every process the same neighbours. So the fan-out and the default lease were tried on 20
+virtual machines: three nodes of 8 cores, one for the load, 16 for the servers. Traffic ran through tunnels in user space, with a
+round trip of 2 or 3 ms at best. All figures are measured, 12 or 15 s a scenario; waits are p50/p99 in ms. No answer in any run was stale, wrong or unverified.
+
+## Is the fan-out the limit?
+
+| agents × workers | commit | steady | storm | bursts of 20,000 | a node's cores |
+| --- | --- | --- | --- | --- | --- |
+| 300 × 8 | `2719cf0` | 28/42 | 33/457 | 164 to 222 | |
+| 1,200 × 2 | `2719cf0` | 58/99 | 57/444 | 246 to 338 | |
+| 300 × 8 | `6eb20ab` | 67/151, 42/77, 23/45 | 86/501, 31/464, 28/461 | 106 to 248 | 0.6 to 1.0 |
+| 1,200 × 8 | `6eb20ab` | 74/126, 60/122, 66/110 | 66/462, 59/494, 60/441 | 187 to 369 | 0.8 to 1.0 |
+| 1,200 × 8 | `3b72960` | 82/170, 58/123, 70/147 | 100/471, 57/474, 55/462 | 168 to 330 | 0.9 to 1.1 |
+
+Four times the caches about doubled the wait, and the steady p99 missed its target of 100 ms in all six runs at full size. A node used about one core
+of eight, and the rest of its machine, mostly the tunnel, 1.4 to 1.9 more. So the nodes' own work is not the limit, and we built no relays. We did not
+profile the tunnel, and cannot say how much of the miss is its doing, how much the stolen time below, and how much ours. A shorter pause between
+ranges (`3b72960`) cost the agents a quarter more processor time and gained nothing. In one restart wave of `6eb20ab` the p99 was 413 ms, against 110 to 154 in the other five.
+
+A burst of 20,000 single requests, over one connection, took 999, 1,675 and 1,842 ms with 300 agents (`2719cf0`).
+
+## A wrong guess: the noise was the hosts'
+
+On the second set of machines the steady wait was 47/83 to 88/156, where it had been 28/42, and the agents' processor time had fallen to a third. The
+pacing had just changed, so we blamed it. Then we read the steal time: the host was taking two to four cores from the node that the load talked to. We
+should have run the old build beside the new before saying anything. Alternating on the same machines, with that one replaced:
+
+| | run 1 | run 2 | run 3 | agents' cores |
+| --- | --- | --- | --- | --- |
+| the baseline | 40/58 | 32/46 | 37/55 | 6.1 to 6.7 |
+| `0528b19` | 37/60 | 27/45 | 40/76 | 2.9 to 3.4 |
+
+The two are level, at half the cost. The three runs of `6eb20ab` with 300 agents, above, are in the order of their steal: 3.3, 2.3 and 0.15 cores on the worst node, in one sample of 5 s each.
+
+## The default lease
+
+On a clean network (`f386c90`, three runs each) neither 250 ms nor 500 ms refused a single check on a healthy server, even with cores being stolen, and 250 ms halved the storm's
+p99: 250 to 270 against 486 to 518. On that evidence alone we would have chosen 250 ms. With 1% of packets lost each way and 5 ms of jitter:
+
+| lease | commit | steady | storm | refused in 100,000: steady, storm, burst | mostly because |
+| --- | --- | --- | --- | --- | --- |
+| 250 ms | `f386c90` | 234/568 | 255/525 | 633, 380, 548 | leases ran out |
+| 500 ms | `f386c90` | 228/590 | 301/765 | 0, 0.6, 111 | fenced out as late |
+| 500 ms | `6eb20ab` | 239/639 | 254/589 | 61, 0, 22 | fenced out as late |
+| 500 ms | `6eb20ab` | 231/607 | 274/606 | 2.8, 0, 66 | both |
+| 1 s | `f386c90` | 107/298 | 253/955 | 0, 0, 0 | |
+
+TCP waits at least 200 ms before it resends a lone lost packet, and a 250 ms lease is usable for 220. So 500 ms is the shortest that
+rides out one loss, and stays the default. It does not meet the bound on refusals on such a network; 1 s did, in its one run. Every write waits for the unluckiest of 300 caches,
+which is why even the median is a retransmission long. Why it is shorter with 1 s we did not find out; fewer renewals to lose is our guess.
+[fencing.md](fencing.md) tells what was tried for the servers that were fenced out.
+
+## Not done
+
+The run on 300 machines, for want of machines. With 75 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
+Nor were the 60 million grants, or a wave of empty disks, tried on separate machines.
