@@ -124,7 +124,9 @@ impl<'a> Batch<'a> {
         let mut steps = std::mem::take(&mut self.steps);
         for (place, step) in steps.iter_mut().enumerate() {
             let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
-            if emptied.is_some_and(|&emptied| place < emptied) {
+            if emptied.is_some_and(|&emptied| place < emptied)
+                && self.lock_of(step.edge.from) != Some(step.edge)
+            {
                 (step.outcome, step.spelled_by) = (Presence::Absent, None);
             }
         }
@@ -168,14 +170,19 @@ impl<'a> Batch<'a> {
     fn revoke_all(&mut self, subject: &'a str) {
         let (view, subject) = (self.view, self.id(Space::Subject, subject));
         let held = [Relation::Grants, Relation::Groups].map(|kind| view.edges(kind, subject));
-        // A provider's deactivation has the form of a membership, but is a lock like a suspension.
-        let lock = view
-            .id(Space::Subject, DEACTIVATED)
-            .map(|group| Edge::link(Relation::Groups, subject, group));
+        let lock = self.lock_of(subject);
         self.empty(
             Owner::Subject(subject),
             held.into_iter().flatten().filter(|&edge| Some(edge) != lock),
         );
+    }
+
+    /// A provider's deactivation has the form of a membership, but is a lock like a suspension, so
+    /// emptying the subject spares it.
+    fn lock_of(&self, subject: Id) -> Option<Edge> {
+        let fresh = || self.fresh.get(&(Space::Subject, DEACTIVATED)).copied();
+        let group = self.view.id(Space::Subject, DEACTIVATED).or_else(fresh)?;
+        Some(Edge::link(Relation::Groups, subject, group))
     }
 
     fn define_role(&mut self, role: &'a str, actions: &[&'a str]) {

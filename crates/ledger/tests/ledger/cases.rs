@@ -1,6 +1,8 @@
 //! What random histories over a few names never reach: hours, bounds, many names, damage.
 
-use inforce_api::{Grant, HoldersQuery, ImpactRequest, Name, PageSize, PermissionsQuery};
+use inforce_api::{
+    DEACTIVATED, Grant, HoldersQuery, ImpactRequest, Name, PageSize, PermissionsQuery,
+};
 use inforce_index::{Delta, MAX_GROUPS, Space};
 use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
@@ -38,6 +40,21 @@ fn an_id_lasts_an_hour_whatever_the_leaders_clock_does_and_is_then_forgotten() {
     };
     assert_eq!(retry_until(0..3_601), 0);
     assert_eq!(retry_until(3_601..4_000), 1);
+}
+
+#[test]
+fn revoke_all_spares_a_deactivation_that_the_same_request_makes() {
+    let mut ledger = Ledger::new().unwrap();
+    for id in ["makes it", "repeats it"] {
+        let changes = vec![
+            Op::Suspend { subject: DEACTIVATED },
+            Op::Join { subject: "ana", group: DEACTIVATED },
+            Op::RevokeAll { subject: "ana" },
+            grant(ANA),
+        ];
+        send(&mut ledger, NOON, id, changes);
+        assert!(!ana_reads(&ledger), "the request that {id} let her in");
+    }
 }
 
 #[test]
