@@ -54,3 +54,12 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | A node whose log had stopped sometimes exited with "cannot write the audit trail: its thread has ended", in place of the real reason. The log drops the scribe as it stops, and the two reports raced. | A scribe that was only dropped reports nothing. | `a_scribe_that_is_dropped_has_not_failed` in `crates/audit/src/scribe.rs` |
+
+## By reading the code that the simulation does not run
+
+Each was shown with a failing test before it was fixed. Both gave a wrong answer.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| An administrator with `change_under` took a resource out of their own scope with `unset_parent`. The retry of that request was then judged out of scope, and answered `not_applied`, although it had applied. | A request that is out of scope now, but has applied under its id, is answered as a repeat. | `a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of_scope` in `crates/cli/tests/cluster/rights.rs` |
+| `revoke_all` spared a membership of `scim/deactivated` from an earlier request, but cancelled one from its own. So a request that joined that group and then revoked all left the person unlocked, even one who had been locked before. | It spares both. | `revoke_all_spares_a_deactivation_that_the_same_request_makes` in `crates/ledger/tests/ledger/cases.rs` |

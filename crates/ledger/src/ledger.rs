@@ -121,6 +121,13 @@ impl Ledger {
         Ok((outcome, self.publish(finished)?))
     }
 
+    /// Where this very request was applied, if its id is still remembered.
+    pub fn applied_at(&self, request: &Request<'_>) -> Option<Position> {
+        let first = self.retries.find(Key::of(request.id))?;
+        (first.failed_precondition.is_none() && first.fingerprint == request.fingerprint())
+            .then_some(first.position)
+    }
+
     /// The Unix time, in milliseconds, of the first expiry that has not been applied.
     pub fn next_expiry(&self) -> Option<u64> {
         self.expiries.next()

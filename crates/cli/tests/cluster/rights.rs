@@ -146,6 +146,24 @@ async fn a_ward_manager_changes_only_what_is_under_the_ward() {
 }
 
 #[tokio::test]
+async fn a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of_scope() {
+    let cluster = Cluster::start(0).await;
+    cluster.inforce("set-parent chart/1 ward/4").run().await.succeeded();
+    let maria = cluster.client_with(&cluster.appoint("maria", "--change-under ward/4").await);
+    let [resource, parent] = ["chart/1", "ward/4"].map(|name| name.parse().unwrap());
+    let discharge = Change::UnsetParent { resource, parent };
+
+    let request = WriteRequest::new(vec![discharge.clone()]);
+    let first = maria.write(&request).await.unwrap();
+    assert_eq!(maria.write(&request).await.unwrap().position, first.position);
+
+    assert_eq!(refusal(&maria, discharge).await, Some(ProblemKind::Forbidden));
+    let grant = Grant::new("ana", "read", "chart/1").unwrap().grant();
+    let under_its_id = WriteRequest { changes: vec![grant], ..request };
+    assert_eq!(maria.write(&under_its_id).await.unwrap_err().kind(), Some(ProblemKind::Forbidden));
+}
+
+#[tokio::test]
 async fn a_write_in_flight_does_not_land_after_its_senders_dismissal() {
     let cluster = Cluster::start(0).await;
     let token = cluster.appoint("mallory", "--change").await;
