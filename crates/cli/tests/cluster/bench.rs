@@ -26,13 +26,13 @@ fn assert_all_verified(report: &Value, scenarios: usize) {
 async fn it_plays_scenarios_draws_them_and_leaves_nothing_behind() {
     let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
     fs::create_dir(dir.path().join("scratch")).unwrap();
-    let line = format!("bench floor storm burst restart-empty {TINY} --json");
+    let line = format!("bench floor storm burst overload restart-empty {TINY} --json");
     let bench = inforce(&format!("{line} --out out --scratch scratch")).within(dir.path());
     let report = bench.run().await.json();
 
-    assert_all_verified(&report, 4);
+    assert_all_verified(&report, 5);
     assert_eq!(report["scenarios"][2]["bursts"][0]["revocations"], 1_600);
-    let plot = fs::read_to_string(dir.path().join("out/4-restart-empty.svg")).unwrap();
+    let plot = fs::read_to_string(dir.path().join("out/5-restart-empty.svg")).unwrap();
     assert!(plot.contains("restarted"));
     assert_eq!(fs::read_dir(dir.path().join("scratch")).unwrap().count(), 0);
 }
