@@ -28,12 +28,13 @@ The tests are in `crates/cli/tests/cluster`. None of these gave a wrong answer.
 
 ## By `inforce verify`, in the fencing policy
 
-The tests are in `crates/protocol/tests/protocol/recoveries.rs`. Neither gave a wrong answer.
+The tests are in `crates/protocol/tests/protocol/recoveries.rs`, unless a row says otherwise. None gave a wrong answer.
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out` |
 | After all nodes had restarted, two caches that needed a snapshot held leases that they could not use, and writes waited 1 s for them. With no peers yet, nobody was behind. | A cache that holds no lease gets none while it is behind the log and not gaining. | `a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with` |
+| A server whose links had been slow was still refusing 5 s after they recovered, because a node was deafened meanwhile. It had left its probation owing nearly its limit, so the moment that a change of feeder takes fenced it out again. | A probation clears the debt, and takes 2 s, so that two fit into the promise. | `a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds` in `crates/protocol/src/node/conduct.rs` |
 
 ## By the log's own tests
 

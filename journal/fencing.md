@@ -22,8 +22,9 @@ Refusing one renewal to a cache that is late at that moment does nothing against
 in every 200: it has caught up whenever it asks. A fixed probation after every lapse punishes the server that
 was unlucky once, which in a storm is a new one each second. So lateness is a debt. One outage adds at most a
 lease, since that is all the harm that it can do; the limit is a lease and a half; a thirty-second of the time is
-forgiven; and at the limit a cache must keep up for 3 s. With 450 agents, a server hit once answered again
-0.4 s after its fault, and one of the ten slow or flapping ones 3.0 s after its last (one run each).
+forgiven; and at the limit a cache must keep up for 2 s, which also clears its debt. With 450 agents, a server hit
+once answered again 0.4 s after its fault, and one of the ten slow or flapping ones 3.0 s after its last (one run
+each, when the probation was 3 s).
 
 A flapping server's first two lapses cannot be foreseen, so the seconds in which ten of them begin to misbehave
 have a p99 of about a lease. The benchmark prints that onset apart from the rest.
@@ -34,6 +35,14 @@ have a p99 of about a lease. The benchmark prints that onset apart from the rest
 that it fed was fenced out for 3 s. The cache could not see the trouble, since data kept arriving, and the
 other nodes could not see the cause. Now a node that charges a cache says so in its lease reply, and the cache
 tries another feeder while it owes only a sixth of its limit.
+
+**That a debt could outlast its probation.** A cache came back from 3 s of probation still owing nearly its limit,
+which took 24 s to forgive. `inforce verify` deafened a node just then, and the cache was fenced out again, until
+about 7 s after its own fault. A debt that old protects nobody, since a cache that has kept up for a probation holds
+leases either way. Now it is cleared, and the probation is 2 s, so that two in a row fit into the promised 5 s.
+The price: a server that flaps with good spells of 2 to 3 s is no longer kept out. The first attempt judged the
+good spell from when the next lateness began, and the simulation refuted it at seed 11: a node remembers only 2 s
+of the pace, so a long outage passed for a good spell. Only a report that is on time clears a debt.
 
 **That separate threads are enough to keep leases ahead of data.** They are not when the processors are all
 taken. With 112 of 450 agents restarted at once on 12 cores, each replaying its backlog, the nodes' lease

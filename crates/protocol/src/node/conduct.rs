@@ -1,16 +1,17 @@
 //! Fencing out a cache that is slow or flaps, so that it cannot delay write after write.
 //!
-//! Time spent late is a debt, forgiven slowly. One outage, however long, is within the limit, so a
-//! server that was unlucky once answers again as soon as it has caught up. This is only policy:
-//! withholding a lease is always safe.
+//! Time spent late is a debt, forgiven slowly, and wholly once the cache has kept up for a
+//! probation. One outage, however long, is within the limit, so a server that was unlucky once
+//! answers again as soon as it has caught up. This is only policy: withholding a lease is always safe.
 
 use std::time::Duration;
 
 use crate::{LeaseLength, Moment};
 
 /// How long a cache over its limit must keep up before it is given leases again. A server that
-/// flaps with shorter good spells stays out; one that has recovered is back within five seconds.
-const PROBATION: Duration = Duration::from_secs(3);
+/// flaps with shorter good spells stays out. One that has recovered is back within five seconds,
+/// even if its feeder fails at the end of one probation and it has to serve another.
+const PROBATION: Duration = Duration::from_secs(2);
 
 /// A cache may be late for one part in this many of its time, for ever.
 const FORGIVEN_ONE_IN: u32 = 32;
@@ -36,6 +37,14 @@ impl Conduct {
         self.charged_at = now;
         if self.debt == limit {
             self.fenced_until = now + PROBATION;
+        }
+    }
+
+    /// The cache is on time `now`. A debt that outlasted a probation would let the next failure of
+    /// its feeder, which makes any cache late for a moment, fence out a healthy one.
+    pub(super) fn credit(&mut self, now: Moment) {
+        if now.since(self.charged_at) >= PROBATION {
+            self.debt = Duration::ZERO;
         }
     }
 
@@ -91,6 +100,24 @@ mod tests {
             frequent.charge(now, at(second * 1_000 - 150), LeaseLength::DEFAULT);
             assert!(!rare.is_fenced_out(now));
             assert!(second < 10 || frequent.is_fenced_out(now + Duration::from_secs(1)));
+        }
+    }
+
+    /// A cache is late for a moment when its feeder fails, through no fault of its own.
+    #[test]
+    fn a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds() {
+        const RECOVERED: u64 = 10_000;
+        for failed in (RECOVERED..RECOVERED + 30_000).step_by(100) {
+            let mut conduct = Conduct::default();
+            for now in (RECOVERED - 1_000..=RECOVERED).step_by(125) {
+                conduct.charge(at(now), at(RECOVERED - 1_000), LeaseLength::DEFAULT);
+            }
+            assert!(conduct.is_fenced_out(at(RECOVERED)));
+
+            conduct.credit(at(failed));
+            conduct.charge(at(failed + 400), at(failed), LeaseLength::DEFAULT);
+            let healthy = at((RECOVERED + 5_000).max(failed + 400));
+            assert!(!conduct.is_fenced_out(healthy), "the feeder failed at {failed} ms");
         }
     }
 }

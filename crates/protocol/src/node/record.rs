@@ -94,10 +94,11 @@ impl Record {
     }
 
     pub(super) fn report(&mut self, now: Moment, mark: Mark, history: &History, pace: &Pace) {
-        if let Some(client) = &mut self.client
-            && let Some(since) = pace.late_since(now, self.applied, client.length)
-        {
-            client.conduct.charge(now, since, client.length);
+        if let Some(client) = &mut self.client {
+            match pace.late_since(now, self.applied, client.length) {
+                Some(since) => client.conduct.charge(now, since, client.length),
+                None => client.conduct.credit(now),
+            }
         }
         if mark.position > self.reported.position {
             self.advanced_at = (self.reported != Mark::default()).then_some(now);
