@@ -1,12 +1,10 @@
-//! The agent's routes, and what they share.
+//! What the agent's routes share.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::routing::any;
 use inforce_api::{Problem, ProblemKind};
 use inforce_cache::Progress;
 use inforce_http::{Bodies, Secret};
@@ -15,11 +13,8 @@ use inforce_worker::Cache;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::sync::{Semaphore, watch};
-use utoipa::OpenApi;
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
-use crate::{Http, authzen, checks, forward_auth, health};
+use crate::Http;
 
 /// Room for the most checks in one request, all with the longest names.
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -42,41 +37,24 @@ pub(crate) struct Api {
 
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
 
-#[derive(OpenApi)]
-#[openapi(
-    info(
-        title = "inforce agent",
-        description = "A check reflects every acknowledged change, or is refused."
-    ),
-    security((), ("bearer" = []))
-)]
-struct Document;
-
-pub(crate) fn router(
-    place: PathBuf,
-    progress: watch::Receiver<Progress>,
-    credentials: Credentials,
-    Http { token, search_url, .. }: Http,
-) -> Router {
-    let routes = OpenApiRouter::with_openapi(Document::openapi())
-        .routes(routes!(checks::one))
-        .routes(routes!(checks::many))
-        .routes(routes!(forward_auth::forward_auth))
-        .route(forward_auth::PATH, any(forward_auth::forward_auth))
-        .merge(authzen::routes())
-        .routes(routes!(health::alive))
-        .routes(routes!(health::ready))
-        .routes(routes!(health::scrape));
-    inforce_http::finish(routes).with_state(Arc::new(Api {
-        cache: Cache::open(place),
-        progress,
-        credentials,
-        bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
-        waiting: Semaphore::new(MAX_WAITING),
-        checks: Family::default(),
-        search_url,
-        token,
-    }))
+impl Api {
+    pub(crate) fn new(
+        place: PathBuf,
+        progress: watch::Receiver<Progress>,
+        credentials: Credentials,
+        Http { token, search_url, .. }: Http,
+    ) -> Self {
+        Self {
+            cache: Cache::open(place),
+            progress,
+            credentials,
+            bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
+            waiting: Semaphore::new(MAX_WAITING),
+            checks: Family::default(),
+            search_url,
+            token,
+        }
+    }
 }
 
 /// A client that has the agent's token, if it was given one.

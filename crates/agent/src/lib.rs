@@ -8,6 +8,7 @@ mod authzen;
 mod checks;
 mod forward_auth;
 mod health;
+mod routes;
 
 use std::path::PathBuf;
 
@@ -15,6 +16,8 @@ use inforce_cache::{CacheError, Layout, RunningCache};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
+
+use crate::api::Api;
 
 /// What an agent needs to be told.
 pub struct Config {
@@ -68,7 +71,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     tracing::info!(cache = %place.display(), "the agent has started");
     let serve = async {
         let Some((listener, http)) = port else { return std::future::pending().await };
-        listener.serve(api::router(place, cache.progress(), credentials, http)).await
+        listener.serve(routes::router(Api::new(place, cache.progress(), credentials, http))).await
     };
     tokio::select! {
         () = stop => {}
