@@ -28,6 +28,9 @@ impl Space {
     pub const ALL: [Self; 3] = [Self::Subject, Self::Action, Self::Resource];
 }
 
+/// For each space, a number above every id that has been used.
+pub(crate) type IdLimits = [u32; Space::ALL.len()];
+
 /// What an edge says. Checks follow the forward relations; only nodes keep the reverse ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Relation {

@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use inforce_protocol::Position;
 
 use crate::decide::{self, Reached};
-use crate::edge::Key;
+use crate::edge::{IdLimits, Key};
 use crate::layout::record::Record;
 use crate::layout::state::State;
 use crate::layout::tables::Hash;
@@ -20,9 +20,6 @@ use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteErr
 
 /// More than this would push the first out of the processor's nearest cache again.
 const MAX_PREFETCH: usize = 96;
-
-/// For each space, a number above every id that has been used.
-pub(crate) type IdLimits = [u32; Space::ALL.len()];
 
 /// Where a pin found the records that have been replaced since. A busy id gains a version with
 /// every batch, and an export that searched them all for each of its grants would never finish.

@@ -5,13 +5,14 @@ use std::thread;
 
 use inforce_api::{MAX_CHANGES, Name};
 use inforce_index::{Delta, Edge, Relation, Space, View, WriteError, Writer};
-use inforce_protocol::{Incarnation, Origin, Position};
+use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
 use crate::names::Names;
+use crate::region::new_region;
 use crate::request::{Condition, Request, Triple};
 use crate::retries::{Attempt, Key, Retries};
 use crate::reverse::Reverse;
@@ -202,11 +203,6 @@ impl Ledger {
         self.effects = Effects { states, ..effects };
         Ok(delta)
     }
-}
-
-/// No worker maps a node's regions, so they need no identity.
-pub(crate) fn new_region() -> Result<Writer, WriteError> {
-    Writer::create(None, Origin::default(), Incarnation([0; 16]))
 }
 
 fn first_failure(view: View<'_>, preconditions: &[Condition<'_>]) -> Option<u16> {

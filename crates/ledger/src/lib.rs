@@ -13,6 +13,7 @@ mod ledger;
 mod names;
 mod pin;
 mod questions;
+mod region;
 mod request;
 mod retries;
 mod reverse;

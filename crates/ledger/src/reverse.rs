@@ -10,7 +10,7 @@ use inforce_index::{Delta, Edge, Pinned, WriteError, Writer};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
-use crate::ledger::new_region;
+use crate::region::new_region;
 
 /// Enough to repay starting a thread, and few enough for a reader to apply in milliseconds.
 const BACKLOG: usize = 4_096;

@@ -14,11 +14,12 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Notify;
 
 use crate::disk::{Disk, Folder, off_thread};
+use crate::engine::Raft;
 use crate::error::Halt;
 use crate::net::Line;
 use crate::order::Router;
 use crate::repair::Report;
-use crate::types::{Raft, node_address, position, settled_voters};
+use crate::types::{node_address, position, settled_voters};
 use crate::{Config, Machine, Members, Phase, Status, Stopped, engine, repair};
 
 /// What the tasks of one life share.

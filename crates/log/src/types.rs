@@ -22,7 +22,6 @@ openraft::declare_raft_types!(
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, NodeName>,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, crate::engine::Applier>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 /// Compares by term, then index.
 pub(crate) type LogId = alias::LogIdOf<Types>;

@@ -6,12 +6,12 @@ use inforce_protocol::Position;
 
 use super::frames::{FrameReader, malformed};
 use super::{END_OF_SPACE, MORE_LEAVES, Opening};
+use crate::edge::IdLimits;
 use crate::layout::block::Kind;
 use crate::layout::node::{Entry, Shape};
 use crate::layout::record;
 use crate::layout::tables::{Hash, Hint};
 use crate::region::{Region, no_room};
-use crate::view::IdLimits;
 use crate::write::catalog::Catalog;
 use crate::write::tree::{Levels, Tree};
 use crate::write::{Batch, Garbage, Store};

@@ -22,14 +22,13 @@ use arrayvec::ArrayVec;
 use self::frames::FrameWriter;
 pub(crate) use self::load::load;
 pub use self::load::no_room_for;
-use crate::edge::Key;
+use crate::edge::{IdLimits, Key};
 use crate::error::Damaged;
 use crate::layout::node::Node;
 use crate::layout::record::Record;
 use crate::layout::set::leaf_for;
 use crate::layout::state::State;
 use crate::region::word::Word;
-use crate::view::IdLimits;
 use crate::write::catalog::LOOKAHEAD;
 use crate::{Id, Relation, Space, WriteError};
 

@@ -15,10 +15,10 @@ use self::heap::Heap;
 use self::record::Rewriter;
 use self::tree::Levels;
 use crate::changes::Changes;
+use crate::edge::IdLimits;
 use crate::layout::tables::{Extent, Hint};
 use crate::region::Region;
 use crate::region::word::before_reuse;
-use crate::view::IdLimits;
 use crate::{Space, WriteError};
 
 /// What a batch replaced is left alone for this many batches, so that only a reader that was

@@ -5,8 +5,9 @@ use std::num::NonZeroU64;
 use openraft::LogIdOptionExt;
 use openraft::errors::Fatal;
 
+use super::Raft;
 use crate::disk::{Contents, Disk};
-use crate::types::{Raft, Types};
+use crate::types::Types;
 
 /// Eight minutes of 500 changes a second, which a start replays in a moment.
 const SNAPSHOT_EVERY_ENTRIES: u64 = 250_000;

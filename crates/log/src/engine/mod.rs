@@ -16,14 +16,16 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
 
-pub(crate) use self::applier::Applier;
+use self::applier::Applier;
 use self::compaction::Compaction;
 use self::network::Network;
 use crate::disk::Disk;
 use crate::life::Life;
 use crate::order::Leader;
-use crate::types::{Raft, Types, node_address};
+use crate::types::{Types, node_address};
 use crate::{Machine, Stopped};
+
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
 const HEARTBEAT_MS: u64 = 50;
 

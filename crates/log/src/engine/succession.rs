@@ -13,9 +13,10 @@ use openraft::errors::Fatal;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
+use super::Raft;
 use crate::life::Life;
 use crate::net::{CallError, Line, Reply, Request};
-use crate::types::{Raft, Types, node_address};
+use crate::types::{Types, node_address};
 
 /// A refusal takes one round trip. Anything slower is left to the election timeout.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(200);

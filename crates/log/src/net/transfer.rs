@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 
 use super::{BATCH_BYTES, Line, Reply, Request};
 use crate::disk::{Disk, Draft, Snapshot, off_thread};
+use crate::engine::Raft;
 use crate::life::Life;
-use crate::types::{Raft, Vote};
+use crate::types::Vote;
 
 /// How many reads are asked for ahead, so that network and disk work at once.
 const READ_AHEAD: usize = 4;

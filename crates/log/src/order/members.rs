@@ -13,8 +13,9 @@ use super::obey::done;
 use super::{Change, Done};
 use crate::ChangeError;
 use crate::ProposeError::{NotApplied, Unknown};
+use crate::engine::Raft;
 use crate::life::Life;
-use crate::types::{Raft, position};
+use crate::types::position;
 
 /// A successor must have answered a heartbeat this recently.
 const SUCCESSOR_SILENCE: Duration = Duration::from_millis(500);
