@@ -1,7 +1,7 @@
 //! `inforce status`: the nodes, the caches, and who is delaying writes.
 
 use anyhow::Result;
-use inforce_api::{CacheState, CacheStatus, Status};
+use inforce_api::{CacheState, CacheStatus, NodeState, Status};
 
 use crate::connection::Connection;
 use crate::output::{Output, count, table, word};
@@ -41,7 +41,20 @@ fn summary(status: &Status) -> String {
         summary +=
             &format!("\n{node} is repairing its disk, and waits for {}.", awaited.join(", "));
     }
+    if lacks_majority(status) {
+        summary += &format!(
+            "\n{node} cannot reach a majority of the nodes. \
+             A cache that cannot either is refusing, whatever its state below."
+        );
+    }
     summary
+}
+
+/// A node judges a cache by its own leases alone, which misleads once the other nodes are gone.
+fn lacks_majority(status: &Status) -> bool {
+    let voters = || status.nodes.iter().filter(|node| node.voter);
+    let reached = voters().filter(|node| node.state != NodeState::Unreachable).count();
+    status.state == NodeState::Serving && reached <= voters().count() / 2
 }
 
 fn nodes(status: &Status) -> String {

@@ -1,11 +1,11 @@
-//! `inforce doctor` and `inforce probe` find what they are there to find.
+//! `inforce doctor`, `probe` and `status` find what they are there to find.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 
 async fn failed_checks(cluster: &Cluster) -> Vec<String> {
     let ran = cluster.inforce("doctor --json").run().await;
@@ -59,4 +59,13 @@ async fn the_probe_raises_the_alarm_at_a_cache_that_does_not_follow_the_writes()
     let other = inforce_fleet::Fleet::start(other).await.unwrap();
     let probe = cluster.inforce("probe --cache").arg(&other.server(0).cache);
     probe.run().await.ended(1, "STALE ANSWER");
+}
+
+#[tokio::test]
+async fn status_does_not_let_a_lone_nodes_leases_pass_for_health() {
+    let cluster = Cluster::start(1).await;
+    let status = async || cluster.inforce("status").run().await.succeeded();
+    assert!(!status().await.contains("majority"));
+    cluster.nodes()[1..].iter().for_each(|node| node.kill());
+    eventually("it warns", async || status().await.contains("cannot reach a majority")).await;
 }
