@@ -2,6 +2,7 @@
 
 mod demo;
 mod hospital;
+mod welcome;
 
 use std::fs;
 use std::io::{self, Write};
@@ -17,11 +18,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::import::{self, Source};
 use crate::failure::BadInput;
-use crate::output::{Output, count, table};
+use crate::output::Output;
 use crate::runtime::{interrupted, lease_length};
 
 const SHAPE_FILE: &str = "up.json";
-const SERVERS_SHOWN: usize = 8;
 
 /// Stands for the demo hospital among the digests of imported files.
 const HOSPITAL: &str = "the demo hospital";
@@ -74,10 +74,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         fleet = start(&args, source) => fleet?,
         () = &mut interrupted => return Err(anyhow!("interrupted before the cluster was ready")),
     };
+    welcome::write_shell_file(&fleet)?;
     let cluster = fleet.write_cluster_file()?;
     let file = fleet.dir().join(ClusterFile::NAME);
     let console = inforce_console::sign_in_link(&fleet.nodes()[0].url, &cluster.token);
-    output.show(&json!({"cluster": file}), welcome(&cluster, &args, &console))?;
+    output
+        .show(&json!({"cluster": file}), welcome::text(&cluster, &args.dir, args.demo, &console))?;
     tokio::select! {
         Err(error) = demo::run(&fleet), if args.demo => return Err(error),
         result = mourn(&fleet) => result?,
@@ -147,69 +149,5 @@ async fn mourn(fleet: &Fleet) -> Result<()> {
             false
         });
         deaths.recv().await;
-    }
-}
-
-fn welcome(cluster: &ClusterFile, args: &Args, console: &str) -> String {
-    let members =
-        cluster.nodes.iter().chain(cluster.servers.iter().take(SERVERS_SHOWN)).map(|member| {
-            let pid = member.pid.unwrap_or_default().to_string();
-            let cache = member.cache.as_ref().map(|cache| cache.display().to_string());
-            [
-                member.name.clone(),
-                pid,
-                member.url.clone().unwrap_or_default(),
-                cache.unwrap_or_default(),
-            ]
-        });
-    let (nodes, servers) = (count(cluster.nodes.len(), "node"), cluster.servers.len());
-    let dir = quote(&args.dir.display().to_string());
-    let (tour, again) = match args.demo {
-        true => (format!("\n{}\n", demo::introduction()), " --demo"),
-        false => (tour(cluster, &dir).unwrap_or_default(), ""),
-    };
-    format!(
-        "{nodes} and {} are up. {dir}/cluster.json lists them all.\n\n{}\n{tour}\n\
-         This link opens the console as root, so keep it to yourself:\n{console}\n\n\
-         Ctrl-C stops them, and `inforce up --dir {dir}{again}` resumes them.",
-        count(servers, "server"),
-        table(["MEMBER", "PID", "URL", "CACHE"], members),
-    )
-}
-
-fn tour(cluster: &ClusterFile, dir: &str) -> Option<String> {
-    let server = cluster.servers.first()?;
-    let (name, pid, cache) = (&server.name, server.pid?, server.cache.as_ref()?.display());
-    let bin = quote(&std::env::current_exe().ok()?.parent()?.display().to_string());
-    let here = quote(&std::env::current_dir().ok()?.display().to_string());
-    Some(format!(
-        "
-Try this in another terminal:
-
-  cd {here}; export PATH={bin}:\"$PATH\" INFORCE_CLUSTER={dir} INFORCE_CACHE={cache}
-
-  inforce grant ana read ward/4     # returns once it is in force on every server
-  inforce check ana read ward/4     # allow, from the shared memory of {name}
-  inforce revoke ana read ward/4
-  inforce check ana read ward/4     # deny: no check after that revoke can allow
-
-Then freeze a server. The write waits out its lease, and it refuses rather than answer from the past:
-
-  inforce grant ana read ward/4
-  kill -STOP {pid}; inforce revoke ana read ward/4
-  inforce check ana read ward/4     # refused
-  inforce status
-  kill -CONT {pid}; inforce check ana read ward/4 --wait 5s     # deny
-"
-    ))
-}
-
-/// Quotes for a POSIX shell, where that is needed.
-fn quote(word: &str) -> String {
-    let plain = |c: char| c.is_ascii_alphanumeric() || "/.-_=:".contains(c);
-    if word.chars().all(plain) {
-        word.to_owned()
-    } else {
-        format!("'{}'", word.replace('\'', r"'\''"))
     }
 }
