@@ -121,6 +121,7 @@ fn unit() -> Result<()> {
 
 fn integration() -> Result<()> {
     need_package("openssl version", "openssl")?;
+    need_package("curl --version", "curl")?;
     sh("cargo test --workspace --test '*' --no-fail-fast")
 }
 

@@ -2,6 +2,7 @@
 
 mod command;
 mod load;
+mod transcript;
 mod worker;
 
 use std::num::NonZero;
@@ -18,6 +19,7 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
+pub(crate) use self::transcript::Transcript;
 pub(crate) use self::worker::{Answer, Worker};
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_inforce");

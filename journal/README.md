@@ -1,0 +1,35 @@
+# The journal
+
+One page for each decision: the problem, the options with their figures, what failed, and our wrong guesses. Pages are
+of their time; [docs/performance.md](../docs/performance.md) has the current figures. "The design study" is a set of models
+and trials that preceded the project, and is not in this repository.
+
+| the protocol | asks |
+| --- | --- |
+| [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
+| [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
+| [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
+| [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
+| [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
+
+| the parts | asks |
+| --- | --- |
+| [The index](index-layout.md) | How do 60 million grants fit in shared memory, with no lock? |
+| [The ledger](ledger.md) | How do all nodes arrive at the same ids, and remember an hour of retries? |
+| [The log's engine](log-engine.md) | Which Raft, and which files? |
+| [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
+| [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
+| [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
+| [SCIM](scim-on-the-model.md) | How is an identity provider kept from letting somebody back in? |
+| [The console](console.md) | How does a screen say "done" only when that is true? |
+| [Bindings](bindings.md) | What do five languages over one reader cost? |
+| [Operating](operating.md) | How do you test deployment files that you cannot deploy? |
+
+| testing and measuring | asks |
+| --- | --- |
+| [Bugs found](bugs-found.md) | What did the fault tests catch? |
+| [The simulation](simulation.md) | How does one seed run the production protocol? |
+| [Judging from outside](judging-from-outside.md) | What does "after the acknowledgement" mean with no common clock? |
+| [The benchmark's harness](benchmark-harness.md) | How are two million checks a second verified? |
+| [The baseline](baseline.md) | What are later versions measured against? |
+| [Local fleets](local-fleets.md) | How do the demo, the tests and the benchmark share one way to start a cluster? |
