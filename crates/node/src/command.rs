@@ -1,12 +1,11 @@
 //! What a log entry can say. The order of the variants is part of the disk format.
 
 use bytes::Bytes;
+use inforce_api::RequestId;
 use inforce_audit::Sighting;
 use inforce_protocol::Position;
-use inforce_rights::{Act, Credential};
+use inforce_rights::{Act, Actor, Credential};
 use serde::{Deserialize, Serialize};
-
-use crate::provision::Provision;
 
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,6 +25,15 @@ pub(crate) enum Command {
     Act(Box<Act>, Sighting),
     /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
     Provision(Box<Provision>),
+}
+
+/// Who sent an [`inforce_scim::Operation`], as the log holds it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Provision {
+    pub(crate) actor: Actor,
+    /// SCIM has no ids for requests, so the node that takes one makes one up.
+    pub(crate) id: RequestId,
+    pub(crate) sighting: Sighting,
 }
 
 impl Command {

@@ -4,24 +4,15 @@
 use std::io;
 
 use bytes::Bytes;
-use inforce_api::{AuditOutcome, RequestId};
-use inforce_audit::{Deed, Event, Sighting};
+use inforce_api::AuditOutcome;
+use inforce_audit::{Deed, Event};
 use inforce_ledger::{Op, Outcome, Request};
 use inforce_protocol::Position;
-use inforce_rights::{Actor, Need, Refusal};
+use inforce_rights::{Need, Refusal};
 use inforce_scim::{Error, Operation, Provisioned, Resource};
-use serde::{Deserialize, Serialize};
 
+use crate::command::Provision;
 use crate::machine::{Consequences, State};
-
-/// Who sent an [`Operation`], as the log holds it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Provision {
-    pub(crate) actor: Actor,
-    /// SCIM has no ids for requests, so the node that takes one makes one up.
-    pub(crate) id: RequestId,
-    pub(crate) sighting: Sighting,
-}
 
 /// What became of an operation, if its actor had the right.
 pub(crate) type Answer = Result<Result<Option<Resource>, Error>, Refusal>;

@@ -14,8 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::Node;
-use crate::command::Command;
-use crate::provision::Provision;
+use crate::command::{Command, Provision};
 
 /// A majority that is up needs one lease. Beyond this, it is not up.
 const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);

@@ -17,7 +17,7 @@ use inforce_rights::{Actor, Credential, Need, Presented, Provider, Refusal};
 use parking_lot::Mutex;
 
 use super::Api;
-use super::changes::unavailable;
+use super::problems::unavailable;
 
 /// An administrator may send this much of their allowance at once.
 const BURST: Duration = Duration::from_secs(10);

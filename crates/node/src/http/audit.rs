@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::admission::{Caller, Operator};
-use super::changes::unavailable;
+use super::problems::unavailable;
 use super::{Api, Shared};
 
 /// How long a search waits for those before it.

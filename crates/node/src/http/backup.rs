@@ -9,7 +9,7 @@ use inforce_rights::Need;
 
 use super::Shared;
 use super::admission::Caller;
-use super::changes::unavailable;
+use super::problems::unavailable;
 
 /// Download a backup, for `inforce restore`
 ///

@@ -8,13 +8,12 @@ use axum::extract::State;
 use inforce_api::{Problem, ProblemKind, WriteReply, WriteRequest};
 use inforce_http::{Failures, Held};
 use inforce_ledger::Outcome;
-use inforce_log::ProposeError;
 use inforce_protocol::{Census, Position};
 use inforce_rights::Need;
 
 use super::admission::Caller;
 use super::{Api, Shared};
-use crate::{Proposal, WriteError, Written};
+use crate::{Proposal, Written};
 
 /// Make changes, all at one position or not at all
 ///
@@ -82,23 +81,4 @@ impl Api {
         let (Census { caches, fenced }, waited_ms) = (census, waited.as_millis() as u64);
         Ok(WriteReply { position: token.position, token, waited_ms, caches, fenced })
     }
-}
-
-impl From<WriteError> for Problem {
-    fn from(error: WriteError) -> Self {
-        match error {
-            WriteError::Overloaded => Self::new(ProblemKind::Overloaded, error),
-            WriteError::OffTheRoster | WriteError::Log(ProposeError::NotApplied) => {
-                Self::new(ProblemKind::Unavailable, error)
-            }
-            WriteError::Log(ProposeError::Unknown) | WriteError::NotInForce(_) => {
-                Self::unknown(ProblemKind::Unavailable, error)
-            }
-        }
-    }
-}
-
-/// The problem with a read that could not be ordered after earlier writes. A read changes nothing.
-pub(super) fn unavailable(error: impl ToString) -> Problem {
-    Problem::new(ProblemKind::Unavailable, error)
 }

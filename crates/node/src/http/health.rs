@@ -8,7 +8,7 @@ use inforce_rights::Need;
 
 use super::Shared;
 use super::admission::Caller;
-use super::changes::unavailable;
+use super::problems::unavailable;
 
 /// See the nodes, the caches, and who is delaying writes
 #[utoipa::path(

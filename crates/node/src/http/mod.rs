@@ -10,6 +10,7 @@ mod export;
 mod follow;
 mod health;
 mod metrics;
+mod problems;
 mod questions;
 mod rights;
 mod roster;

@@ -15,7 +15,7 @@ use inforce_http::Failures;
 use inforce_rights::{Act, ApiSecret, Need};
 
 use super::admission::{Caller, Operator};
-use super::changes::unavailable;
+use super::problems::unavailable;
 use super::{Api, Shared};
 use crate::Proposal;
 

@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::admission::Caller;
-use super::changes::unavailable;
+use super::problems::unavailable;
 use super::{Api, Shared};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);

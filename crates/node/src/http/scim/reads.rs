@@ -9,7 +9,7 @@ use inforce_scim::{Directory, Error, Kind, Projection, Query, View, discovery};
 use serde_json::Value;
 
 use super::{Documents, Reply, Scim, Target, document};
-use crate::http::changes::unavailable;
+use crate::http::problems::unavailable;
 use crate::http::questions::in_turn;
 use crate::http::{Api, Shared};
 
