@@ -2,10 +2,9 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
 use inforce_protocol::{Gossip, Incarnation, LeaseReply, Position, Range, ToFeeder, ToGrantor};
 
-use crate::log::Entry;
+use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Nodes, ServerId};
 
 /// One step of a run.
@@ -78,13 +77,6 @@ pub(crate) enum CacheTimer {
 pub(crate) struct TrueRange {
     pub(crate) range: Range,
     pub(crate) end: Rc<Entry>,
-}
-
-/// The whole state after an entry.
-#[derive(Clone)]
-pub(crate) struct Snapshot {
-    pub(crate) entry: Rc<Entry>,
-    pub(crate) bytes: Bytes,
 }
 
 /// An entry that changes no grant.

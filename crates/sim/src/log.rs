@@ -7,9 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_protocol::{Author, Head, Membership, NodeAddress, Position, Rosters};
 
-use crate::event::Snapshot;
 use crate::party::{Nodes, roster_of};
 use crate::store::Answers;
+
+/// The whole state after an entry.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub(crate) entry: Rc<Entry>,
+    pub(crate) bytes: Bytes,
+}
 
 /// A committed entry, and the truth about the state after it.
 #[derive(Clone, Default)]

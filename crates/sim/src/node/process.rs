@@ -12,9 +12,9 @@ use inforce_protocol::{
 use super::feed::Feed;
 use crate::clock::{Clock, Time, ms};
 use crate::env::Env;
-use crate::event::{Event, Life, NodeTimer, Proposal, Snapshot, ToNode, ToServer, TrueRange};
+use crate::event::{Event, Life, NodeTimer, Proposal, ToNode, ToServer, TrueRange};
 use crate::judge::{Lease, Verdict, require};
-use crate::log::Entry;
+use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Party, ServerId};
 use crate::store::Ledger;
 use crate::tally::Count;
