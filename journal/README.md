@@ -9,6 +9,7 @@ and trials that preceded the project, and is not in this repository.
 | [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
+| [Bursts](bursts.md) | How do 20,000 revocations at once get through quickly? |
 | [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
 | [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
 
@@ -31,5 +32,6 @@ and trials that preceded the project, and is not in this repository.
 | [The simulation](simulation.md) | How does one seed run the production protocol? |
 | [Judging from outside](judging-from-outside.md) | What does "after the acknowledgement" mean with no common clock? |
 | [The benchmark's harness](benchmark-harness.md) | How are two million checks a second verified? |
+| [Real machines](real-machines.md) | What did a real network show that loopback hides? |
 | [The baseline](baseline.md) | What are later versions measured against? |
 | [Local fleets](local-fleets.md) | How do the demo, the tests and the benchmark share one way to start a cluster? |
