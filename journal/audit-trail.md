@@ -69,8 +69,13 @@ nothing (1.2 to 2.4 s), because a busy resource is in every volume too. The filt
 *kind* of fact starts from a name, since a chart is granted on constantly and moved almost never: 76 to
 155 ms.
 
+We also took a damaged volume for the same case as a missing one. It is, but only once somebody reads it.
+`inforce verify` damaged two nodes' disks half a minute apart and then wiped the third, each after the cluster
+had recovered, and a volume was lost for good. Nodes now read their volumes at a start, and daily.
+
 ## Left open
 
+- A pass over years of trail takes days, and `inforce_audit_volumes_missing` counts only the damage found so far.
 - A question about a busy subject, or a year ago, is still linear in the trail, and keeps the present
   state pinned meanwhile. A filter for each day, over the volumes' own, would be the next step.
 - A node that gets a snapshot has the list before it has the files. Until it has fetched them, fewer

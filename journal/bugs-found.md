@@ -35,6 +35,7 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`, unless a row sa
 | With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out` |
 | After all nodes had restarted, two caches that needed a snapshot held leases that they could not use, and writes waited 1 s for them. With no peers yet, nobody was behind. | A cache that holds no lease gets none while it is behind the log and not gaining. | `a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with` |
 | A server whose links had been slow was still refusing 5 s after they recovered, because a node was deafened meanwhile. It had left its probation owing nearly its limit, so the moment that a change of feeder takes fenced it out again. | A probation clears the debt, and takes 2 s, so that two fit into the promise. | `a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds` in `crates/protocol/src/node/conduct.rs` |
+| **A volume of the audit trail was lost.** Two nodes' copies were damaged half a minute apart, nobody read them, and then the third node's disk was wiped. | A node reads all its volumes when it starts, and daily, and fetches those that are damaged. | `a_volume_that_was_damaged_while_its_node_was_down_is_replaced_unasked` in `crates/cli/tests/cluster/audit.rs` |
 
 ## By the log's own tests
 

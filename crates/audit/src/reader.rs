@@ -72,6 +72,11 @@ impl Reader {
         self.shelf.missing(&self.trail.sealed)
     }
 
+    /// The sealed volumes, oldest first.
+    pub fn sealed(&self) -> Vec<Spine> {
+        self.trail.sealed.iter().copied().collect()
+    }
+
     /// Reads the volumes from `after` to `through`, and recomputes the chain.
     pub fn verify(&self, after: Position, through: Position) -> Result<Verification, ReadError> {
         let trimmed = self.trail.trimmed();

@@ -45,6 +45,11 @@ impl Shelf {
         self.put(&parse(spine, file)?.1)
     }
 
+    /// Reads a volume only to check it. One that is damaged is set aside, and so counts as missing.
+    pub fn inspect(&self, spine: &Spine) -> io::Result<()> {
+        self.get_verified(spine).map(drop)
+    }
+
     pub(crate) fn put(&self, volume: &Volume) -> io::Result<()> {
         let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(&self.0)?;
         file.write_all(&preamble(volume))?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use inforce_api::{Timestamp, unix_ms};
 use inforce_audit::{Archive, Sighting, Spine};
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::NodeAddress;
+use inforce_protocol::{NodeAddress, Position};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +21,10 @@ const CHUNK_PATIENCE: Duration = Duration::from_secs(20);
 /// The shelf is looked over this often, or less if that would take a hundredth of the time.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const RESTS_PER_LOOK: u32 = 100;
+
+/// Reading every volume takes a tenth of a core, and begins again this long after it has ended.
+const INSPECT_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
+const RESTS_PER_INSPECTION: u32 = 9;
 
 /// The trail as this node has it.
 pub(crate) struct Audit {
@@ -52,6 +56,21 @@ impl Node {
         let mut in_force = self.in_force();
         while in_force.changed().await.is_ok() {
             self.sighting();
+        }
+    }
+
+    /// Looks for damage, newest volume first, once the trail has `caught_up`. Damage that nobody
+    /// noticed would leave a volume with fewer good copies at each later loss of a disk.
+    pub(crate) async fn inspect_shelf(self, caught_up: Position) {
+        while let Ok(volumes) = self.audit.archive.through(caught_up).await.map(|it| it.sealed()) {
+            for spine in volumes.into_iter().rev() {
+                let (started, shelf) = (Instant::now(), self.audit.archive.shelf().clone());
+                if let Err(error) = blocking(move || shelf.inspect(&spine)).await {
+                    tracing::debug!(volume = spine.file_name(), %error, "cannot read an audit volume");
+                }
+                sleep(started.elapsed() * RESTS_PER_INSPECTION).await;
+            }
+            sleep(INSPECT_EVERY).await;
         }
     }
 

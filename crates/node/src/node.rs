@@ -212,12 +212,14 @@ impl Node {
 
     /// N4: an entry committed after this start is at least as high as any earlier life's vouch.
     async fn confirm_read_index(self) {
-        loop {
+        let read_index = loop {
             match self.log.barrier().await {
-                Ok(position) => return self.leases.confirm_read_index(position),
+                Ok(position) => break position,
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
-        }
+        };
+        self.leases.confirm_read_index(read_index);
+        tokio::spawn(self.inspect_shelf(read_index));
     }
 
     /// R1: records in the log that a roster change is in force. Every node that sees it so may say

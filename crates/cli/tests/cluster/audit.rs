@@ -186,6 +186,21 @@ async fn an_altered_volume_is_reported_kept_as_evidence_and_replaced() {
     }
 }
 
+/// Were it found only when somebody asks for it, the good copies might be gone by then.
+#[tokio::test]
+async fn a_volume_that_was_damaged_while_its_node_was_down_is_replaced_unasked() {
+    let cluster = Cluster::compacting().await;
+    cluster.seal_a_volume().await;
+    assert!(cluster.verified().await);
+    let node = &cluster.nodes()[1];
+    node.kill();
+    let volume = files(node, "volume").pop().unwrap();
+    let whole = fs::read(&volume).unwrap();
+    fs::write(&volume, &whole[..whole.len() / 2]).unwrap();
+    node.start().unwrap();
+    eventually("the volume is whole", async || fs::read(&volume).is_ok_and(|it| it == whole)).await;
+}
+
 #[tokio::test]
 async fn trimming_deletes_old_volumes_and_then_no_question_about_them_is_guessed_at() {
     let cluster = Cluster::compacting().await;
