@@ -7,8 +7,10 @@ and trials that preceded the project, and is not in this repository.
 | the protocol | asks |
 | --- | --- |
 | [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
+| [The length of a lease](lease-length.md) | Why 500 ms? |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
+| [Reports](reports.md) | Should a cache report to every node, or only to its feeder? |
 | [Bursts](bursts.md) | How do 20,000 revocations at once get through quickly? |
 | [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
 | [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
