@@ -8,7 +8,7 @@ choosing a feeder, fencing out slow caches, reloading. Real processes cover thos
 faults in a run of minutes will not hit a race that needs three of them within a millisecond.
 
 So `crates/sim` runs the product's own `Grantor`, `Collector`, `Window`, `Rosters`, `History` and `Follower`
-from one seed. A seed is about 12 simulated seconds and 13,000 steps, and takes about 10 ms. Every
+from one seed. A seed is about 12 simulated seconds and 15,000 steps, and takes about 15 ms. Every
 figure here was measured on a machine that was busy with other work. The counts are in
 [docs/guarantees.md](../docs/guarantees.md).
 
@@ -48,6 +48,11 @@ are in [bugs-found.md](bugs-found.md). Four came within the first 8,000 seeds, a
 reloaded shed its probation, and so was back in time, however slow it had been to leave a dead feed. The fifth,
 half a fix of the same bug, came at seed 126,493.
 
+A million seeds were begun three times. The first run stopped at a mistake in the judge, and the second at that fifth
+bug. The third had one failure, seed 899,003. A cache with a 2 s lease left a lagging feeder, reloaded from that same
+node, and was fenced out. It answered again 5.01 s after it first left, against a limit of 5. The probation had by then
+been cut from 3 s to 2 s for another reason, and the seed passes with it. The million has not been run again.
+
 ## What was wrong with the tests
 
 - The first model never closed a feed link. Caches went on being fed by nodes that they had left, never
@@ -77,8 +82,9 @@ half a fix of the same bug, came at seed 126,493.
   nothing with the old history, which is the easier case, and is tested on a real cluster.
 - At most 5 caches and 7 nodes. Nothing here says how the pace behaves in a fleet of 1,200.
 - The hardest weakening to catch is a roster change reported before the deadline is lowered, which failed at
-  seed 1,161. The next failed at seed 101, and most fail before seed 10. A script covers it as well.
+  seed 1,347. The next failed at seed 136, and most fail by seed 10. A script covers it as well.
 - A cache judges its feeder by lease replies that are in before the next round. If every round trip takes more
   than a quarter of a lease it judges nothing, and keeps a dead feed link until TCP gives up on it.
+- A cache that reloads may take its snapshot from a node that lags, and then has to reload again.
 - Conduct passes to a successor on the same server, but a dead cache is not charged for its silence, so that
   one restart never costs a probation. An agent that crashes again and again costs a write up to a lease each time.
