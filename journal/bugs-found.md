@@ -65,3 +65,9 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | --- | --- | --- |
 | An administrator with `change_under` took a resource out of their own scope with `unset_parent`. The retry of that request was then judged out of scope, and answered `not_applied`, although it had applied. | A request that is out of scope now, but has applied under its id, is answered as a repeat. | `a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of_scope` in `crates/cli/tests/cluster/rights.rs` |
 | `revoke_all` spared a membership of `scim/deactivated` from an earlier request, but cancelled one from its own. So a request that joined that group and then revoked all left the person unlocked, even one who had been locked before. | It spares both. | `revoke_all_spares_a_deactivation_that_the_same_request_makes` in `crates/ledger/tests/ledger/cases.rs` |
+
+## By `inforce verify`, after all nodes had restarted
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| A cache was given a lease before it could be called stuck, and was then renewed although it could use none of them: writes waited 976 ms under a 500 ms lease. Why it was stuck is a guess from reading the code: the pause before dialing a feeder had grown to about the time after which a quiet feeder is given up. | A cache that can use none of its leases is judged as a newcomer is. A node that answers is dialed with hardly a pause. | `a_cache_that_never_reaches_its_first_floor_delays_writes_for_about_one_lease` |

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_index::{Gate, Writer, boottime};
 use inforce_protocol::cache::{Effect, Follower, Reload};
-use inforce_protocol::{Membership, NodeAddress, NodeName, Position, ToFeeder};
+use inforce_protocol::{Membership, NodeAddress, NodeName, Position, ToFeeder, Withheld};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
@@ -130,7 +130,13 @@ impl<'a> Life<'a> {
                 self.feed_failures = 0;
                 self.follower.connected(boottime(), node);
             }
-            lease_links::Event::Reply(reply) => self.follower.lease_reply(boottime(), node, reply),
+            lease_links::Event::Reply(reply) => {
+                if reply.floor != Err(Withheld::Starting) {
+                    // This node feeds. A long pause before dialing it could pass for a dead feed.
+                    self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_PAUSING);
+                }
+                self.follower.lease_reply(boottime(), node, reply);
+            }
             lease_links::Event::Closed => self.follower.disconnected(node),
         }
     }

@@ -54,7 +54,7 @@ pub struct LeaseReply {
 pub enum Withheld {
     /// The node has not yet applied a read index from this life (N4).
     Starting,
-    /// The cache holds no lease and has yet to catch up, so a lease would only delay writes.
+    /// The cache can use no lease until it has caught up, so another would only delay writes.
     Behind,
     /// The cache has been delaying writes, and must keep up for a while first.
     FencedOut,

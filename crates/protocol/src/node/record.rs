@@ -144,12 +144,13 @@ impl Record {
         pace: &Pace,
     ) -> Result<(), Withheld> {
         let held = self.unexpired(now).count();
+        let answering = self.unexpired(now).any(|lease| lease.floor <= self.applied);
         let fenced_out = self.client.as_ref().is_some_and(|it| it.conduct.is_fenced_out(now));
         if self.left {
             Err(Withheld::Left)
         } else if fenced_out || held >= MAX_LEASES {
             Err(Withheld::FencedOut)
-        } else if held == 0 && self.would_only_delay(now, length, pace) {
+        } else if !answering && self.would_only_delay(now, length, pace) {
             Err(Withheld::Behind)
         } else {
             Ok(())

@@ -123,3 +123,18 @@ fn a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with() {
     assert!(stage.grant().iter().all(|(_, reply)| reply.floor == Err(Withheld::Behind)));
     assert_eq!(stage.in_force(), position);
 }
+
+/// Its first lease came just as the nodes did, before it could be called stuck.
+#[test]
+fn a_cache_that_never_reaches_its_first_floor_delays_writes_for_about_one_lease() {
+    let mut stage = Stage::new();
+    let first = stage.commit();
+    assert_eq!(stage.in_force(), first);
+    stage.renew();
+    let second = stage.commit();
+    for _ in 0..5 {
+        stage.wait(ROUND);
+        stage.renew();
+    }
+    assert_eq!(stage.in_force(), second);
+}
