@@ -10,6 +10,7 @@ and trials that preceded the project, and is not in this repository.
 | [The length of a lease](lease-length.md) | Why 500 ms? |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
+| [Shared or private](shared-or-private.md) | One cache for a server, or one for each worker? |
 | [Reports](reports.md) | Should a cache report to every node, or only to its feeder? |
 | [Bursts](bursts.md) | How do 20,000 revocations at once get through quickly? |
 | [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
