@@ -25,7 +25,9 @@ Waits are p50/p99 in ms. No healthy check was refused, and no answer was stale o
 | steady, cores: nodes + servers | 5.4 + 9.0 | 7.5 + 14.0 | 7.7 + 13.9 |
 | steady, the servers' memory | 6.9 GiB | 9.6 GiB | 9.5 GiB |
 
-With 9,600 private caches this machine was saturated, and an earlier version did not finish in 100 s.
+With 9,600 private caches this machine collapsed (one run, from which the host withheld 66 processor-seconds). The workers took 27 cores and the nodes got 3.
+Steady waits were 16,352/18,260 ms, 6.7 of 8.3 million checks were refused, and none of the rest was stale or wrong. The next scenario had not finished when we
+stopped the run at 100 s. We did not profile it, nor find how much of the wait came before the commit and how much after.
 
 ## The choice
 
