@@ -57,15 +57,11 @@ fn read_running(process: &Process, data: &Path) -> io::Result<Files> {
 /// Gives a member a few seconds to put anything on its disk.
 pub(super) async fn something_on(data: &Path) {
     for _ in 0..50 {
-        if !is_empty(data) {
+        if fs::read_dir(data).is_ok_and(|mut entries| entries.next().is_some()) {
             return;
         }
         sleep(Duration::from_millis(100)).await;
     }
-}
-
-pub(super) fn is_empty(data: &Path) -> bool {
-    !fs::read_dir(data).is_ok_and(|mut entries| entries.next().is_some())
 }
 
 fn backup(data: &Path) -> PathBuf {

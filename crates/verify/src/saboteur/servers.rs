@@ -197,14 +197,8 @@ impl Lane<'_> {
                 }
             }
         }
-        let mut stopped = Blow::Stop.deal(&[server]).await;
-        if stopped && disks::is_empty(&server.data) {
-            // It had fallen behind the log, and has just discarded its checkpoint by itself.
-            server.start()?;
-            disks::something_on(&server.data).await;
-            stopped = Blow::Stop.deal(&[server]).await;
-        }
-        let fired = stopped && damage.inflict(&server.data, &mut self.random)?;
+        let fired =
+            Blow::Stop.deal(&[server]).await && damage.inflict(&server.data, &mut self.random)?;
         injury.hold(fired, self.pause(OUTAGE)).await;
         server.start()
     }
