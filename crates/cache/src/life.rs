@@ -37,7 +37,7 @@ pub(crate) struct Life<'a> {
     linked: Option<Arc<Membership>>,
     feed: Option<FeedLink>,
     feed_failures: u32,
-    bytes_this_round: u64,
+    bytes_this_turn: u64,
     reload: Option<Reload>,
 }
 
@@ -54,7 +54,7 @@ impl<'a> Life<'a> {
             linked: None,
             feed: None,
             feed_failures: 0,
-            bytes_this_round: 0,
+            bytes_this_turn: 0,
             reload: None,
         }
     }
@@ -74,14 +74,14 @@ impl<'a> Life<'a> {
 
     async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
         let mut stop = std::pin::pin!(self.lives.stop.cancelled());
-        let mut round = std::pin::pin!(sleep(std::time::Duration::ZERO));
+        let mut turn = std::pin::pin!(sleep(std::time::Duration::ZERO));
         while self.reload.is_none() {
             self.link_to_members(known);
             tokio::select! {
                 biased;
                 () = &mut stop => break,
                 (node, event) = self.leases.next() => self.on_lease_event(node, event),
-                () = &mut round => round.as_mut().reset(self.tick()),
+                () = &mut turn => turn.as_mut().reset(self.tick()),
                 writer = applied(&mut self.applying) => self.on_applied(writer?),
                 event = fed(&mut self.feed), if self.writer.is_some() => self.on_feed_event(event),
             }
@@ -115,7 +115,7 @@ impl<'a> Life<'a> {
         }
         self.lives.progress.send_modify(|progress| {
             progress.position = self.follower.head().history.position();
-            progress.feed_bytes += std::mem::take(&mut self.bytes_this_round);
+            progress.feed_bytes += std::mem::take(&mut self.bytes_this_turn);
             progress.feeder = self.follower.feeder();
             progress.region_bytes =
                 self.writer.as_ref().map_or(progress.region_bytes, Writer::bytes);
@@ -185,7 +185,7 @@ impl<'a> Life<'a> {
     fn apply(&mut self, delta: Bytes, position: Position) -> Result<(), CacheError> {
         let mut writer = self.writer.take().expect("no range is read while one is being applied");
         self.checkpoints.note_range(delta.len());
-        self.bytes_this_round += delta.len() as u64;
+        self.bytes_this_turn += delta.len() as u64;
         if delta.len() <= INLINE_DELTA_BYTES {
             writer.apply(&delta, position)?;
             self.on_applied(writer);

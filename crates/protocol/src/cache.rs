@@ -4,6 +4,7 @@ mod effect;
 mod feeders;
 mod follower;
 mod leases;
+mod turns;
 
 pub use effect::{Effect, Reload};
 pub use follower::Follower;

@@ -11,6 +11,11 @@ use crate::{NodeName, Position};
 pub struct Roster(pub BTreeSet<NodeName>);
 
 impl Roster {
+    /// How many of its nodes make a majority.
+    pub fn majority(&self) -> usize {
+        self.0.len() / 2 + 1
+    }
+
     /// The highest value that a majority of the roster reaches, or the default for an empty roster.
     pub fn reached_by_majority<T: Copy + Ord + Default>(&self, of: impl Fn(&NodeName) -> T) -> T {
         let mut values: Vec<T> = self.0.iter().map(of).collect();

@@ -105,12 +105,15 @@ impl Feeders {
         nodes: &Progress,
     ) -> Option<NodeName> {
         let highest = nodes.values().flatten().copied().max();
-        let (stirred, busy) = (std::mem::take(&mut self.stirred), std::mem::take(&mut self.busy));
+        let stirred = std::mem::take(&mut self.stirred);
+        self.busy = false;
         let starved = !stirred && highest > Some(applied);
         self.quiet_rounds = if starved { self.quiet_rounds + 1 } else { 0 };
 
         let feeder = self.current.and_then(|node| *nodes.get(&node)?);
-        let silent = feeder.is_none() && highest.is_some() && !busy;
+        // A feeder whose ranges still come is only slow to reply. Leaving it would add a handshake
+        // to whatever load has slowed it, and a whole fleet doing so would never recover.
+        let silent = feeder.is_none() && highest.is_some() && !stirred;
         let lagging = feeder.is_some_and(|latest| latest.max(applied) < self.target);
         let quiet = self.quiet_rounds >= QUIET_ROUNDS || round * self.quiet_rounds >= LONGEST_QUIET;
         if silent || lagging || quiet {

@@ -6,13 +6,11 @@ use std::time::Duration;
 use super::effect::{Effect, Reload};
 use super::feeders::{Feeders, Progress};
 use super::leases::Leases;
+use super::turns::Turns;
 use crate::{
     Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment, NodeName,
     Range, Reason, RequestId, ToFeeder, ToGrantor, Withheld,
 };
-
-/// A lease is usable for three and a half rounds, so two renewals in a row may fail unnoticed.
-const ROUNDS_PER_LEASE: u32 = 4;
 
 /// A link that has brought no reply for this long could not bring a usable one.
 const REDIAL_AFTER: Duration = MAX_LEASE;
@@ -32,7 +30,7 @@ pub struct Follower {
     applying: Option<Head>,
     nodes: BTreeMap<NodeName, Leases>,
     last_request: RequestId,
-    next_round: Moment,
+    turns: Turns,
     feeders: Feeders,
     /// The nodes that have said so since the cache last advanced.
     compacted: BTreeSet<NodeName>,
@@ -57,7 +55,7 @@ impl Follower {
             head,
             applying: None,
             last_request: RequestId::default(),
-            next_round: now,
+            turns: Turns::new(now, length),
             feeders: Feeders::new(incarnation),
             compacted: BTreeSet::new(),
             deadline: Moment::ZERO,
@@ -84,30 +82,23 @@ impl Follower {
 
     /// When [`Self::tick`] is next due.
     pub fn next_tick(&self) -> Moment {
-        self.next_round
+        self.turns.next_turn()
     }
 
-    /// Starts a round, if one is due: reconsiders the feeder and renews every lease.
+    /// Renews the leases whose turn it is, and once a round reconsiders the feeder.
     pub fn tick(&mut self, now: Moment) {
-        if self.left || now < self.next_round {
+        if self.left || now < self.turns.next_turn() {
             return;
         }
-        let round = self.length.get() / ROUNDS_PER_LEASE;
-        self.next_round = now + round;
-        if self.applying.is_some() {
-            self.feeders.keep_busy();
+        let mut first = None;
+        if self.turns.begin(now, &self.head.membership.roster) {
+            self.review_feeder(now);
+            self.pursue_the_rest(now);
+            // The next review judges the feeder by its reply.
+            first = self.feeders.current();
         }
-        let (applied, nodes) = (self.head.history.position(), self.progress());
-        let warned = self.nodes.values().any(Leases::has_warned);
-        let better = (warned.then(|| self.feeders.heed_warning(now, &nodes)).flatten())
-            .or_else(|| self.feeders.review(now, round, applied, &nodes));
-        self.follow(better);
-        for (&node, leases) in &mut self.nodes {
-            leases.start_round();
-            if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
-                leases.set_connected(false);
-                self.effects.push_back(Effect::Redial(node));
-            }
+        for node in self.turns.pick(now, &self.head.membership.roster, &self.nodes, first) {
+            self.nodes.entry(node).or_default().renew();
         }
         self.ask_for_leases(now);
     }
@@ -206,6 +197,31 @@ impl Follower {
         if !self.left {
             self.leave();
             self.effects.push_back(Effect::Reload(why));
+        }
+    }
+
+    fn review_feeder(&mut self, now: Moment) {
+        if self.applying.is_some() {
+            self.feeders.keep_busy();
+        }
+        let (applied, nodes) = (self.head.history.position(), self.progress());
+        let warned = self.nodes.values().any(Leases::has_warned);
+        let better = (warned.then(|| self.feeders.heed_warning(now, &nodes)).flatten())
+            .or_else(|| self.feeders.review(now, self.turns.round(), applied, &nodes));
+        self.follow(better);
+    }
+
+    /// Nodes that take no turns are asked every round: those that are silent or withholding, and
+    /// those that may be about to join the roster (R3).
+    fn pursue_the_rest(&mut self, now: Moment) {
+        for (&node, leases) in &mut self.nodes {
+            if leases.renewed().is_none() || !self.head.membership.roster.0.contains(&node) {
+                leases.renew();
+            }
+            if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
+                leases.set_connected(false);
+                self.effects.push_back(Effect::Redial(node));
+            }
         }
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Leases {
     connected: bool,
     renewal_due: bool,
     last_reply: Option<LeaseReply>,
+    /// When the last request that was answered had been sent.
+    answered: Moment,
 }
 
 impl Leases {
@@ -40,7 +42,8 @@ impl Leases {
         };
     }
 
-    pub(super) fn start_round(&mut self) {
+    /// The node is to be asked, as soon as it has answered the last request.
+    pub(super) fn renew(&mut self) {
         self.renewal_due = true;
     }
 
@@ -67,7 +70,12 @@ impl Leases {
         if let Ok(floor) = reply.floor {
             self.held.push(Held { floor, until: asked.at + length.usable() });
         }
-        self.last_reply = Some(reply);
+        (self.last_reply, self.answered) = (Some(reply), asked.at);
+    }
+
+    /// Since when the newest lease counts, if the node has granted the last thing that it was asked.
+    pub(super) fn renewed(&self) -> Option<Moment> {
+        (self.asked.is_none() && self.last_answer()?.is_ok()).then_some(self.answered)
     }
 
     /// C3: how long this node's leases let a cache with `history` answer.

@@ -4,4 +4,5 @@ mod garbage;
 mod races;
 mod recoveries;
 mod stage;
+mod turns;
 mod twins;

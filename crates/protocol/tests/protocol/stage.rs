@@ -154,7 +154,12 @@ impl Stage {
 
     /// The position that a check is answered from, or `None` if it is refused.
     pub(crate) fn check(&self) -> Option<Position> {
-        (self.now < self.deadline).then(|| self.cache.head().history.position())
+        self.check_after(Duration::ZERO)
+    }
+
+    /// The same, if nothing happens for `span`.
+    pub(crate) fn check_after(&self, span: Duration) -> Option<Position> {
+        (self.now + span < self.deadline).then(|| self.cache.head().history.position())
     }
 
     fn carry_out_effects(&mut self) {

@@ -1,0 +1,73 @@
+//! Which nodes to ask for a lease, and when.
+//!
+//! The deadline rests on the oldest lease of the freshest majority, and a write that meets a silent
+//! cache waits for that same lease. Renewing with all nodes at once swings its age between nothing
+//! and a round, so a write may wait for a whole lease. Renewing with one node at a time keeps its age
+//! near a round: the cache can stall for just as long, writes wait less, and nodes are asked less often.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::leases::Leases;
+use crate::{LeaseLength, Moment, NodeName, Roster};
+
+/// A lease is usable for three and a half rounds, of which a healthy cache needs one.
+const ROUNDS_PER_LEASE: u32 = 4;
+
+/// The timetable of renewals. A round has one turn for each node of a majority.
+#[derive(Debug)]
+pub(super) struct Turns {
+    round: Duration,
+    next_round: Moment,
+    next_turn: Moment,
+}
+
+impl Turns {
+    pub(super) fn new(now: Moment, length: LeaseLength) -> Self {
+        Self { round: length.get() / ROUNDS_PER_LEASE, next_round: now, next_turn: now }
+    }
+
+    pub(super) fn round(&self) -> Duration {
+        self.round
+    }
+
+    pub(super) fn next_turn(&self) -> Moment {
+        self.next_turn
+    }
+
+    /// Begins a turn, and says whether it is the first of a round.
+    pub(super) fn begin(&mut self, now: Moment, roster: &Roster) -> bool {
+        // Rounded up, or the turns of a round would leave a sliver for one more.
+        let turn = self.round / roster.majority() as u32 + Duration::from_nanos(1);
+        self.next_turn = now + turn;
+        let first = now >= self.next_round;
+        if first {
+            self.next_round = now + self.round;
+        }
+        first
+    }
+
+    /// Picks the next of the roster's nodes that have been granting, and as many more as it takes
+    /// for a majority to have been asked within a round. `first` goes ahead of its turn.
+    pub(super) fn pick(
+        &self,
+        now: Moment,
+        roster: &Roster,
+        nodes: &BTreeMap<NodeName, Leases>,
+        first: Option<NodeName>,
+    ) -> Vec<NodeName> {
+        let mut queue: Vec<_> =
+            roster.0.iter().filter_map(|node| Some((*node, nodes.get(node)?.renewed()?))).collect();
+        queue.sort_by_key(|&(node, renewed)| (Some(node) != first, renewed));
+        let is_fresh = |renewed| now.since(renewed) < self.round;
+        let mut fresh = queue.iter().filter(|&&(_, renewed)| is_fresh(renewed)).count();
+        let mut picked = Vec::new();
+        for (node, renewed) in queue {
+            if picked.is_empty() || fresh < roster.majority() && !is_fresh(renewed) {
+                fresh += usize::from(!is_fresh(renewed));
+                picked.push(node);
+            }
+        }
+        picked
+    }
+}
