@@ -67,7 +67,25 @@ One process holding a million users, each with a name and an email; the everyday
 Emails were not indexed at first, on the guess that nobody would look one up. Entra can be set to match people by email, and
 that scan took 2.7 to 3.9 s.
 
-## Left open
+## A request that is held up
 
-With no ids, a request that its sender gave up on can apply after a later one: a stale `active: true` that sat in a paused
-node could undo a deactivation. ETags would close that, but only for providers that send `If-Match`.
+With no ids, a request that its sender gave up on can apply after a later one. In the first version a stale `active: true`
+that sat in a paused node undid a deactivation. These options were weighed by argument; only the last was built.
+
+| option | verdict |
+| --- | --- |
+| ETags | Only for providers that send `If-Match`, which we cannot demand. |
+| drop a request whose connection has closed | A proxy may keep it open, and the request may have left for the leader already. |
+| compare the times of arrival and deactivation | They come from two nodes' clocks, and nothing else here needs clocks to agree. |
+| the node's position when it reads the request | Our first idea, and wrong twice. A paused node can catch up *before* it reads what lay in its socket. And a healthy follower may lack a deactivation that another node has just acknowledged, and would turn down the activation that follows. |
+| **a position from before the request can have arrived, judged in the log** | Chosen. |
+
+A node notes its position every 50 ms. A request that it reads within ten beats of a gap of 250 ms gets the position from
+before the gap. Any other gets a barrier, if one comes within 250 ms, which costs it one more commit.
+
+What must not have changed since that position? With a version for each resource, two requests that add different people
+to one group would turn each other down, and so might a deactivation be. So the directory remembers only when each *door*
+was last closed: a login, a membership, a whole list of members. Only a request that would reopen one is turned down.
+Doors are hashed into 65,536 slots, so nothing grows with the number of people who have ever left.
+
+Left open: a stale *deactivation* still lands, which errs towards the lock; and time spent before the node, in a proxy, is invisible.

@@ -34,6 +34,8 @@ pub(crate) struct Provision {
     /// SCIM has no ids for requests, so the node that takes one makes one up.
     pub(crate) id: RequestId,
     pub(crate) sighting: Sighting,
+    /// See [`inforce_scim::Turn::arrived`].
+    pub(crate) arrived: Position,
 }
 
 impl Command {

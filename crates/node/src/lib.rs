@@ -20,6 +20,7 @@ mod provision;
 mod room;
 mod roster;
 mod status;
+mod vigil;
 mod write;
 
 pub use node::{Config, Node, StartError};

@@ -30,6 +30,7 @@ use crate::leases::{self, Leases};
 use crate::listen::listen;
 use crate::machine::{Machine, SharedRegister, SharedState, State};
 use crate::room::Room;
+use crate::vigil::Vigil;
 
 /// A whole fleet dials at once when a node comes back.
 const BACKLOG: u32 = 4096;
@@ -89,6 +90,7 @@ pub struct Parts {
     pub(crate) room: Room,
     pub(crate) next_expiry: NextExpiry,
     pub(crate) audit: Audit,
+    pub(crate) vigil: Vigil,
     register: SharedRegister,
 }
 
@@ -143,6 +145,7 @@ impl Node {
             room,
             next_expiry,
             audit,
+            vigil: Vigil::default(),
             register,
         }));
         node.lanes.arrivals.spawn(listen(node.clone(), listener, Acceptor::new(credentials)));
@@ -150,6 +153,7 @@ impl Node {
         tokio::spawn(node.clone().settle_roster_changes());
         tokio::spawn(node.clone().expire_grants());
         tokio::spawn(node.clone().note_sightings());
+        tokio::spawn(node.clone().keep_vigil());
         tokio::spawn(node.clone().mend_shelf(dialer));
         Ok(node)
     }

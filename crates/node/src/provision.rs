@@ -9,7 +9,7 @@ use inforce_audit::{Deed, Event};
 use inforce_ledger::{Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Need, Refusal};
-use inforce_scim::{Error, Operation, Provisioned, Resource};
+use inforce_scim::{Error, Operation, Provisioned, Resource, Turn};
 
 use crate::command::Provision;
 use crate::machine::{Consequences, State};
@@ -22,12 +22,13 @@ impl State {
     pub(crate) fn provision(
         &mut self,
         (position, unix_ms): (Position, u64),
-        Provision { actor, id, sighting }: &Provision,
+        Provision { actor, id, sighting, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, events }: &mut Consequences,
     ) -> io::Result<Bytes> {
         let judged = self.register.admit(actor, Need::Provision, unix_ms);
-        let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, unix_ms));
+        let turn = Turn { arrived: *arrived, position, unix_ms };
+        let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, turn));
         let reason = operation.reason();
         let mut request = Request {
             id,

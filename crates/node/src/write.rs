@@ -43,10 +43,15 @@ impl Proposal {
         Self { command, changes: 0, repeatable: false }
     }
 
-    /// Encodes an identity provider's request.
-    pub(crate) fn provision(node: &Node, actor: &Actor, operation: &Operation) -> Self {
-        let provision =
-            Provision { actor: actor.clone(), id: RequestId::random(), sighting: node.sighting() };
+    /// Encodes an identity provider's request, which `arrived` when the log was at that position.
+    pub(crate) fn provision(
+        node: &Node,
+        actor: &Actor,
+        operation: &Operation,
+        arrived: Position,
+    ) -> Self {
+        let (id, sighting) = (RequestId::random(), node.sighting());
+        let provision = Provision { actor: actor.clone(), id, sighting, arrived };
         let command =
             [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
         Self { command: command.into(), changes: operation.members(), repeatable: false }

@@ -11,8 +11,9 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::Access;
+use crate::closings::{Closings, Door};
 use crate::schema::{ACTIVE, EMAILS, EXTERNAL_ID, items};
-use crate::{Error, Id, Kind, Object, Revision};
+use crate::{Error, Id, Kind, Object, Revision, Turn};
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub struct Directory {
     members: OrdSet<(Id, Id)>,
     /// A member, then a group.
     groups: OrdSet<(Id, Id)>,
+    closings: Closings,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,12 +97,12 @@ impl Operation {
 }
 
 impl Directory {
-    /// Judges an operation that the leader appended at `unix_ms`, by the state just before it.
+    /// Judges an operation by the state just before it.
     pub fn apply(
         &self,
         operation: &Operation,
         ledger: &Ledger,
-        unix_ms: u64,
+        turn: Turn,
     ) -> Result<Provisioned, Error> {
         let (mut directory, mut access) = (self.clone(), Access::new(ledger));
         let resource = match *operation {
@@ -108,11 +110,11 @@ impl Directory {
                 if matches!(operation, Operation::Revise(..)) {
                     self.record(id).ok_or(Error::NotFound)?;
                 }
-                directory.revise(id, revision, unix_ms, &mut access)?;
+                directory.revise(id, revision, turn, &mut access)?;
                 let is_shown = revision.is_whole || id.kind == Kind::User;
                 is_shown.then(|| directory.resource(id, true)).flatten()
             }
-            Operation::Delete(id) => directory.delete(id, &mut access).map(|()| None)?,
+            Operation::Delete(id) => directory.delete(id, turn, &mut access).map(|()| None)?,
         };
         Ok(Provisioned { directory, changes: access.finish(), resource })
     }
@@ -143,7 +145,7 @@ impl Directory {
         &mut self,
         id: Id,
         revision: &Revision,
-        unix_ms: u64,
+        turn: Turn,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let old = self.take(id);
@@ -154,8 +156,8 @@ impl Directory {
         let record = Record {
             subject: subject.clone(),
             attributes: Value::from(attributes).to_string().into(),
-            created_unix_ms: old.as_ref().map_or(unix_ms, |old| old.created_unix_ms),
-            modified_unix_ms: unix_ms,
+            created_unix_ms: old.as_ref().map_or(turn.unix_ms, |old| old.created_unix_ms),
+            modified_unix_ms: turn.unix_ms,
         };
         self.by_key.extend(record.keys(id));
         self.records[id.kind as usize].insert(id, record.into());
@@ -165,16 +167,38 @@ impl Directory {
             access.rename(before, &subject)?;
         }
         if id.kind == Kind::Group {
-            return self.revise_members(id, revision, [before, &subject], access);
+            return self.revise_members(id, revision, [before, &subject], turn, access);
         }
-        if *before != subject {
-            access.deactivate(before)?;
+        let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
+        self.revise_login(active, [before, &subject], turn, access)
+    }
+
+    fn revise_login(
+        &mut self,
+        active: bool,
+        [before, now]: [&Name; 2],
+        turn: Turn,
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        if active {
+            for name in [before, now].into_iter().filter(|name| access.is_deactivated(name)) {
+                self.closings.may_open(Door::Login(name), turn)?;
+            }
         }
-        if active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before)) {
-            access.activate(&subject)
-        } else {
-            access.deactivate(&subject)
+        if before != now {
+            self.deactivate(before, turn, access)?;
         }
+        if active { access.activate(now) } else { self.deactivate(now, turn, access) }
+    }
+
+    fn deactivate(
+        &mut self,
+        user: &Name,
+        turn: Turn,
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        self.closings.close(Door::Login(user), turn);
+        access.deactivate(user)
     }
 
     /// Only a member who is new to the provider's list joins. So a provider that sends its whole
@@ -184,10 +208,12 @@ impl Directory {
         group: Id,
         revision: &Revision,
         [before, now]: [&Name; 2],
+        turn: Turn,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        let mut wanted = BTreeMap::new();
+        let (mut wanted, earlier) = (BTreeMap::new(), self.closings.clone());
         if revision.clears_members {
+            self.closings.close(Door::Group(group), turn);
             wanted.extend(paired(&self.members, group).map(|member| (member, false)));
         }
         wanted.extend(revision.members.iter().copied());
@@ -195,20 +221,27 @@ impl Directory {
         for (member, is_in) in wanted {
             let Some(name) = self.record(member).map(|it| it.subject.clone()) else { continue };
             match (self.has_member(group, member), is_in) {
-                (false, true) => access.join(name, now.clone())?,
+                (false, true) => {
+                    earlier.may_open(Door::Group(group), turn)?;
+                    earlier.may_open(Door::Membership(group, member), turn)?;
+                    access.join(name, now.clone())?;
+                }
                 (true, true) => continue,
-                (_, false) => leaving.push(name),
+                (_, false) => {
+                    self.closings.close(Door::Membership(group, member), turn);
+                    leaving.push(name);
+                }
             }
             self.set_member(group, member, is_in);
         }
         access.remove(leaving.into_iter(), [before, now])
     }
 
-    fn delete(&mut self, id: Id, access: &mut Access<'_>) -> Result<(), Error> {
+    fn delete(&mut self, id: Id, turn: Turn, access: &mut Access<'_>) -> Result<(), Error> {
         let record = self.take(id).ok_or(Error::NotFound)?;
         access.vacate(&record.subject)?;
         match id.kind {
-            Kind::User => access.deactivate(&record.subject)?,
+            Kind::User => self.deactivate(&record.subject, turn, access)?,
             Kind::Group => access.disband(&record.subject)?,
         }
         let (members, groups) = (self.members.clone(), self.groups.clone());

@@ -40,6 +40,13 @@ pub enum Error {
 }
 
 impl Error {
+    /// It would give back access that was taken away after it arrived. A provider that still means
+    /// it sends it again.
+    pub(crate) fn overtaken() -> Self {
+        let detail = "this request was held up, and would undo a later one";
+        Problem::new(ProblemKind::Unavailable, detail).into()
+    }
+
     /// The HTTP status.
     pub fn status(&self) -> u16 {
         match self {

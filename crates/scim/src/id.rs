@@ -70,6 +70,11 @@ impl Id {
     pub fn kind(self) -> Kind {
         self.kind
     }
+
+    /// A number that is spread evenly, and is the same on every node.
+    pub(crate) fn digest(self) -> u64 {
+        self.random
+    }
 }
 
 impl fmt::Display for Id {

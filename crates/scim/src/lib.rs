@@ -5,6 +5,7 @@
 //! ordinary changes that follow from it. The directory reads no clock and does no I/O.
 
 mod access;
+mod closings;
 mod directory;
 pub mod discovery;
 mod edit;
@@ -16,6 +17,7 @@ mod revision;
 mod schema;
 mod view;
 
+pub use closings::Turn;
 pub use directory::{Directory, Operation, Provisioned, Resource};
 pub use error::Error;
 pub use id::{Id, Kind};

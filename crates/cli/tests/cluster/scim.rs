@@ -1,5 +1,7 @@
 //! An identity provider against a real cluster. The `scim` crate's own tests cover each dialect.
 
+use std::time::Duration;
+
 use inforce_api::{AuditOutcome, AuditQuery, Change, WriteRequest};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -17,7 +19,11 @@ pub(crate) struct Provider {
 
 impl Cluster {
     pub(crate) fn provider(&self) -> Provider {
-        Provider { url: self.nodes()[0].url.clone(), token: self.token().to_owned() }
+        self.provider_at(0)
+    }
+
+    fn provider_at(&self, node: usize) -> Provider {
+        Provider { url: self.nodes()[node % 3].url.clone(), token: self.token().to_owned() }
     }
 }
 
@@ -32,6 +38,35 @@ impl Provider {
     async fn patch(&self, path: &str, operation: Value) {
         let (status, reply) = self.send(Method::PATCH, path, patch(operation)).await;
         assert!([200, 204].contains(&status), "{reply}");
+    }
+
+    /// Tries again after a 503, as a provider does.
+    async fn patch_patiently(&self, path: &str, operation: Value) {
+        eventually("the patch is in force", async || {
+            let (status, reply) = self.send(Method::PATCH, path, patch(operation.clone())).await;
+            assert!([200, 503].contains(&status), "{reply}");
+            status == 200
+        })
+        .await;
+    }
+
+    /// Sends the head of a patch with a body of `length` bytes, and leaves the connection open.
+    async fn begin_patch(&self, path: &str, length: usize, more_headers: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(&self.url["http://".len()..]).await.unwrap();
+        let head = format!(
+            "PATCH /scim/v2/{path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n\
+             {more_headers}Connection: close\r\nContent-Length: {length}\r\n\r\n",
+            self.token
+        );
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream
+    }
+
+    /// The same, returning once the node has admitted the request and asks for the body.
+    async fn hold_patch(&self, path: &str, length: usize) -> TcpStream {
+        let mut stream = self.begin_patch(path, length, "Expect: 100-continue\r\n").await;
+        stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+        stream
     }
 
     async fn get(&self, path: &str) -> (u16, Value) {
@@ -59,6 +94,12 @@ fn patch(operation: Value) -> Value {
 /// As Okta says it.
 fn active(active: bool) -> Value {
     json!({"op": "replace", "value": {"active": active}})
+}
+
+async fn rest_of(mut stream: TcpStream) -> String {
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    reply
 }
 
 fn suspend(subject: &str) -> Change {
@@ -115,23 +156,14 @@ async fn a_dismissed_providers_request_is_refused_at_its_position_and_audited() 
     let cluster = Cluster::start(0).await;
     let token = cluster.appoint("okta", "--provision").await;
     cluster.client.only(0).write(&WriteRequest::new(Vec::new())).await.unwrap();
-    let provider = Provider { token: token.clone(), ..cluster.provider() };
+    let provider = Provider { token, ..cluster.provider() };
     let (user, _) = provider.create("Users", json!({"userName": "ana", "active": false})).await;
 
-    // The node asks for the body only once it has admitted the request.
     let body = patch(active(true)).to_string();
-    let mut stream = TcpStream::connect(&provider.url["http://".len()..]).await.unwrap();
-    let head = format!(
-        "PATCH /scim/v2/{user} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
-         Expect: 100-continue\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
-        body.len()
-    );
-    stream.write_all(head.as_bytes()).await.unwrap();
-    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    let mut stream = provider.hold_patch(&user, body.len()).await;
     cluster.inforce("admin dismiss okta").run().await.succeeded();
     stream.write_all(body.as_bytes()).await.unwrap();
-    let mut reply = String::new();
-    stream.read_to_string(&mut reply).await.unwrap();
+    let reply = rest_of(stream).await;
     assert!(reply.starts_with("HTTP/1.1 401") && reply.contains("www-authenticate"), "{reply}");
     assert_eq!(cluster.provider().get(&user).await.1["active"], false);
 
@@ -145,12 +177,75 @@ async fn a_dismissed_providers_request_is_refused_at_its_position_and_audited() 
 }
 
 #[tokio::test]
+async fn an_activation_that_is_held_up_on_its_way_to_the_log_does_not_undo_a_deactivation() {
+    let cluster = Cluster::start(0).await;
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
+    let body = patch(active(true)).to_string();
+    let mut stream = cluster.provider().hold_patch(&user, body.len()).await;
+    cluster.provider_at(1).patch(&user, active(false)).await;
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let reply = rest_of(stream).await;
+    assert!(reply.starts_with("HTTP/1.1 503") && reply.contains("retry-after"), "{reply}");
+    assert_eq!(cluster.provider().get(&user).await.1["active"], false);
+}
+
+/// The connection stays open, as a proxy might keep it after the provider has given up.
+#[tokio::test]
+async fn an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactivation() {
+    const PROVIDERS_PATIENCE: Duration = Duration::from_secs(1);
+    let cluster = Cluster::start(1).await;
+    let (mut worker, body) = (cluster.worker(0), patch(active(true)).to_string());
+    // Each node in turn, so that one of them leads when it is frozen.
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        let (frozen, other) = (cluster.provider_at(index), cluster.provider_at(index + 1));
+        let (user, _) = frozen.create("Users", json!({"userName": index.to_string()})).await;
+        cluster.write([reader(index).grant()]).await;
+        assert_eq!(worker.check_patiently(&reader(index)).await, Allow);
+
+        node.freeze();
+        let mut stream = frozen.begin_patch(&user, body.len(), "").await;
+        stream.write_all(body.as_bytes()).await.unwrap();
+        tokio::time::sleep(PROVIDERS_PATIENCE).await;
+        other.patch_patiently(&user, active(false)).await;
+        node.thaw();
+
+        let reply = rest_of(stream).await;
+        assert!(reply.starts_with("HTTP/1.1 503"), "{reply}");
+        cluster.wait_for_node(index).await.unwrap();
+        cluster.write([]).await;
+        assert_eq!(worker.check_patiently(&reader(index)).await, Deny);
+    }
+}
+
+#[tokio::test]
+async fn every_acknowledged_word_of_a_provider_holds_while_each_node_in_turn_is_killed() {
+    let cluster = Cluster::start(1).await;
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
+    cluster.write([ana.clone().grant()]).await;
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        let body = patch(active(true)).to_string();
+        let mut doomed = cluster.provider_at(index).hold_patch(&user, body.len()).await;
+        doomed.write_all(body.as_bytes()).await.unwrap();
+        node.kill();
+        for turn in 0..9 {
+            let (is_active, answer) = [(false, Deny), (true, Allow)][turn % 2];
+            let provider = cluster.provider_at(index + 1 + turn % 2);
+            provider.patch_patiently(&user, active(is_active)).await;
+            assert_eq!(worker.check_patiently(&ana).await, answer);
+        }
+        node.start().unwrap();
+        cluster.wait_for_node(index).await.unwrap();
+        assert_eq!(cluster.provider_at(index).get(&user).await.1["active"], false);
+        assert_eq!(worker.check_patiently(&ana).await, Deny);
+    }
+}
+
+#[tokio::test]
 async fn of_simultaneous_creations_on_all_nodes_one_gets_the_name() {
     let cluster = Cluster::start(0).await;
     let create = async |(turn, name): (usize, &str)| {
-        let provider =
-            Provider { url: cluster.nodes()[turn % 3].url.clone(), ..cluster.provider() };
-        provider.send(Method::POST, "Users", json!({"userName": name})).await.0
+        cluster.provider_at(turn).send(Method::POST, "Users", json!({"userName": name})).await.0
     };
     let names = ["ana", "Ana", "ANA", "ana", "anA", "ana"].into_iter().enumerate();
     let mut statuses = futures_util::future::join_all(names.map(create)).await;

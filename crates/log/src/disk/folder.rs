@@ -19,7 +19,7 @@ use crate::Stopped;
 use crate::error::Halt;
 
 /// Raised whenever anything in a log's folder changes shape.
-const FORMAT: &str = "inforce log 1";
+const FORMAT: &str = "inforce log 2";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_FOLDER: &str = "copy";

@@ -18,7 +18,7 @@ use super::record::Record;
 use crate::types::{Entry, LogId, Membership, Types, node_address};
 use crate::{Founding, WriteSnapshot};
 
-const MARK: &[u8] = b"inforce snapshot 1\n";
+const MARK: &[u8] = b"inforce snapshot 2\n";
 const CHECKSUM_BYTES: u64 = size_of::<u128>() as u64;
 const DRAFT_PREFIX: &str = "draft-";
 const BUFFER_BYTES: usize = 256 << 10;

@@ -166,8 +166,8 @@ fn a_damaged_log_is_kept_for_the_operator() {
 #[test]
 fn a_log_of_another_version_is_refused_and_left_alone() {
     let (folder, _) = written();
-    fs::write(folder.path().join("log-1/format"), sealed("inforce log 2")).unwrap();
+    fs::write(folder.path().join("log-1/format"), sealed("inforce log 99")).unwrap();
     let refusal = Folder::open(folder.path().into(), Halt::default()).err().unwrap();
-    assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 2")));
+    assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 99")));
     assert!(folder.path().join("log-1/snapshot").exists());
 }

@@ -24,6 +24,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::admission::Caller;
+use crate::vigil::Beat;
 
 const BASE: &str = "/scim/v2";
 
@@ -49,6 +50,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
 /// A request by someone who seems to have the right `provision`. That is judged again at the
 /// position of a change, and after the barrier of a read.
 struct Scim {
+    arrival: Beat,
     caller: Caller,
     target: Target,
     view: View,
@@ -70,12 +72,14 @@ impl FromRequestParts<Arc<Api>> for Scim {
     type Rejection = Failure;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
+        let arrival = api.node.arrival();
         let caller = Caller::from_request_parts(request, api).await?;
         api.admit(&caller, Need::Provision).await?;
         let Path(target) = Path::from_request_parts(request, api).await?;
         let Query(projection) = Query::from_request_parts(request, api).await?;
         let Ok(BaseUrl(here)) = BaseUrl::from_request_parts(request, api).await;
-        Ok(Self { caller, target, view: View { base: format!("{here}{BASE}"), projection } })
+        let view = View { base: format!("{here}{BASE}"), projection };
+        Ok(Self { arrival, caller, target, view })
     }
 }
 

@@ -2,12 +2,17 @@
 
 use inforce_api::{Change, Grant, Verdict, WriteRequest};
 use inforce_ledger::{Ledger, Request};
-use inforce_scim::{Directory, Error, Id, Kind, Operation, Projection, Query, Revision, View};
+use inforce_protocol::Position;
+use inforce_scim::{
+    Directory, Error, Id, Kind, Operation, Projection, Query, Revision, Turn, View,
+};
 use serde_json::{Value, json};
 
 pub(crate) struct Hospital {
     pub(crate) ledger: Ledger,
     directory: Directory,
+    /// If set, requests were held up since this position.
+    pub(crate) held_since: Option<Position>,
 }
 
 fn view(projection: Projection) -> View {
@@ -20,7 +25,7 @@ pub(crate) fn reader(subject: &str) -> Grant {
 
 impl Hospital {
     pub(crate) fn new() -> Self {
-        Self { ledger: Ledger::new().unwrap(), directory: Directory::default() }
+        Self { ledger: Ledger::new().unwrap(), directory: Directory::default(), held_since: None }
     }
 
     /// An administrator's change.
@@ -60,7 +65,10 @@ impl Hospital {
 
     pub(crate) fn apply(&mut self, operation: &Operation) -> Result<(), Error> {
         let logged = Operation::decode(&operation.encode()).unwrap();
-        let provisioned = self.directory.apply(&logged, &self.ledger, 0)?;
+        let now = self.ledger.position();
+        let turn =
+            Turn { arrived: self.held_since.unwrap_or(now), position: now.next(), unix_ms: 0 };
+        let provisioned = self.directory.apply(&logged, &self.ledger, turn)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);
         Ok(())

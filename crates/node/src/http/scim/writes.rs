@@ -72,7 +72,8 @@ pub(super) async fn patch_resource(State(api): Shared, scim: Scim, body: Body) -
 #[utoipa::path(delete, path = "/{endpoint}/{id}", params(Target), responses(Documents))]
 pub(super) async fn delete_resource(State(api): Shared, scim: Scim) -> Reply {
     let delete = Operation::Delete(scim.target.id()?);
-    commit(&api, &scim, Proposal::provision(&api.node, &scim.caller.0, &delete)).await
+    let proposal = Proposal::provision(&api.node, &scim.caller.0, &delete, scim.arrival.applied);
+    commit(&api, &scim, proposal).await
 }
 
 async fn submit(
@@ -81,8 +82,10 @@ async fn submit(
     body: Body,
     read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
 ) -> Reply {
+    let arrived = api.node.position_at(scim.arrival).await;
     let (node, actor) = (api.node.clone(), scim.caller.0.clone());
-    let encode = move |body| Ok(read(body).map(|it| Proposal::provision(&node, &actor, &it)));
+    let encode =
+        move |body| Ok(read(body).map(|it| Proposal::provision(&node, &actor, &it, arrived)));
     let (proposal, _memory) = api.documents.json_into(body, encode).await?;
     commit(api, scim, proposal?).await
 }
