@@ -15,6 +15,9 @@ pub struct Status {
     /// The nodes that it must hear from before its disk counts as repaired (D4).
     #[schema(value_type = Vec<String>)]
     pub waiting_for: Vec<NodeName>,
+    /// Whether it hears from a majority of the roster. If not, all else here may be long out of
+    /// date, and a cache that it calls current may be refusing.
+    pub reaches_majority: bool,
     /// The leader, if it knows one.
     #[schema(value_type = Option<String>)]
     pub leader: Option<NodeName>,

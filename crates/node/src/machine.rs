@@ -11,7 +11,8 @@ use inforce_log::{Body, Committed, Founding, WriteSnapshot};
 use inforce_protocol::{Author, Head, History, Membership, Origin, Position, Roster, Rosters};
 use inforce_rights::Register;
 use inforce_scim::Directory;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::expiry::NextExpiry;
 use crate::feed::Cutter;
@@ -36,7 +37,7 @@ pub(crate) struct Consequences {
 }
 
 /// The register at the last position applied, where requests need not wait for the state to read it.
-pub(crate) type SharedRegister = Arc<RwLock<(Position, Arc<Register>)>>;
+pub(crate) type SharedRegister = watch::Sender<(Position, Arc<Register>)>;
 
 /// Held for as long as a batch takes to apply, so never lock it on an async thread.
 pub(crate) type SharedState = Arc<Mutex<State>>;
@@ -62,7 +63,7 @@ impl inforce_log::Machine for Machine {
             .collect::<io::Result<_>>()?;
         let position = state.ledger.position();
         // First, so that a change of rights counts here by the time that it is in force here.
-        *self.register.write() = (position, state.register.clone());
+        self.register.send_replace((position, state.register.clone()));
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
         self.cutter.add(state.head.clone(), consequences.delta);
@@ -101,7 +102,7 @@ impl inforce_log::Machine for Machine {
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
-        *self.register.write() = (state.ledger.position(), state.register.clone());
+        self.register.send_replace((state.ledger.position(), state.register.clone()));
         self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);

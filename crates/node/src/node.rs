@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::WriteError;
 use crate::audit::Audit;
@@ -38,6 +38,9 @@ const BACKLOG: u32 = 4096;
 const AUDIT_FOLDER: &str = "audit";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A node that takes longer to apply a committed entry had better send its client to another.
+const APPLY_WAIT: Duration = Duration::from_secs(8);
 
 /// What a node needs to be told.
 #[derive(Debug)]
@@ -178,7 +181,15 @@ impl Node {
 
     /// The administrators as this node has applied them so far, and the position that is.
     pub(crate) fn register(&self) -> (Position, Arc<Register>) {
-        self.register.read().clone()
+        self.register.borrow().clone()
+    }
+
+    /// Returns once [`register`](Self::register) holds every change acknowledged before the call.
+    /// Rights are judged by nodes alone, so unlike a [`read`](Self::read) it waits for no cache.
+    pub(crate) async fn refresh_register(&self) -> Result<(), WriteError> {
+        let (barrier, mut register) = (self.log.barrier().await?, self.register.subscribe());
+        let caught_up = timeout(APPLY_WAIT, register.wait_for(|(applied, _)| *applied >= barrier));
+        caught_up.await.map(drop).map_err(|_| WriteError::NotInForce(barrier))
     }
 
     /// Follows the highest position that is in force.

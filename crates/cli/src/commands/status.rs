@@ -10,6 +10,8 @@ use crate::output::{Output, count, table, word};
 const SCREENFUL: usize = 20;
 
 /// Show the nodes, the leader, the caches, and who is delaying writes
+///
+/// It is the view of the first node that answers, so that it works without a majority.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce status --cluster demo
@@ -41,20 +43,13 @@ fn summary(status: &Status) -> String {
         summary +=
             &format!("\n{node} is repairing its disk, and waits for {}.", awaited.join(", "));
     }
-    if lacks_majority(status) {
+    if status.state == NodeState::Serving && !status.reaches_majority {
         summary += &format!(
             "\n{node} cannot reach a majority of the nodes. \
              A cache that cannot either is refusing, whatever its state below."
         );
     }
     summary
-}
-
-/// A node judges a cache by its own leases alone, which misleads once the other nodes are gone.
-fn lacks_majority(status: &Status) -> bool {
-    let voters = || status.nodes.iter().filter(|node| node.voter);
-    let reached = voters().filter(|node| node.state != NodeState::Unreachable).count();
-    status.state == NodeState::Serving && reached <= voters().count() / 2
 }
 
 fn nodes(status: &Status) -> String {

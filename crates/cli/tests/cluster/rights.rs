@@ -200,9 +200,14 @@ async fn a_node_that_is_cut_off_shows_nothing_to_a_token_that_was_revoked_meanwh
     cluster.network().set_around("node-1", inforce_fleet::Flow::Cut);
     cluster.inforce("admin dismiss mallory").run().await.succeeded();
 
-    let export =
-        http(Method::GET, format!("{}/v1/export", cluster.nodes()[0].url)).bearer_auth(&token);
-    assert_eq!(export.send().await.unwrap().status(), 503);
+    for path in ["/v1/export", "/v1/whoami"] {
+        let request = http(Method::GET, format!("{}{path}", cluster.nodes()[0].url));
+        assert_eq!(request.bearer_auth(&token).send().await.unwrap().status(), 503, "{path}");
+    }
+    let reaches_majority =
+        async |node| cluster.client.only(node).status().await.unwrap().reaches_majority;
+    eventually("its status says that it is cut off", async || !reaches_majority(0).await).await;
+    assert!(reaches_majority(1).await);
 }
 
 #[tokio::test]

@@ -67,10 +67,7 @@ impl FromRequestParts<Arc<Api>> for Operator {
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(request, api).await?;
-        // Root cannot have been dismissed, and may be needed when there is no majority.
-        if caller.0.credential != Credential::Root {
-            api.admit_afresh(&caller, Need::Operate).await?;
-        }
+        api.admit_afresh(&caller, Need::Operate).await?;
         Ok(Self(caller.0))
     }
 }
@@ -86,8 +83,15 @@ impl Api {
     }
 
     /// The same, by a register that holds every change acknowledged before the call.
-    async fn admit_afresh(&self, caller: &Caller, need: Need) -> Result<Rights, Problem> {
-        self.node.pin().await.map_err(unavailable)?;
+    pub(super) async fn admit_afresh(
+        &self,
+        caller: &Caller,
+        need: Need,
+    ) -> Result<Rights, Problem> {
+        // Root cannot have been dismissed, and may be needed when there is no majority.
+        if caller.0.credential != Credential::Root {
+            self.node.refresh_register().await.map_err(unavailable)?;
+        }
         Ok(self.judge(caller, need)?)
     }
 

@@ -11,6 +11,9 @@ use super::admission::Caller;
 use super::problems::unavailable;
 
 /// See the nodes, the caches, and who is delaying writes
+///
+/// This is one node's own view, so that it works without a majority. It may be out of date, and
+/// so may the node's judgement of your token. `reaches_majority` is false if it is cut off.
 #[utoipa::path(
     get,
     path = "/v1/status",
@@ -22,6 +25,8 @@ pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<St
 }
 
 /// See how long changes have waited for the caches in the last two minutes
+///
+/// Like the status, this is one node's own view.
 #[utoipa::path(
     get,
     path = "/v1/waits",

@@ -20,6 +20,8 @@ use super::{Api, Shared};
 use crate::Proposal;
 
 /// See whom your token stands for, and what you may do
+///
+/// It reflects every change of rights that was acknowledged before the call.
 #[utoipa::path(
     get,
     path = "/v1/whoami",
@@ -29,7 +31,7 @@ pub(super) async fn whoami(
     State(api): Shared,
     caller: Caller,
 ) -> Result<Json<Administrator>, Problem> {
-    let rights = api.admit(&caller, Need::Nothing).await?;
+    let rights = api.admit_afresh(&caller, Need::Nothing).await?;
     Ok(Json(api.node.register().1.describe(&caller.0.name, &rights)))
 }
 
@@ -42,7 +44,7 @@ pub(super) async fn whoami(
     responses((status = OK, description = "Everyone but root.", body = Administrators), Failures)
 )]
 pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Administrators>, Problem> {
-    api.node.pin().await.map_err(unavailable)?;
+    api.node.refresh_register().await.map_err(unavailable)?;
     Ok(Json(Administrators { administrators: api.node.register().1.administrators() }))
 }
 

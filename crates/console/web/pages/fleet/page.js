@@ -4,7 +4,7 @@
 import { get } from "../../api.js";
 import { fill, h } from "../../ui/dom.js";
 import { count, duration, number } from "../../ui/format.js";
-import { badge, card, figures, heading } from "../../ui/layout.js";
+import { badge, card, figures, heading, notice } from "../../ui/layout.js";
 import { failure, loading } from "../../ui/loading.js";
 import { nodeList } from "./nodes.js";
 import { serversOf } from "./servers.js";
@@ -42,10 +42,11 @@ async function poll(view, left) {
 }
 
 function fleetView(liveness) {
-  const [trouble, summary, nodes] = [h("div"), h("div.card"), h("div")];
+  const [trouble, doubt, summary, nodes] = [h("div"), h("div"), h("div.card"), h("div")];
   const [wall, chart] = [serverWall(), waitChart()];
   const element = [
     trouble,
+    doubt,
     summary,
     h(
       "div.columns.wide-first",
@@ -64,6 +65,7 @@ function fleetView(liveness) {
   const show = ([status, { longest_ms: waits }]) => {
     const servers = serversOf(status.caches);
     setLive(true);
+    fill(doubt, !status.reaches_majority && cutOff(status));
     fill(summary, summarize(status, servers, waits));
     fill(nodes, nodeList(status));
     wall.show(servers, status.committed);
@@ -71,6 +73,9 @@ function fleetView(liveness) {
   };
   return { element, show, showStale: (error) => setLive(false, error) };
 }
+
+const cutOff = ({ node }) =>
+  notice("warn", `${node} cannot reach a majority`, "This is its own view, and may be far behind.");
 
 function summarize({ node, leader, term, committed, in_force: inForce }, servers, waits) {
   const current = servers.filter(({ state }) => state === "current").length;
