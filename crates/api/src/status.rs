@@ -31,7 +31,7 @@ pub struct Status {
     pub in_force: Position,
     /// Every node, the answering one included.
     pub nodes: Vec<NodeStatus>,
-    /// Every cache that it has heard from lately.
+    /// Every cache that it has heard from lately. One that is still loading has not spoken yet.
     pub caches: Vec<CacheStatus>,
     /// The caches that a write is waiting for right now.
     pub delaying: Vec<Delay>,
@@ -87,13 +87,11 @@ pub struct CacheStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CacheState {
-    /// It has not held a lease yet. It refuses checks and delays nobody.
-    Loading,
     /// It holds a lease and keeps up.
     Current,
     /// It holds a lease but has fallen behind, so writes wait for it.
     Lagging,
-    /// Its lease has run out. It refuses checks and delays nobody.
+    /// It holds no lease. It refuses checks and delays nobody.
     Refusing,
 }
 

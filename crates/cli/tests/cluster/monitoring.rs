@@ -10,7 +10,7 @@ use inforce_fleet::{Port, Process};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually, http, reader};
+use crate::harness::{Cluster, LEASE, eventually, http, reader};
 
 const SHIPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/monitoring");
 
@@ -91,6 +91,38 @@ fn dashboard_queries() -> Vec<String> {
     targets
         .map(|it| it["expr"].as_str().unwrap().replace("$__rate_interval", RATE_WINDOW))
         .collect()
+}
+
+/// The states in a node's gauge of caches, each with whether any cache is in it.
+async fn cache_states(cluster: &Cluster) -> Vec<(String, bool)> {
+    let scrape = cluster.http(0, Method::GET, "/metrics").send().await.unwrap();
+    let scrape = scrape.text().await.unwrap();
+    let series = scrape.lines().filter_map(|line| line.strip_prefix("inforce_caches{"));
+    series.filter_map(|it| it.split_once("} ")).map(|(state, n)| (state.into(), n != "0")).collect()
+}
+
+#[tokio::test]
+async fn a_server_that_freezes_passes_through_every_state_that_the_gauge_of_caches_has() {
+    let cluster = Cluster::start(1).await;
+    let mut unseen: BTreeSet<_> = cache_states(&cluster).await.into_iter().map(|it| it.0).collect();
+    assert!(!unseen.is_empty());
+    let watch = eventually("every state has been seen", async || {
+        for (state, _) in cache_states(&cluster).await.iter().filter(|(_, is_seen)| *is_seen) {
+            unseen.remove(state);
+        }
+        unseen.is_empty()
+    });
+    let freeze_now_and_then = async {
+        loop {
+            cluster.wait_for_servers(&cluster.servers()).await.unwrap();
+            tokio::time::sleep(LEASE).await;
+            cluster.server(0).freeze();
+            cluster.write([reader("ana").grant()]).await;
+            tokio::time::sleep(LEASE).await;
+            cluster.server(0).thaw();
+        }
+    };
+    tokio::select! { () = watch => {} () = freeze_now_and_then => {} }
 }
 
 #[tokio::test]

@@ -100,7 +100,6 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     scrape.gauge("voters_serving", "Nodes on the roster that it knows to serve", serving as u64);
 
     let states = [
-        ("loading", CacheState::Loading),
         ("current", CacheState::Current),
         ("lagging", CacheState::Lagging),
         ("refusing", CacheState::Refusing),

@@ -5,12 +5,11 @@
 export const STATES = {
   lagging: "Lagging",
   refusing: "Refusing",
-  loading: "Loading",
   current: "Current",
 };
 
 /** The first of these that any of a server's caches is in counts as the server's. */
-const PRECEDENCE = ["lagging", "current", "loading", "refusing"];
+const PRECEDENCE = ["lagging", "current", "refusing"];
 
 const BY_NUMBER = new Intl.Collator("en", { numeric: true });
 

@@ -18,7 +18,6 @@ export function serverWall() {
   const show = (servers, committed) => {
     const tally = Object.entries(STATES)
       .map(([state, label]) => [state, label, servers.filter((it) => it.state === state).length])
-      .filter(([state, , total]) => total > 0 || state !== "loading")
       .reverse();
     const key = ([state, label, total]) =>
       h("li", mark(state), `${label} `, h("strong", number(total)));
