@@ -19,8 +19,12 @@ a busy machine (load 55 to 130 on 32 cores). The options that are not measured w
 Not claiming success is easy. But a node's `not_applied` is about one attempt, not about the write. If the first attempt applied,
 its reply was lost, and the administrator was then dismissed, the retry is told 403 `not_applied` while the firm is locked out.
 So only a first attempt can fail, and only for a reason that is final. A 503 is never shown as a failure, even at first,
-because a browser may silently send a POST again when a connection that it has reused is reset. One gap is left: such a
-hidden resend, with the right lost in the instant between the two.
+because a browser may silently send a POST again when a connection that it has reused is reset.
+
+That left one gap: such a hidden resend, with the right lost between the two. So a 401 or 403 that comes before the node has read
+the request's id is no failure either, and the log answers a repeat whatever has become of its sender's rights. Alone, that would
+tell someone who was dismissed an hour ago that their change may have applied. So the page first asks `whoami`, and if the right
+is gone it sends nothing.
 
 Retries stop after 30 minutes by the wall clock. A laptop that woke the next day would otherwise retry an id that the nodes
 have forgotten, and suspend people who have been resumed since.

@@ -158,6 +158,30 @@ test("a refusal is a failure only if no earlier attempt can have applied", async
   await expect(headline(page)).toContainText("Not applied");
 });
 
+for (const [loss, change] of Object.entries({
+  dismissed: { dismiss: { name: "dismissed" } },
+  demoted: { appoint: { name: "demoted", rights: { read: true } } },
+})) {
+  test(`one who is ${loss} as the browser resends is not told that nothing changed`, async ({
+    page,
+    cluster,
+  }) => {
+    await page.goto(await cluster.appoint(loss, { read: true, change: true }));
+    await expect(page.getByText(loss)).toBeVisible();
+    const firm = await prepare(page, cluster, `resent-${loss}`);
+    const sendTwice = async (route) => {
+      await route.fetch();
+      await cluster.administer(change);
+      await route.continue();
+    };
+    await page.route(FOLLOW, sendTwice, { times: 1 });
+    await firm.confirm();
+    await expect(headline(page)).toContainText(/It may have applied|Done/);
+    expect(await firm.suspensions()).toBe(1);
+    await press(page, "Close");
+  });
+}
+
 test("it stops retrying before the nodes can have forgotten the id", async ({ page, cluster }) => {
   const firm = await prepare(page, cluster, "asleep");
   await page.context().setOffline(true);

@@ -34,4 +34,4 @@ export function signOut() {
 
 // These only spare people a button that cannot work. The nodes judge every request.
 export const maySuspend = () => me.rights.change;
-export const mayGrant = () => me.rights.change || me.rights.change_under.length > 0;
+export const mayGrant = (rights = me.rights) => rights.change || rights.change_under.length > 0;

@@ -1,16 +1,24 @@
 // Carries one write through to an outcome that is true.
 //
-// It has succeeded only once a node says `in_force`. It has failed only if a node turns down its
-// first attempt for good: after that, an earlier attempt may have applied, whatever a later one is
-// told. Everything else is unknown, and is sent again under the same id.
+// It has succeeded only once a node says `in_force`. It has failed only if it was never sent, or a
+// node turns down its first attempt for good: after that, an earlier attempt may have applied,
+// whatever a later one is told. Everything else is unknown, and is sent again under the same id.
 
-import { Problem, stream, Unreachable } from "./api.js";
-import { me } from "./session.js";
+import { get, Problem, stream, Unreachable } from "./api.js";
+import { mayGrant, me } from "./session.js";
 
 const RETRY_PAUSE_MS = 1_000;
 
 /** Nodes know an id for an hour. A retry after that would apply the changes a second time. */
 const RETRY_FOR_MS = 30 * 60_000;
+
+const PREFLIGHT_PATIENCE_MS = 1_000;
+
+/**
+ * A node gives these before it has read the request's id. A browser may send even a first attempt
+ * twice, unseen, so the right may have been lost after one that applied.
+ */
+const TURNED_AWAY = ["unauthenticated", "forbidden"];
 
 export function newWrite(title, reason, changes) {
   const request = { id: crypto.randomUUID(), reason: reason || undefined, changes };
@@ -27,7 +35,7 @@ export function interruptedWrite() {
  * or `unknown`. `signal` stops the waiting, though not the write.
  */
 export async function* carryOut(write, signal) {
-  let outcome;
+  let outcome = write.attempts === 0 && (await preflight());
   while (!outcome) {
     if (signal.aborted || Math.abs(Date.now() - write.startedAt) > RETRY_FOR_MS) {
       outcome = { stage: "unknown" };
@@ -41,11 +49,25 @@ export async function* carryOut(write, signal) {
   yield outcome;
 }
 
+/** Fails the write if its right is lost already, while it is still certain that nothing was sent. */
+async function preflight() {
+  try {
+    const { rights } = await get("whoami", {}, AbortSignal.timeout(PREFLIGHT_PATIENCE_MS));
+    if (mayGrant(rights)) return;
+    const detail = "you may no longer make changes";
+    throw new Problem({ type: "forbidden", title: "Not permitted", detail });
+  } catch (error) {
+    if (TURNED_AWAY.includes(error.type)) return { stage: "failed", error };
+  }
+}
+
 /** Returns the outcome, or nothing if it takes another attempt. */
 async function* attempt(write, signal) {
   const isFirst = write.attempts === 1;
+  let wasRead = false;
   try {
     for await (const line of stream("changes/follow", write.request, signal)) {
+      wasRead = true;
       if (line.stage === "failed") throw new Problem(line);
       // A node has timed only the last attempt.
       const waitedMs = isFirst ? line.waited_ms : Date.now() - write.startedAt;
@@ -55,7 +77,8 @@ async function* attempt(write, signal) {
     throw new Unreachable();
   } catch (error) {
     if (error.outcome === "not_applied" && !error.retryable) {
-      return { stage: isFirst ? "failed" : "unknown", error };
+      const isCertain = isFirst && (wasRead || !TURNED_AWAY.includes(error.type));
+      return { stage: isCertain ? "failed" : "unknown", error };
     }
     yield { stage: "retrying", error };
     await new Promise((resolve) => setTimeout(resolve, RETRY_PAUSE_MS));

@@ -84,11 +84,9 @@ impl State {
         if let Err(refusal) = self.register.admit_write(credential, request, &self.ledger, unix_ms)
         {
             self.ledger.pass(position);
-            // The first attempt may itself have taken a resource out of its actor's scope.
-            return Ok(match (refusal, self.ledger.applied_at(request)) {
-                (Refusal::OutOfScope(_), Some(first)) => Ok(Outcome::Repeated { first }),
-                (refusal, _) => Err(refusal),
-            });
+            // The right may have been lost since an attempt that applied, even by that attempt.
+            let first = self.ledger.applied_at(request);
+            return Ok(first.map(|first| Outcome::Repeated { first }).ok_or(refusal));
         }
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;

@@ -163,29 +163,48 @@ async fn a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of
     assert_eq!(maria.write(&under_its_id).await.unwrap_err().kind(), Some(ProblemKind::Forbidden));
 }
 
+impl Cluster {
+    /// The reply to a write of Mallory's whose body is held back while she is dismissed.
+    async fn write_across_a_dismissal(&self, token: &str, request: &WriteRequest) -> String {
+        // The node asks for the body only once it has admitted the sender.
+        let body = serde_json::to_string(request).unwrap();
+        let head = format!(
+            "POST /v1/changes HTTP/1.1\r\nauthorization: Bearer {token}\r\nconnection: close\r\n\
+             expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        let mut stream = TcpStream::connect(&self.nodes()[0].url["http://".len()..]).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut admitted = *b"HTTP/1.1 100 Continue\r\n\r\n";
+        stream.read_exact(&mut admitted).await.unwrap();
+        assert!(admitted.starts_with(b"HTTP/1.1 100"));
+
+        self.inforce("admin dismiss mallory").run().await.succeeded();
+        stream.write_all(body.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        reply
+    }
+}
+
+#[tokio::test]
+async fn the_log_does_not_call_a_write_not_applied_because_its_sender_was_dismissed_since() {
+    let cluster = Cluster::start(0).await;
+    let token = cluster.appoint("mallory", "--change").await;
+    let request = WriteRequest::new(vec![reader("ana").grant()]);
+    let first = cluster.client_with(&token).only(0).write(&request).await.unwrap().position;
+    let reply = cluster.write_across_a_dismissal(&token, &request).await;
+    assert!(reply.contains(&format!(r#""position":{first},"#)), "{reply}");
+}
+
 #[tokio::test]
 async fn a_write_in_flight_does_not_land_after_its_senders_dismissal() {
     let cluster = Cluster::start(0).await;
     let token = cluster.appoint("mallory", "--change").await;
     assert_eq!(cluster.status_for(&token, Method::GET, "/v1/whoami").await, 200);
 
-    // The node asks for the body only once it has admitted the sender.
-    let body = serde_json::to_string(&WriteRequest::new(vec![reader("mallory").grant()])).unwrap();
-    let head = format!(
-        "POST /v1/changes HTTP/1.1\r\nauthorization: Bearer {token}\r\nconnection: close\r\n\
-         expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
-        body.len()
-    );
-    let mut stream = TcpStream::connect(&cluster.nodes()[0].url["http://".len()..]).await.unwrap();
-    stream.write_all(head.as_bytes()).await.unwrap();
-    let mut admitted = *b"HTTP/1.1 100 Continue\r\n\r\n";
-    stream.read_exact(&mut admitted).await.unwrap();
-    assert!(admitted.starts_with(b"HTTP/1.1 100"));
-
-    cluster.inforce("admin dismiss mallory").run().await.succeeded();
-    stream.write_all(body.as_bytes()).await.unwrap();
-    let mut reply = String::new();
-    stream.read_to_string(&mut reply).await.unwrap();
+    let request = WriteRequest::new(vec![reader("mallory").grant()]);
+    let reply = cluster.write_across_a_dismissal(&token, &request).await;
     assert!(reply.starts_with("HTTP/1.1 401") && reply.contains("not_applied"), "{reply}");
     assert!(cluster.export().await.is_empty());
     let attempt = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries.remove(0);
