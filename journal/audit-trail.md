@@ -73,6 +73,13 @@ We also took a damaged volume for the same case as a missing one. It is, but onl
 `inforce verify` damaged two nodes' disks half a minute apart and then wiped the third, each after the cluster
 had recovered, and a volume was lost for good. Nodes now read their volumes at a start, and daily.
 
+## In backups
+
+At first a backup held only the list of volumes, and the documents said to copy the files with `rsync`. Whoever did not lost
+the history at a restore, and learnt it then. Putting them into the file would make each hourly backup grow by 770 GB a year.
+So they go into a folder beside it that all backups share, and a backup appears only once that is complete. `restore` founds
+the cluster first and sends the volumes afterwards, so that no check waits for years of trail.
+
 ## Left open
 
 - A pass over years of trail takes days, and `inforce_audit_volumes_missing` counts only the damage found so far.

@@ -105,7 +105,7 @@ seq -f "%01000g,read,ward/4" 9000 | sed '1i subject,action,resource' >enough-to-
 admin import enough-to-seal-a-volume.csv
 admin audit verify
 run_unit backup
-ls /var/backups/inforce/{*.backup,audit/*.volume} >backups.log
+ls /var/backups/inforce/{*.backup,audit-volumes/*.volume} >backups.log
 
 step "Prometheus, over https"
 cp "$deploy"/monitoring/*.yml . && cp /etc/inforce/https/ca.pem https-ca.pem

@@ -201,6 +201,22 @@ pub struct Verification {
     pub next: Option<Position>,
 }
 
+/// `GET /v1/audit/volumes`: the files that hold the trail, but for its newest part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Volumes {
+    /// Their names, oldest first. A file of a given name never changes.
+    pub names: Vec<String>,
+}
+
+/// `GET /v1/audit/volume`: one of those files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VolumeQuery {
+    /// As `/v1/audit/volumes` lists it.
+    pub name: String,
+}
+
 /// `POST /v1/audit/trim`: retention. Every node deletes the volumes that end before a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

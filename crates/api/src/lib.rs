@@ -25,7 +25,7 @@ mod write;
 
 pub use audit::{
     Administration, AuditEntry, AuditOutcome, AuditPage, AuditQuery, Effect, FactKind, PastQuery,
-    TrimRequest, Verification, VerifyQuery, WatchQuery,
+    TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WatchQuery,
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};

@@ -28,6 +28,9 @@ pub enum ReadError {
     /// This node lacks a volume, for now.
     #[error("cannot read the audit volume {0}: {1}")]
     Volume(String, io::Error),
+    /// It was never sealed, or has been trimmed.
+    #[error("the audit trail has no such volume")]
+    NoSuchVolume,
     /// The question reaches back past the retention.
     #[error("the audit trail has been trimmed up to position {0}")]
     Trimmed(Position),
@@ -43,6 +46,7 @@ impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
         let kind = match error {
             ReadError::Volume(..) => ProblemKind::Unavailable,
+            ReadError::NoSuchVolume => ProblemKind::NotFound,
             ReadError::Trimmed(_) => ProblemKind::Gone,
             ReadError::TooComplex(_) => ProblemKind::TooComplex,
             ReadError::Ledger(_) => ProblemKind::Internal,
@@ -75,6 +79,13 @@ impl Reader {
     /// The sealed volumes, oldest first.
     pub fn sealed(&self) -> Vec<Spine> {
         self.trail.sealed.iter().copied().collect()
+    }
+
+    /// The file of the sealed volume with this name, once it has been checked.
+    pub fn file(&self, name: &str) -> Result<Vec<u8>, ReadError> {
+        let spine = self.trail.sealed.iter().rfind(|spine| spine.file_name() == name);
+        let file = self.shelf.copy(spine.ok_or(ReadError::NoSuchVolume)?);
+        file.map_err(|error| ReadError::Volume(name.to_owned(), error))
     }
 
     /// Reads the volumes from `after` to `through`, and recomputes the chain.

@@ -35,6 +35,11 @@ impl Shelf {
         Ok(shelf)
     }
 
+    /// A folder that is only to [`lend`](Self::lend) from. It need not exist, or be writable.
+    pub fn at(dir: &Path) -> Self {
+        Self(dir.to_owned())
+    }
+
     /// A volume's file, unchecked, to send to a node that lacks it.
     pub fn lend(&self, spine: &Spine) -> io::Result<Vec<u8>> {
         fs::read(self.path(spine))
@@ -69,8 +74,17 @@ impl Shelf {
 
     /// The same, and checks the filter too, which could otherwise hide a record from a search.
     pub(crate) fn get_verified(&self, spine: &Spine) -> io::Result<Volume> {
+        self.verify(spine, &self.lend(spine)?)
+    }
+
+    /// A volume's file, checked in that way, for a backup.
+    pub(crate) fn copy(&self, spine: &Spine) -> io::Result<Vec<u8>> {
         let file = self.lend(spine)?;
-        let volume = parse(spine, &file).and_then(|(found, volume)| {
+        self.verify(spine, &file).map(|_| file)
+    }
+
+    fn verify(&self, spine: &Spine, file: &[u8]) -> io::Result<Volume> {
+        let volume = parse(spine, file).and_then(|(found, volume)| {
             if found == preamble(&volume) { Ok(volume) } else { Err(altered()) }
         });
         volume.inspect_err(|_| self.set_aside(spine))

@@ -31,18 +31,29 @@ pub enum Purpose {
     Feed,
     /// Volumes of the audit trail, between nodes.
     Audit,
+    /// The same volumes, from a backup to a restored node.
+    Restock,
 }
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 6] =
-        [Self::Raft, Self::Operate, Self::Vouch, Self::Lease, Self::Feed, Self::Audit];
+    pub const ALL: [Self; 7] = [
+        Self::Raft,
+        Self::Operate,
+        Self::Vouch,
+        Self::Lease,
+        Self::Feed,
+        Self::Audit,
+        Self::Restock,
+    ];
 
     /// Whether `dialer` may open a link for this purpose.
     pub fn admits(self, dialer: &Identity) -> bool {
         match self {
             Self::Raft | Self::Vouch | Self::Audit => matches!(dialer, Identity::Node(_)),
-            Self::Operate => matches!(dialer, Identity::Node(_) | Identity::Operator(_)),
+            Self::Operate | Self::Restock => {
+                matches!(dialer, Identity::Node(_) | Identity::Operator(_))
+            }
             Self::Lease | Self::Feed => matches!(dialer, Identity::Cache(_)),
         }
     }
@@ -52,7 +63,9 @@ impl Purpose {
         match (self, sender) {
             (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
-            (Self::Operate | Self::Vouch | Self::Lease | Self::Audit, _) => MAX_CONTROL_FRAME_BYTES,
+            (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::Restock, _) => {
+                MAX_CONTROL_FRAME_BYTES
+            }
         }
     }
 
@@ -71,6 +84,7 @@ impl fmt::Display for Purpose {
             Self::Lease => "lease",
             Self::Feed => "feed",
             Self::Audit => "audit",
+            Self::Restock => "restock",
         })
     }
 }

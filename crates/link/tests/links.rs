@@ -97,13 +97,13 @@ async fn a_cache_may_not_send_a_large_frame() {
 
 #[tokio::test]
 async fn each_role_gets_only_its_own_purposes() {
-    use Purpose::{Audit, Feed, Lease, Operate, Raft, Vouch};
+    use Purpose::{Audit, Feed, Lease, Operate, Raft, Restock, Vouch};
     let world = World::new();
     let node = world.member(NODE);
     let roles: [(&str, &[Purpose]); 3] = [
-        ("b.node.inforce", &[Raft, Operate, Vouch, Audit]),
+        ("b.node.inforce", &[Raft, Operate, Vouch, Audit, Restock]),
         (CACHE, &[Lease, Feed]),
-        ("ana.operator.inforce", &[Operate]),
+        ("ana.operator.inforce", &[Operate, Restock]),
     ];
     for (name, allowed) in roles {
         let dialer = world.member(name);

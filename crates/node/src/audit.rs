@@ -1,22 +1,22 @@
 //! The node's part in the audit trail: noting when positions come into force, and mending its shelf.
 
+mod lending;
+
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use inforce_api::{Timestamp, unix_ms};
 use inforce_audit::{Archive, Sighting, Spine};
-use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{NodeAddress, Position};
+use inforce_link::{Dialer, Purpose};
+use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+pub(crate) use self::lending::lend;
+pub use self::lending::restock;
 use crate::Node;
-
-const CHUNK_BYTES: usize = 1 << 20;
-const CHUNK_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The shelf is looked over this often, or less if that would take a hundredth of the time.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -95,55 +95,13 @@ impl Node {
         }
         let membership = self.with_state(|state| state.head.membership.clone()).await;
         for peer in membership.nodes.iter().filter(|peer| peer.name != self.name) {
-            if let Err(error) = self.borrow_from(dialer, peer, &mut missing).await {
+            let borrowing = async {
+                self.borrow(&mut dialer.dial(peer, Purpose::Audit).await?, &mut missing).await
+            };
+            if let Err(error) = borrowing.await {
                 tracing::debug!(peer = %peer.name, %error, "cannot fetch audit volumes");
             }
         }
-    }
-
-    /// Takes from `missing` each volume that `peer` has, newest first.
-    async fn borrow_from(
-        &self,
-        dialer: &Dialer,
-        peer: &NodeAddress,
-        missing: &mut Vec<Spine>,
-    ) -> Result<(), LinkError> {
-        let mut link = dialer.dial(peer, Purpose::Audit).await?;
-        for index in (0..missing.len()).rev() {
-            let (spine, shelf) = (missing[index], self.audit.archive.shelf().clone());
-            link.send(&spine).await?;
-            let file = receive_file(&mut link).await?;
-            if blocking(move || shelf.accept(&spine, &file)).await.is_ok() {
-                tracing::info!(peer = %peer.name, volume = spine.file_name(), "fetched an audit volume");
-                missing.swap_remove(index);
-                self.audit.missing.store(missing.len() as u64, Ordering::Relaxed);
-            }
-        }
-        Ok(())
-    }
-
-    /// Sends each volume that a peer asks for, or no bytes for one that this node lacks too.
-    pub(crate) async fn lend(self, mut link: Link) -> Result<(), LinkError> {
-        loop {
-            let (spine, shelf) = (link.receive().await?, self.audit.archive.shelf().clone());
-            let file = Bytes::from(blocking(move || shelf.lend(&spine)).await.unwrap_or_default());
-            for chunk in file.chunks(CHUNK_BYTES) {
-                link.send(&file.slice_ref(chunk)).await?;
-            }
-            link.send(&Bytes::new()).await?;
-        }
-    }
-}
-
-async fn receive_file(link: &mut Link) -> Result<Vec<u8>, LinkError> {
-    let mut file = Vec::new();
-    loop {
-        let chunk: Bytes =
-            timeout(CHUNK_PATIENCE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
-        if chunk.is_empty() {
-            return Ok(file);
-        }
-        file.extend_from_slice(&chunk);
     }
 }
 

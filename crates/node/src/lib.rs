@@ -23,5 +23,6 @@ mod status;
 mod vigil;
 mod write;
 
+pub use audit::restock;
 pub use node::{Config, Node, StartError};
 pub use write::{Proposal, WriteError, Written};

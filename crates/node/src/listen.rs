@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, feed, leases};
+use crate::{Node, audit, feed, leases};
 
 /// Accepting fails when the process is out of files. Links that end meanwhile free some.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -38,11 +38,12 @@ pub(crate) async fn listen(node: Node, listener: TcpListener, acceptor: Acceptor
 }
 
 async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), LinkError> {
-    let (identity, purpose, link) = acceptor.accept(socket).await?;
+    let (identity, purpose, mut link) = acceptor.accept(socket).await?;
     let lanes = node.lanes.clone();
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
-        (Purpose::Audit, _) => node.lend(link).await?,
+        (Purpose::Audit, _) => audit::lend(&mut link, node.audit.archive.shelf()).await?,
+        (Purpose::Restock, _) => node.be_restocked(link).await?,
         (Purpose::Vouch, _) => {
             hand_over(&lanes.leases, link, move |link| {
                 leases::tell_peer(node.leases.clone(), link)

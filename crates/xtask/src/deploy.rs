@@ -9,9 +9,9 @@ const RUFF: &str = "--no-cache --quiet --config sdks/ruff.toml deploy";
 
 pub(crate) fn run() -> Result<()> {
     need_toolchain(
-        "promtool --version && systemd-analyze --version && rsync --version && ip -V \
+        "promtool --version && systemd-analyze --version && ip -V \
          && openssl version && python3 -c 'import ensurepip'",
-        "--no-install-recommends prometheus systemd rsync iproute2 openssl python3-venv",
+        "--no-install-recommends prometheus systemd iproute2 openssl python3-venv",
     )?;
     need(&format!("{BIN}/pip --version"), "python3 -m venv --clear target/deploy/venv")?;
     sh(&format!(

@@ -6,10 +6,10 @@ use inforce_protocol::Position;
 use reqwest::Response;
 use tokio::time::timeout;
 
-use super::{Client, Error};
+use super::{Client, Error, Export};
 use crate::{
     AuditEntry, AuditPage, AuditQuery, Explanation, PastQuery, Problem, ProblemKind, TrimRequest,
-    Verification, VerifyQuery, WatchQuery, WriteReply,
+    Verification, VerifyQuery, VolumeQuery, Volumes, WatchQuery, WriteReply,
 };
 
 /// A live stream says something every second, unless it is reading old volumes.
@@ -40,6 +40,16 @@ impl Client {
                 return Ok(Verification { entries, faults, ..part });
             }
         }
+    }
+
+    /// The names of the trail's sealed volumes.
+    pub async fn audit_volumes(&self) -> Result<Volumes, Error> {
+        self.get("/v1/audit/volumes", &()).await
+    }
+
+    /// Starts to download one of them.
+    pub async fn audit_volume(&self, name: String) -> Result<Export, Error> {
+        self.download("/v1/audit/volume", &VolumeQuery { name }).await
     }
 
     /// Deletes the oldest part of the trail on every node.

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::{Client, Error, send};
 use crate::{POSITION_HEADER, Problem, ProblemKind, Status};
 
-/// A file that is arriving: the grants, or a backup, at one position.
+/// A file that is arriving: the grants, a backup or an audit volume, as of one position.
 pub struct Export {
     /// The position.
     pub position: Position,
@@ -31,13 +31,20 @@ impl Client {
 
     /// Starts to download every grant.
     pub async fn export(&self) -> Result<Export, Error> {
-        let (position, body) = self.stream("/v1/export", &()).await?;
-        Ok(Export { position, body })
+        self.download("/v1/export", &()).await
     }
 
     /// Starts to download a backup.
     pub async fn backup(&self) -> Result<Export, Error> {
-        let (position, body) = self.stream("/v1/backup", &()).await?;
+        self.download("/v1/backup", &()).await
+    }
+
+    pub(super) async fn download(
+        &self,
+        path: &str,
+        query: &(impl Serialize + Sync),
+    ) -> Result<Export, Error> {
+        let (position, body) = self.stream(path, query).await?;
         Ok(Export { position, body })
     }
 

@@ -1,23 +1,33 @@
 //! `inforce backup` and `inforce restore`.
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use inforce_api::client::Client;
+use inforce_audit::Shelf;
+use inforce_link::{Dialer, NodeAddress};
 use inforce_log::Backup;
-use inforce_protocol::MAX_LEASE;
+use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
 
 use super::export::save;
 use crate::connection::Connection;
 use crate::failure::BadInput;
 use crate::operator::Operator;
-use crate::output::Output;
+use crate::output::{Output, count};
+
+/// The folder, beside a backup, for the audit trail's sealed volumes. They never change and can
+/// come to terabytes, so all the backups in one place share them.
+const VOLUMES: &str = "audit-volumes";
 
 /// Write the state of a running cluster to a file
 ///
 /// It holds every change acknowledged before the command began, the administrators and their
-/// tokens' hashes, and the end of the audit trail. The trail's older volumes never change: copy
-/// them afterwards from the folder `audit` in any node's data. Guard both like the cluster itself.
+/// tokens' hashes, and the end of the audit trail. The rest of the trail goes into the folder
+/// `audit-volumes` beside it, which later backups add to. Keep the two together, and guard both
+/// like the cluster itself.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce backup monday.backup --cluster demo")]
 pub(crate) struct Args {
@@ -34,14 +44,13 @@ pub(crate) struct Args {
 ///
 /// Stop every node of the old cluster for good. Start the new nodes with empty folders, and run
 /// this in place of `inforce init`. Agents that are still running refuse checks, and then load the
-/// restored state by themselves if one of their --node addresses is a new node's. Put the
-/// audit trail's older volumes into the folder `audit` of any one node; the others fetch them.
+/// restored state by themselves if one of their --node addresses is a new node's.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   inforce restore monday.backup --old-nodes-are-stopped --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct RestoreArgs {
-    /// A file that `inforce backup` wrote.
+    /// A file that `inforce backup` wrote, with its folder `audit-volumes` beside it.
     file: PathBuf,
     /// Confirm that no node of the old cluster runs, or will again. Servers that could still reach
     /// them would go on answering from the old state.
@@ -52,11 +61,34 @@ pub(crate) struct RestoreArgs {
 }
 
 pub(crate) async fn run(Args { file, connection }: Args, output: Output) -> Result<()> {
-    let download = connection.client()?.backup().await?;
-    let position = download.position;
-    save(download, &file, |draft| open(draft).map(drop)).await?;
-    let text = format!("wrote {} as of position {position}", file.display());
-    output.show(&json!({"file": file, "position": position}), text)
+    let (client, folder) = (connection.client()?, file.with_file_name(VOLUMES));
+    let download = client.backup().await?;
+    let (position, mut volumes) = (download.position, 0);
+    save(download, &file, async |draft| {
+        open(draft)?;
+        volumes = save_volumes(&client, &folder).await.context("cannot save the audit trail")?;
+        Ok(())
+    })
+    .await?;
+    let mut text = format!("wrote {} as of position {position}", file.display());
+    if volumes > 0 {
+        text += &format!(", with {} in {}", count(volumes, "audit volume"), folder.display());
+    }
+    output.show(&json!({"file": file, "position": position, "audit_volumes": volumes}), text)
+}
+
+/// Downloads the sealed volumes that `folder` lacks, and says how many the trail has.
+async fn save_volumes(client: &Client, folder: &Path) -> Result<usize> {
+    let names = client.audit_volumes().await?.names;
+    for name in &names {
+        ensure!(!name.contains('/'), "{name:?} is not the name of a file");
+        let path = folder.join(name);
+        if !path.exists() {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            save(client.audit_volume(name.clone()).await?, &path, async |_| Ok(())).await?;
+        }
+    }
+    Ok(names.len())
 }
 
 pub(crate) async fn restore(args: RestoreArgs, output: Output) -> Result<()> {
@@ -73,11 +105,40 @@ pub(crate) async fn restore(args: RestoreArgs, output: Output) -> Result<()> {
     }
     // The old nodes' last leases must have run out before the new cluster acknowledges anything.
     tokio::time::sleep(MAX_LEASE).await;
-    args.operator
-        .command(async |dialer, nodes| inforce_log::restore(dialer, nodes, &backup).await)
-        .await?;
-    let text = format!("The cluster is restored.\n{warning} Make those revocations again now.");
-    output.show(&json!({"position": position, "time": time, "warning": warning}), text)
+    let folder = args.file.with_file_name(VOLUMES);
+    let restoring = args.operator.command(async |dialer, nodes| {
+        inforce_log::restore(dialer, nodes, &backup).await?;
+        Ok(restore_volumes(dialer, nodes, &folder, position).await)
+    });
+    let by_hand = "Copy them into the folder `audit` of any one node.";
+    let missing = restoring.await?.with_context(|| {
+        format!("The cluster is restored, but not its audit volumes. {by_hand} {warning}")
+    })?;
+    let mut text = format!("The cluster is restored.\n{warning} Make those revocations again now.");
+    if missing > 0 {
+        let (volumes, folder) = (count(missing, "volume"), folder.display());
+        text += &format!(
+            "\nThe audit trail lacks {volumes}, absent from {folder} or damaged. {by_hand}"
+        );
+    }
+    let json = json!({"position": position, "time": time, "warning": warning, "audit_volumes_missing": missing});
+    output.show(&json, text)
+}
+
+/// Gives every node the volumes, and says how many none of them has. One node is enough, since
+/// the others fetch from it.
+async fn restore_volumes(
+    dialer: &Dialer,
+    nodes: &[NodeAddress],
+    folder: &Path,
+    position: Position,
+) -> Result<usize> {
+    let mut outcome = Err(anyhow!("no node was named"));
+    for node in nodes {
+        let restocked = inforce_node::restock(dialer, node, &Shelf::at(folder), position).await;
+        outcome = outcome.or(restocked.map_err(Into::into));
+    }
+    outcome
 }
 
 fn open(file: &Path) -> Result<Backup> {

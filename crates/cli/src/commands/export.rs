@@ -29,7 +29,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut export = args.connection.client()?.export().await?;
     let Some(path) = args.out else { return copy(&mut export, &mut io::stdout()).await };
     let position = export.position;
-    save(export, &path, |_| Ok(())).await?;
+    save(export, &path, async |_| Ok(())).await?;
     let text = format!("wrote {} as of position {position}", path.display());
     output.show(&json!({"file": path, "position": position}), text)
 }
@@ -38,14 +38,14 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
 pub(super) async fn save(
     mut export: Export,
     path: &Path,
-    check: impl FnOnce(&Path) -> Result<()>,
+    check: impl AsyncFnOnce(&Path) -> Result<()>,
 ) -> Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
     let folder = std::path::absolute(path)?.with_file_name("");
     let mut draft = NamedTempFile::new_in(&folder).with_context(cannot_write)?;
     copy(&mut export, &mut draft).await?;
     draft.as_file().sync_all()?;
-    check(draft.path())?;
+    check(draft.path()).await?;
     draft.persist(path).with_context(cannot_write)?;
     Ok(File::open(folder)?.sync_all()?)
 }

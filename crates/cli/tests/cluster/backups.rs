@@ -1,6 +1,8 @@
 //! A backup of a live cluster, restored under caches that still run from the old history (H1).
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::DirEntryExt;
 use std::time::Instant;
 
 use inforce_protocol::MAX_LEASE;
@@ -117,21 +119,52 @@ async fn a_backup_taken_under_load_is_restored_into_other_nodes_once_the_old_one
     assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
 }
 
+/// Makes a change that is large enough to seal a volume.
+async fn seal_a_volume(cluster: &Cluster) {
+    cluster.write((0..10_000).map(|subject| reader(format!("{subject:01000}")).grant())).await;
+}
+
+#[tokio::test]
+async fn a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_volumes() {
+    let cluster = Cluster::start(0).await;
+    let volumes = || {
+        let files = fs::read_dir(cluster.dir().join("audit-volumes")).unwrap();
+        files.map(|file| file.unwrap().ino()).collect::<BTreeSet<_>>()
+    };
+    seal_a_volume(&cluster).await;
+    cluster.inforce("backup monday").run().await.ended(0, "audit volume");
+    let on_monday = volumes();
+    seal_a_volume(&cluster).await;
+    let before = cluster.client.verify_audit(None).await.unwrap();
+    cluster.inforce("backup tuesday").run().await.succeeded();
+    assert!(volumes().is_superset(&on_monday) && volumes().len() > on_monday.len());
+
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
+    let restored = restore(&cluster, 0..3, &format!("tuesday {CONFIRMED} --json")).run().await;
+    assert_eq!(restored.json()["audit_volumes_missing"], 0);
+    for node in 0..3 {
+        let after = cluster.client.only(node).verify_audit(Some(before.position)).await.unwrap();
+        assert_eq!(after, before);
+    }
+}
+
 #[tokio::test]
 async fn audit_volumes_that_are_put_on_one_restored_node_complete_the_trail() {
     let cluster = Cluster::start(0).await;
     let nodes = cluster.nodes();
-    cluster.write((0..10_000).map(|subject| reader(format!("{subject:01000}")).grant())).await;
+    seal_a_volume(&cluster).await;
     assert!(has_whole_trail(&cluster, 0).await);
     cluster.inforce("backup monday").run().await.succeeded();
 
     nodes.iter().for_each(|node| node.kill());
     let volumes = cluster.dir().join("volumes");
     fs::rename(nodes[0].data.join("audit"), &volumes).unwrap();
+    fs::remove_dir_all(cluster.dir().join("audit-volumes")).unwrap();
     nodes.iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
-    restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.ended(0, "trail lacks");
     cluster.wait_for_node(2).await.unwrap();
-    assert!(!has_whole_trail(&cluster, 2).await, "the backup alone lacks the sealed volumes");
+    assert!(!has_whole_trail(&cluster, 2).await, "the file alone lacks the sealed volumes");
 
     for volume in fs::read_dir(volumes).unwrap().map(Result::unwrap) {
         fs::rename(volume.path(), nodes[1].data.join("audit").join(volume.file_name())).unwrap();

@@ -5,11 +5,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::IntoResponse;
 use inforce_api::{
-    Administration, AuditPage, AuditQuery, Explanation, Grant, PastQuery, Problem, ProblemKind,
-    TrimRequest, Verification, VerifyQuery, WriteReply,
+    Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Problem,
+    ProblemKind, TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WriteReply,
 };
-use inforce_audit::{ReadError, Reader};
+use inforce_audit::{ReadError, Reader, Spine};
 use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
@@ -72,6 +73,44 @@ pub(super) async fn verify(
     let position = api.read(&caller).await?.position();
     let (after, through) = (after.unwrap_or_default(), through.unwrap_or(position));
     api.consult(position, move |trail| trail.verify(after, through)).await.map(Json)
+}
+
+/// List the trail's sealed volumes, which a backup needs beside it
+#[utoipa::path(
+    get,
+    path = "/v1/audit/volumes",
+    responses((status = OK, description = "All of them.", body = Volumes), Failures)
+)]
+pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<Volumes>, Problem> {
+    let position = api.read(&caller).await?.position();
+    let names = |trail: &Reader| Ok(trail.sealed().iter().map(Spine::file_name).collect());
+    Ok(Json(Volumes { names: api.consult(position, names).await? }))
+}
+
+/// Download one sealed volume
+#[utoipa::path(
+    get,
+    path = "/v1/audit/volume",
+    params(VolumeQuery),
+    responses(
+        (
+            status = OK,
+            description = "The file, which the node has just checked against the chain.",
+            content_type = "application/octet-stream",
+            body = String,
+            headers(("Inforce-Position" = u64, description = "A position whose trail lists it."))
+        ),
+        Failures
+    )
+)]
+pub(super) async fn volume(
+    State(api): Shared,
+    caller: Caller,
+    Query(VolumeQuery { name }): Query<VolumeQuery>,
+) -> Result<impl IntoResponse, Problem> {
+    let position = api.read(&caller).await?.position();
+    let file = api.consult(position, move |trail| trail.file(&name)).await?;
+    Ok(([(POSITION_HEADER, position.0)], file))
 }
 
 /// Delete the oldest part of the trail, on every node

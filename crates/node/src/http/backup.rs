@@ -13,7 +13,8 @@ use super::problems::unavailable;
 
 /// Download a backup, for `inforce restore`
 ///
-/// It holds every change acknowledged before the call. Needs the rights `operate` and `read`.
+/// It holds every change acknowledged before the call, and the newest part of the audit trail.
+/// Fetch the rest afterwards, by `/v1/audit/volumes`. Needs the rights `operate` and `read`.
 #[utoipa::path(
     get,
     path = "/v1/backup",

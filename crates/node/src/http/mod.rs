@@ -110,6 +110,8 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(audit::search))
         .routes(routes!(audit::explain_past))
         .routes(routes!(audit::verify))
+        .routes(routes!(audit::volumes))
+        .routes(routes!(audit::volume))
         .routes(routes!(audit::trim))
         .routes(routes!(rights::whoami))
         .routes(routes!(rights::list, rights::change_rights))
