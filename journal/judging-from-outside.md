@@ -58,3 +58,22 @@ four-minute run on four servers, on a busy machine.
 I had guessed that restarting nodes and cutting off servers side by side would meet the need for
 silence by chance. It takes three steps within one lease, so the saboteur now plays them on purpose.
 The last one is left to the simulation; my guess is that a TCP stream never has the gap.
+
+## A fault that did not fire
+
+One run in about twenty failed because "wipe a server's disk" found nothing to wipe. That run's folder was not kept, but its list of
+faults shows that the same agent had been killed 2.1 s before. Under `strace`, in 50 s of killing agents and nodes, agents unlinked their
+checkpoints six times, each within 0.2 ms of logging a reload, and each 0.1 to 1.3 s after a start from a checkpoint that the nodes' log no longer reached.
+The disk then had none for 43 to 501 ms. The harness had looked at the disk, and only then stopped the agent.
+
+| option | why not, or why |
+| --- | --- |
+| Start the agent again within the same fault (3c31c69, reverted) | It excuses refusals for longer, and passes an agent that loses its checkpoint whenever it stops. |
+| Kill the agent while it is frozen for the look | No race, but no longer a test of what a polite stop leaves behind. |
+| **End the fault, await recovery, begin another** | Only if the agent logged a reload after the look, and twice at most. Waiting for a checkpoint is now outside the fault too. |
+
+I had assumed that the agent logs after it unlinks. The trace shows the opposite, so no look is taken while a reload is under way.
+A build that waited for the unlink on purpose met the race four times in 100 s, and each second try fired.
+
+The other two faults on checkpoints had the same race, and two more: a draft was taken for a checkpoint, and a rollback could keep an empty disk as
+its past. The faults on nodes' disks kill before they look, and the rest do not depend on what a disk holds.

@@ -3,19 +3,17 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::Result;
 use inforce_fleet::Process;
 use rand::{RngExt, rngs::StdRng};
-use tokio::time::sleep;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Damage {
     None,
     Wipe,
-    /// Puts back the last [`back_up`].
+    /// Puts back the last backup.
     RollBack,
     Corrupt,
 }
@@ -37,31 +35,17 @@ impl Damage {
     }
 }
 
+/// Keeps a running member's disk as a kill would leave it.
 pub(super) fn back_up(process: &Process, data: &Path) -> io::Result<()> {
-    write(&backup(data), &read_running(process, data)?)
-}
-
-/// Whether a running member's disk differs from its last backup.
-pub(super) fn has_moved_on(process: &Process, data: &Path) -> io::Result<bool> {
-    Ok(read_running(process, data)? != read(&backup(data))?)
-}
-
-/// A running member's disk as a kill would leave it.
-fn read_running(process: &Process, data: &Path) -> io::Result<Files> {
     process.freeze();
     let files = read(data);
     process.thaw();
-    files
+    write(&backup(data), &files?)
 }
 
-/// Gives a member a few seconds to put anything on its disk.
-pub(super) async fn something_on(data: &Path) {
-    for _ in 0..50 {
-        if fs::read_dir(data).is_ok_and(|mut entries| entries.next().is_some()) {
-            return;
-        }
-        sleep(Duration::from_millis(100)).await;
-    }
+/// Keeps a disk that holds just this file.
+pub(super) fn back_up_file(data: &Path, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+    write(&backup(data), &vec![(name.into(), bytes)])
 }
 
 fn backup(data: &Path) -> PathBuf {

@@ -33,6 +33,18 @@ impl<'a> Injury<'a> {
         (self.fault.fired, self.fault.held) = (fired, self.stage.clock.until_now(from));
     }
 
+    /// For a fault that cannot fail to fire, and that undoes itself.
+    pub(super) async fn during(mut self, harm: impl Future<Output = ()>) {
+        self.hold(true, harm).await;
+        self.over();
+    }
+
+    /// For a fault that has turned out to be another.
+    pub(super) fn rename(&mut self, kind: &str) {
+        println!("{:>10}  which came to: {kind}", self.stage.clock.now().to_string());
+        self.fault.kind = kind.into();
+    }
+
     pub(super) fn over(mut self) {
         self.fault.span.to = self.stage.clock.now();
     }

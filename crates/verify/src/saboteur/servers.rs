@@ -1,5 +1,7 @@
 //! Faults on servers and on their workers.
 
+mod checkpoints;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,7 +11,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
     Card, Lane,
-    disks::{self, Damage},
+    disks::Damage,
     injury::{Blow, Injury},
     links::{Obstacle, Trouble},
 };
@@ -101,36 +103,31 @@ impl Lane<'_> {
             }
             _ => Reach::Silenced(hosts),
         };
-        let mut injury = Injury::begin(stage, kind, reach, &victims);
+        let begin = || Injury::begin(stage, kind, reach, &victims);
         let others = stage.fleet.nodes().iter().map(|node| node.name.clone()).collect();
         let mut obstacle =
             Obstacle { victims: vec![server.name.clone()], others, trouble: Trouble::Cut };
         match harm {
-            Harm::Cache(blow) | Harm::Wave(blow) => {
-                return self.knock_out(injury, blow, &caches).await;
-            }
+            Harm::Cache(blow) | Harm::Wave(blow) => self.knock_out(begin(), blow, &caches).await?,
             Harm::Machine(blow) => {
                 let mut processes = stage.processes(host);
                 if stage.layout == Layout::Shared {
                     // The last worker is the other lane's.
                     processes.pop();
                 }
-                return self.knock_out(injury, blow, &processes).await;
+                self.knock_out(begin(), blow, &processes).await?;
             }
-            Harm::Disk(damage) => self.damage_checkpoint(&mut injury, host, damage).await?,
-            Harm::Link(trouble) => {
-                self.obstruct(&mut injury, &Obstacle { trouble, ..obstacle }).await
-            }
+            Harm::Disk(damage) => self.damage_checkpoint(kind, host, damage).await?,
+            Harm::Link(trouble) => self.obstruct(begin(), &Obstacle { trouble, ..obstacle }).await,
             Harm::OneNodeLeft => {
                 obstacle.others.swap_remove(self.random.random_range(0..obstacle.others.len()));
-                self.obstruct(&mut injury, &obstacle).await;
+                self.obstruct(begin(), &obstacle).await;
             }
-            Harm::Flap => injury.hold(true, self.flap(&obstacle)).await,
+            Harm::Flap => begin().during(self.flap(&obstacle)).await,
             Harm::Reset => {
-                injury.hold(true, async { stage.fleet.network().reset(&server.name) }).await
+                begin().during(async { stage.fleet.network().reset(&server.name) }).await
             }
         }
-        injury.over();
         Ok(())
     }
 
@@ -158,10 +155,11 @@ impl Lane<'_> {
         Ok(())
     }
 
-    async fn obstruct(&mut self, injury: &mut Injury<'_>, obstacle: &Obstacle) {
+    async fn obstruct(&mut self, mut injury: Injury<'_>, obstacle: &Obstacle) {
         self.links.raise(obstacle);
         injury.hold(true, self.pause(OUTAGE)).await;
         self.links.lift(obstacle);
+        injury.over();
     }
 
     async fn flap(&mut self, obstacle: &Obstacle) {
@@ -171,35 +169,5 @@ impl Lane<'_> {
             self.links.lift(obstacle);
             self.pause(20..300).await;
         }
-    }
-
-    async fn damage_checkpoint(
-        &mut self,
-        injury: &mut Injury<'_>,
-        host: usize,
-        damage: Damage,
-    ) -> Result<()> {
-        let (fleet, server) = (&self.stage.fleet, &self.stage.hosts[host].server);
-        // An agent that has only just started may have no checkpoint to damage yet.
-        disks::something_on(&server.data).await;
-        if damage == Damage::RollBack {
-            disks::back_up(server, &server.data)?;
-            // An agent seldom writes a checkpoint unless it has none, and then it may be handed
-            // the very snapshot that it had before.
-            for _ in 0..10 {
-                server.kill();
-                server.wipe()?;
-                server.start()?;
-                fleet.wait_for_servers(std::slice::from_ref(server)).await?;
-                self.pause(500..1_000).await;
-                if disks::has_moved_on(server, &server.data)? {
-                    break;
-                }
-            }
-        }
-        let fired =
-            Blow::Stop.deal(&[server]).await && damage.inflict(&server.data, &mut self.random)?;
-        injury.hold(fired, self.pause(OUTAGE)).await;
-        server.start()
     }
 }
