@@ -23,6 +23,10 @@ const PAUSE_FACTOR: u32 = 5;
 const LEAST_PAUSE_EACH: Duration = Duration::from_micros(15);
 const MOST_PAUSE_EACH: Duration = Duration::from_micros(500);
 
+/// Where it starts. Too long a pause costs the first writes some time; too short a one can swamp a
+/// large fleet before the estimate has caught up.
+const FIRST_PAUSE_EACH: Duration = Duration::from_micros(100);
+
 /// A cache takes a feed that is quiet for much longer than this to be broken.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -33,31 +37,26 @@ const INERTIA: u64 = 8;
 /// "no queueing", most of all when an overloaded fleet keeps changing feeders.
 const WARM_UP_REPORTS: u32 = 8;
 
-/// A running estimate of how long followers queue for a range.
+/// A running estimate of the pause that each follower adds. It is kept by the follower so that the
+/// pause is right at once when followers arrive, as they do when another node fails.
 ///
 /// Every follower updates it, without a lock. A step that is lost to another's does no harm.
 #[derive(Debug)]
 pub(super) struct Pacing {
-    queueing_ns: AtomicU64,
+    picoseconds_each: AtomicU64,
 }
 
 impl Default for Pacing {
-    /// It starts slow. Too long a pause costs a second of longer waits; too short a one can
-    /// swamp a large fleet before the estimate has caught up.
     fn default() -> Self {
-        let queueing = LONGEST_PAUSE / PAUSE_FACTOR;
-        Self { queueing_ns: (queueing.as_nanos() as u64).into() }
+        Self { picoseconds_each: picoseconds(FIRST_PAUSE_EACH).into() }
     }
 }
 
 impl Pacing {
     /// The least time from one range to the next.
     pub(super) fn pause(&self, followers: usize) -> Duration {
-        let queueing = Duration::from_nanos(self.queueing_ns.load(Relaxed));
-        let followers = followers as u32;
-        (queueing * PAUSE_FACTOR)
-            .clamp(LEAST_PAUSE_EACH * followers, MOST_PAUSE_EACH * followers)
-            .min(LONGEST_PAUSE)
+        let picoseconds = self.picoseconds_each.load(Relaxed) * followers as u64;
+        Duration::from_nanos(picoseconds / 1_000).min(LONGEST_PAUSE)
     }
 
     /// Notes that a follower has `queued` this long for a range.
@@ -65,18 +64,20 @@ impl Pacing {
     /// The estimate steps towards the sample, by an amount that does not depend on how far away
     /// that is, and so settles where the steps up and down cancel: on the quantile.
     pub(super) fn observe(&self, queued: Duration, followers: usize) {
-        let queued = queued.as_nanos() as u64;
-        let estimate = self.queueing_ns.load(Relaxed);
+        let estimate = self.picoseconds_each.load(Relaxed);
         let step = estimate / (INERTIA * followers.max(1) as u64) + 1;
-        let next = if queued > estimate {
-            (estimate + step).min((LONGEST_PAUSE / PAUSE_FACTOR).as_nanos() as u64)
+        let next = if (queued * PAUSE_FACTOR).min(LONGEST_PAUSE) > self.pause(followers) {
+            (estimate + step).min(picoseconds(MOST_PAUSE_EACH))
         } else {
-            estimate
-                .saturating_sub(step * (QUANTILE_ONE_IN - 1))
-                .max(LEAST_PAUSE_EACH.as_nanos() as u64)
+            (estimate - step * (QUANTILE_ONE_IN - 1)).max(picoseconds(LEAST_PAUSE_EACH))
         };
-        self.queueing_ns.store(next, Relaxed);
+        self.picoseconds_each.store(next, Relaxed);
     }
+}
+
+/// A step in a fleet of thousands is less than a nanosecond.
+fn picoseconds(span: Duration) -> u64 {
+    span.as_nanos() as u64 * 1_000
 }
 
 /// Times one follower's reports, one range at a time.
