@@ -73,7 +73,7 @@ impl Writer {
     ///
     /// Workers see all of it or none, and all of it by the time this returns (C4).
     pub fn apply(&mut self, encoded: &[u8], position: Position) -> Result<(), WriteError> {
-        self.advance(&Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
+        self.advance(Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
     }
 
     /// Puts the region where workers look for it, unless it is there already or has no place.
@@ -123,7 +123,7 @@ impl Writer {
         self.reader.clone()
     }
 
-    fn advance(&mut self, changes: &Changes, position: Position) -> Result<(), WriteError> {
+    fn advance(&mut self, mut changes: Changes, position: Position) -> Result<(), WriteError> {
         if position < self.position {
             return Err(WriteError::Backwards { published: self.position, asked: position });
         }
@@ -133,7 +133,7 @@ impl Writer {
         let oldest_needed = self.oldest_pin().unwrap_or(self.position);
         self.publish(position, |store, region| {
             store.reclaim(region, oldest_needed)?;
-            store.apply(region, changes, position)
+            store.apply(region, &mut changes, position)
         })
     }
 

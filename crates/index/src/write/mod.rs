@@ -75,7 +75,7 @@ impl Store {
     pub(crate) fn apply(
         &mut self,
         region: &Region,
-        changes: &Changes,
+        changes: &mut Changes,
         position: Position,
     ) -> Result<(), WriteError> {
         let mut garbage = Garbage { position, ..Garbage::default() };

@@ -11,20 +11,36 @@ use crate::region::Address;
 use crate::{Id, WriteError};
 
 /// Applies a batch to one space.
-pub(super) struct Rewriter<'a, 'b> {
+pub(super) struct Rewriter<'a, 'b, 'c> {
     pub(super) batch: &'a mut Batch<'b>,
     pub(super) catalog: &'a mut Catalog,
-    pub(super) changes: &'a Changes<'a>,
+    pub(super) changes: &'a mut Changes<'c>,
     /// The record that is being put together.
     pub(super) body: &'a mut Vec<u64>,
     pub(super) levels: &'a mut Levels,
 }
 
-impl<'b> Rewriter<'_, 'b> {
+impl<'b> Rewriter<'_, 'b, '_> {
     pub(super) fn rewrite_space(mut self) -> Result<(), WriteError> {
-        let changes = self.changes.of(self.catalog.space);
-        let Some(last) = changes.last() else { return Ok(()) };
-        let heads = self.catalog.heads(self.batch, last.owner.0 + 1)?;
+        let space = self.catalog.space;
+        let id_limit @ 1.. = self.changes.id_limit(space) else { return Ok(()) };
+        let heads = self.catalog.heads(self.batch, id_limit)?;
+        let (mut window, mut hints) = (Vec::new(), Vec::new());
+        loop {
+            self.changes.take_window(space, &mut window);
+            if window.is_empty() {
+                return self.catalog.add_hints(self.batch, &hints);
+            }
+            self.rewrite_window(heads, &window, &mut hints)?;
+        }
+    }
+
+    fn rewrite_window(
+        &mut self,
+        heads: Heads,
+        changes: &[Change],
+        hints: &mut Vec<Hint>,
+    ) -> Result<(), WriteError> {
         let region = self.batch.region;
         let by_owner = changes.chunk_by(|a, b| a.owner == b.owner);
         // A record takes two cache misses, so two scouts run ahead, one for each.
@@ -32,13 +48,12 @@ impl<'b> Rewriter<'_, 'b> {
         let mut near = far.clone();
         far.by_ref().take(2 * LOOKAHEAD).for_each(|id| heads.prefetch(region, id));
         near.by_ref().take(LOOKAHEAD).for_each(|id| heads.prefetch_record(region, id));
-        let mut hints = Vec::new();
         for changes in by_owner {
             far.next().inspect(|&id| heads.prefetch(region, id));
             near.next().inspect(|&id| heads.prefetch_record(region, id));
             hints.extend(self.rewrite_record(heads, changes)?);
         }
-        self.catalog.add_hints(self.batch, &hints)
+        Ok(())
     }
 
     /// Replaces the record that all of `changes` are about. Gives the hint for a new name.

@@ -1,0 +1,117 @@
+//! Reading one section of an encoded delta, a stretch at a time.
+
+use super::{Change, Part};
+use crate::delta::FIRST_RELATION_TAG;
+use crate::edge::Key;
+use crate::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
+
+/// What is left of a run of changes to one part of one space's records, in ascending order.
+#[derive(Clone, Copy)]
+pub(super) struct Section<'a> {
+    pub(super) space: Space,
+    part: Part,
+    unread: u32,
+    input: Input<'a>,
+    /// The entry before, from which the next is written as a difference.
+    owner: Id,
+    to: Id,
+    /// The least key that the same owner can have next.
+    least: u64,
+}
+
+impl<'a> Section<'a> {
+    /// The section that `encoded` begins with.
+    pub(super) fn open(encoded: &'a [u8]) -> Option<Self> {
+        let mut input = Input(encoded);
+        let tag = input.number()?;
+        let (space, part) = match u64::from(tag).checked_sub(FIRST_RELATION_TAG) {
+            None => (Space::ALL[tag as usize], Part::Name),
+            Some(nth) => Relation::ALL.get(nth as usize).map(|&it| (it.space(), Part::Set(it)))?,
+        };
+        let unread = input.number()?;
+        Some(Self { space, part, unread, input, owner: Id(0), to: Id(0), least: 0 })
+    }
+
+    /// Whose record the next entry changes, if there is one.
+    pub(super) fn next_owner(&self) -> Option<Id> {
+        { self.input }.id_after(self.owner).filter(|_| self.unread > 0)
+    }
+
+    /// The bytes that have not been read, later sections included.
+    pub(super) fn rest(&self) -> &'a [u8] {
+        self.input.0
+    }
+
+    /// Reads the changes to the records up to `last`, or gives nothing if one is malformed.
+    #[inline]
+    pub(super) fn read_up_to(&mut self, last: Id, mut take: impl FnMut(Change)) -> Option<()> {
+        // A copy stays in registers.
+        let mut section = *self;
+        while section.unread > 0 {
+            let mut input = section.input;
+            let owner = input.id_after(section.owner).filter(|owner| owner.0 < Id::LIMIT)?;
+            if owner > last {
+                break;
+            }
+            if owner != section.owner {
+                (section.owner, section.to, section.least) = (owner, Id(0), 0);
+            }
+            (section.input, section.unread) = (input, section.unread - 1);
+            let (key, present) = match section.part {
+                Part::Name => section.read_name()?,
+                Part::Set(relation) => section.read_edge(relation)?,
+            };
+            take(Change { owner, part: section.part, key, present });
+        }
+        *self = section;
+        Some(())
+    }
+
+    #[inline(always)]
+    fn read_name(&mut self) -> Option<(Key, bool)> {
+        let length = self.input.number()?;
+        let whereabouts = Key((self.input.0.len() as u64) << u16::BITS | u64::from(length));
+        self.input.0.split_off(..length as usize)?;
+        let is_first = std::mem::replace(&mut self.least, 1) == 0;
+        (is_first && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, length > 0))
+    }
+
+    #[inline(always)]
+    fn read_edge(&mut self, relation: Relation) -> Option<(Key, bool)> {
+        self.to = self.input.id_after(self.to)?;
+        let flagged = self.input.number()?;
+        let edge = Edge { relation, from: self.owner, to: self.to, action: Id(flagged >> 1) };
+        let key = ((edge.to.0 | edge.action.0) < Id::LIMIT).then(|| edge.key())?;
+        let ascends = std::mem::replace(&mut self.least, key.0 + 1) <= key.0;
+        ascends.then_some((key, flagged & 1 == 1))
+    }
+}
+
+/// The name that a section of `encoded` gave these `whereabouts`.
+pub(super) fn name_in(encoded: &[u8], whereabouts: Key) -> &[u8] {
+    let (from_end, length) = (whereabouts.0 >> u16::BITS, whereabouts.0 as u16);
+    &encoded[encoded.len() - from_end as usize..][..length.into()]
+}
+
+#[derive(Clone, Copy)]
+struct Input<'a>(&'a [u8]);
+
+impl Input<'_> {
+    #[inline(always)]
+    fn number(&mut self) -> Option<u32> {
+        let mut number = 0;
+        for shift in [0, 7, 14, 21, 28] {
+            let byte = *self.0.split_off_first()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return number.try_into().ok();
+            }
+        }
+        None
+    }
+
+    #[inline(always)]
+    fn id_after(&mut self, base: Id) -> Option<Id> {
+        base.0.checked_add(self.number()?).map(Id)
+    }
+}
