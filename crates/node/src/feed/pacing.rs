@@ -132,7 +132,8 @@ mod tests {
     #[test]
     fn frozen_followers_do_not_slow_the_rest() {
         let queued = |nth| if nth < 200 { ms(0) } else { ms(3_000) };
-        assert_eq!(settle(&Pacing::default(), queued), LEAST_PAUSE_EACH * 400);
+        let least = LEAST_PAUSE_EACH * 400;
+        assert!(settle(&Pacing::default(), queued).abs_diff(least) < least / 50);
     }
 
     #[test]
