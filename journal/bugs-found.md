@@ -71,3 +71,15 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | A cache was given a lease before it could be called stuck, and was then renewed although it could use none of them: writes waited 976 ms under a 500 ms lease. Why it was stuck is a guess from reading the code: the pause before dialing a feeder had grown to about the time after which a quiet feeder is given up. | A cache that can use none of its leases is judged as a newcomer is. A node that answers is dialed with hardly a pause. | `a_cache_that_never_reaches_its_first_floor_delays_writes_for_about_one_lease` |
+
+## By reading what the documents admitted
+
+Each test fails without its fix.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **A deactivated person was let back in**, by a SCIM `active: true` that had lain in a paused node. | [The log turns down a request that would reopen what was closed since it arrived.](scim-on-the-model.md#a-request-that-is-held-up) | `an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactivation` in `crates/cli/tests/cluster/scim.rs` |
+| **A restore lost the audit history**, unless its volumes had been copied by hand. | [`backup` and `restore` carry them.](audit-trail.md#in-backups) | `a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_volumes` in `crates/cli/tests/cluster/backups.rs` |
+| A node that was cut off told a dismissed administrator, in `whoami`, that they had their rights. | It answers after a barrier. | `a_node_that_is_cut_off_shows_nothing_to_a_token_that_was_revoked_meanwhile` in `crates/cli/tests/cluster/rights.rs` |
+| The console said "Not applied" of a write that had applied, if the browser sent it twice and the right was lost in between. | [A refusal counts only once the request's id has been read.](console.md#a-false-failure-is-the-harder-one) | "as the browser resends" in `crates/console/tests/offboard.test.js` |
+| A damaged word in a region's tables made a worker deny instead of refuse. | [The tables have checksums.](index-layout.md#decisions-within-records) | `random_damage_never_allows_or_denies_wrongly` in `crates/index/tests/index/damage.rs` |

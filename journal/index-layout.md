@@ -48,6 +48,14 @@ position decides. So the table needs no versions, and a change to a subject's gr
 straight at records would save one miss in a check and add one to every revocation; we did not build that, since
 checks were already within 1.2 times the floor.
 
+**The tables have checksums too, but a bucket's is read only when a name is not found.** At first they had none, so a damaged
+slot or head denied where it should have refused. A head had 32 bits to spare. A slot has none, and a checksum for the whole
+bucket cannot change in one store with it. A lock would make readers wait for a frozen writer. So a bucket holds two sums, either
+of which may match: the writer announces the new one, stores the slot, and withdraws the old. With everything in the processor's
+cache, the best of five runs on a busy machine went from 252 to 262 ns a check, and from 77 to 86 ns for an unknown name. With
+6 million grants it is lost in the noise: medians of 1.06 to 1.19 µs before and 1.03 to 1.50 after, in four runs each, which
+is 1.03 to 1.17 and 1.05 to 1.19 times the floor of the same run.
+
 **A bitmap, not free lists.** During an import in no order every record passes through every size, and free lists by
 size would keep them all. With a bitmap, freed neighbours merge by themselves. In a one-off run that replaced each of 300,000
 subjects twelve times over, with new names and sizes, the region was at 50.2 MB after three turnovers and 51.2 MB after

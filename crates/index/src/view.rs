@@ -11,9 +11,9 @@ use inforce_protocol::Position;
 
 use crate::decide::{self, Reached};
 use crate::edge::{IdLimits, Key};
+use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::layout::tables::Hash;
 use crate::region::{Address, Region};
 use crate::snapshot;
 use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteError};
@@ -189,7 +189,8 @@ impl<'a> View<'a> {
 
     fn record(self, space: Space, id: Id) -> Option<Record<'a>> {
         let Some(shortcuts) = self.shortcuts else { return intact(self.state.record(space, id)) };
-        let head = Some(intact(self.state.heads(space)).get(id)).filter(|&head| head != 0)?;
+        let head =
+            Some(intact(intact(self.state.heads(space)).get(id))).filter(|&head| head != 0)?;
         let newest = intact(Record::read(self.state.region, head, space, id));
         if newest.position <= self.position() {
             return Some(newest);

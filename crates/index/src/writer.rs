@@ -47,7 +47,7 @@ impl Writer {
     ) -> Result<Self, WriteError> {
         let region = Arc::new(Region::create(place::new_file(place)?, origin, incarnation)?);
         Ok(Self {
-            store: Store::new(),
+            store: Store::new(region.header()?),
             gate: Gate::new(Arc::clone(&region))?,
             reader: Reader::new(Arc::clone(&region))?,
             region,

@@ -126,7 +126,7 @@ fn a_reader_whose_record_is_reused_reads_again() {
     fn address_of(writer: &Writer, subject: Id) -> u32 {
         let pinned = writer.pin();
         let state = State::at(&pinned.region, pinned.position()).unwrap();
-        state.heads(Space::Subject).unwrap().get(subject)
+        state.heads(Space::Subject).unwrap().get(subject).unwrap()
     }
     let use_up_the_heap = |writer: &mut Writer| {
         (0..3).for_each(|_| grant_to_bo(writer));

@@ -57,7 +57,7 @@ fn seal(at: Address, kind: Kind, body: impl ExactSizeIterator<Item = u64>) -> u6
 }
 
 #[inline]
-fn mix(word: u64) -> u64 {
+pub(super) fn mix(word: u64) -> u64 {
     let product = u128::from(word) * 0xd6e8_feb8_6659_fd93;
     product as u64 ^ (product >> 64) as u64
 }

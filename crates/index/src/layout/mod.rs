@@ -11,6 +11,9 @@
 //! every loop is bounded, because a reader may be looking at memory that is being reused.
 
 pub(crate) mod block;
+pub(crate) mod bucket;
+pub(crate) mod heads;
+pub(crate) mod names;
 pub(crate) mod node;
 pub(crate) mod record;
 pub(crate) mod set;

@@ -2,9 +2,11 @@
 
 use inforce_protocol::Position;
 
+use super::heads::Heads;
+use super::names::{Hash, Names};
 use super::record::Record;
 use super::set::Keys;
-use super::tables::{Extent, Hash, Heads, Names};
+use super::tables::Extent;
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::header::Header;
@@ -65,7 +67,7 @@ impl<'a> State<'a> {
     /// The record that `id` had at this position, if it had ever had one.
     #[inline]
     pub(crate) fn record(self, space: Space, id: Id) -> Result<Option<Record<'a>>, Damaged> {
-        self.record_from(self.heads(space)?.get(id), space, id)
+        self.record_from(self.heads(space)?.get(id)?, space, id)
     }
 
     /// The same, searching back from the version at `at`.
@@ -104,12 +106,12 @@ impl<'a> State<'a> {
 
     #[inline]
     pub(crate) fn heads(self, space: Space) -> Result<Heads<'a>, Damaged> {
-        Heads::at(self.region, Extent::load(self.header.heads(space)))
+        Heads::at(self.region, space, Extent::load(self.header.heads(space)))
     }
 
     #[inline]
     pub(crate) fn names(self, space: Space) -> Result<Names<'a>, Damaged> {
-        Names::at(self.region, Extent::load(self.header.names(space)))
+        Names::at(self.region, space, Extent::load(self.header.names(space)))
     }
 
     #[inline]

@@ -8,9 +8,9 @@ use super::frames::{FrameReader, malformed};
 use super::{END_OF_SPACE, MORE_LEAVES, Opening};
 use crate::edge::IdLimits;
 use crate::layout::block::Kind;
+use crate::layout::names::{Hash, Hint};
 use crate::layout::node::{Entry, Shape};
 use crate::layout::record;
-use crate::layout::tables::{Hash, Hint};
 use crate::region::{Region, no_room};
 use crate::write::catalog::Catalog;
 use crate::write::tree::{Levels, Tree};
@@ -101,7 +101,7 @@ impl<R: Read> Loader<'_, R> {
             hints.extend(self.read_record(&opening)?);
             let kind = Kind::Record(catalog.space, id);
             let at = self.batch.heap.put(self.batch.region, kind, &self.body)?;
-            heads.words[id.0 as usize].publish(u64::from(at));
+            heads.publish(id, at);
             self.ids_left -= 1;
         }
     }

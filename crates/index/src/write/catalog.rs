@@ -5,8 +5,12 @@
 
 use super::Batch;
 use crate::error::Damaged;
-use crate::layout::tables::{BUCKET_SLOTS, BUCKET_WORDS, Extent, Heads, Hint, NO_OVERFLOW, Names};
+use crate::layout::bucket::{BUCKET_SLOTS, BUCKET_WORDS};
+use crate::layout::heads::Heads;
+use crate::layout::names::{Hint, Names};
+use crate::layout::tables::Extent;
 use crate::region::Region;
+use crate::region::header::Header;
 use crate::{Space, WriteError};
 
 /// The table of names grows when it is this full, to a size at which it is the second figure full.
@@ -27,8 +31,10 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
-    pub(super) fn new(space: Space) -> Self {
-        let none = Extent::default();
+    pub(super) fn new(header: Header, space: Space) -> Self {
+        let none = Extent::NONE;
+        none.publish(header.heads(space));
+        none.publish(header.names(space));
         Self { space, heads: none, id_limit: 0, names: none, names_allocation: none, hints: 0 }
     }
 
@@ -45,15 +51,13 @@ impl Catalog {
         let region = batch.region;
         if id_limit > self.heads.words {
             let grown = batch.heap.allocate(region, (id_limit + id_limit / 4) as usize)?;
-            let old = self.heads.within(region)?;
-            for (id, head) in grown.within(region)?.iter().enumerate() {
-                head.set(old.get(id).map_or(0, |old| old.get()));
-            }
+            Heads::at(region, self.space, grown)?
+                .copy_from(Heads::at(region, self.space, self.heads)?)?;
             grown.publish(region.header()?.heads(self.space));
             batch.garbage.retire(std::mem::replace(&mut self.heads, grown));
         }
         self.id_limit = self.id_limit.max(id_limit);
-        Ok(Heads::at(region, self.heads)?)
+        Ok(Heads::at(region, self.space, self.heads)?)
     }
 
     pub(crate) fn add_hints(
@@ -66,12 +70,12 @@ impl Catalog {
         if self.hints * 100 > slots * MAX_LOAD_PERCENT {
             self.grow_names(batch)?;
         }
-        let names = Names::at(batch.region, self.names)?;
+        let names = Names::at(batch.region, self.space, self.names)?;
         for (nth, &hint) in hints.iter().enumerate() {
             if let Some(ahead) = hints.get(nth + 2 * LOOKAHEAD) {
                 names.prefetch(batch.region, ahead.hash());
             }
-            insert(names, hint)?;
+            names.insert(hint)?;
         }
         Ok(())
     }
@@ -79,17 +83,7 @@ impl Catalog {
     /// Removes a hint that the horizon has passed.
     pub(super) fn remove_hint(&mut self, region: &Region, hint: Hint) -> Result<(), Damaged> {
         self.hints -= 1;
-        let names = Names::at(region, self.names)?;
-        let (passed, slot) = (names.probe(hint.hash()).enumerate())
-            .find_map(|(passed, [_, slots @ ..])| {
-                Some((passed, slots.iter().find(|slot| slot.get() == hint.0)?))
-            })
-            .ok_or(Damaged)?;
-        slot.set(0);
-        for [overflow, ..] in names.probe(hint.hash()).take(passed) {
-            overflow.set(overflow.get().wrapping_sub(1));
-        }
-        Ok(())
+        Names::at(region, self.space, self.names)?.remove(hint)
     }
 
     fn grow_names(&mut self, batch: &mut Batch) -> Result<(), WriteError> {
@@ -98,30 +92,11 @@ impl Catalog {
         let allocation = batch.heap.allocate(region, words + BUCKET_WORDS)?;
         let at = allocation.at.next_multiple_of(BUCKET_WORDS as u32);
         let extent = Extent { at, words: words as u32 };
-        let grown = Names::at(region, extent)?;
-        for [overflow, slots @ ..] in grown.buckets {
-            overflow.set(NO_OVERFLOW);
-            slots.iter().for_each(|slot| slot.set(0));
-        }
-        // Buckets are in the order of their hashes, so both tables are walked front to back.
-        for [_, slots @ ..] in Names::at(region, self.names)?.buckets {
-            let mut hints = slots.iter().map(|slot| Hint(slot.get())).filter(|hint| hint.0 != 0);
-            hints.try_for_each(|hint| insert(grown, hint))?;
-        }
+        Names::at(region, self.space, extent)?
+            .copy_from(Names::at(region, self.space, self.names)?)?;
         extent.publish(region.header()?.names(self.space));
         self.names = extent;
         batch.garbage.retire(std::mem::replace(&mut self.names_allocation, allocation));
         Ok(())
     }
-}
-
-fn insert(names: Names, hint: Hint) -> Result<(), Damaged> {
-    for [overflow, slots @ ..] in names.probe(hint.hash()) {
-        if let Some(slot) = slots.iter().find(|slot| slot.get() == 0) {
-            slot.set(hint.0);
-            return Ok(());
-        }
-        overflow.set(overflow.get().wrapping_add(1));
-    }
-    Err(Damaged)
 }

@@ -16,8 +16,10 @@ use self::record::Rewriter;
 use self::tree::Levels;
 use crate::changes::Changes;
 use crate::edge::IdLimits;
-use crate::layout::tables::{Extent, Hint};
+use crate::layout::names::Hint;
+use crate::layout::tables::Extent;
 use crate::region::Region;
+use crate::region::header::Header;
 use crate::region::word::before_reuse;
 use crate::{Space, WriteError};
 
@@ -38,7 +40,7 @@ pub(crate) struct Garbage {
 
 impl Garbage {
     fn retire(&mut self, extent: Extent) {
-        self.extents.push(extent);
+        self.extents.extend((extent != Extent::NONE).then_some(extent));
         self.words += extent.words as usize;
     }
 }
@@ -56,10 +58,10 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(header: Header) -> Self {
         Self {
             heap: Heap::new(),
-            catalogs: Space::ALL.map(Catalog::new),
+            catalogs: Space::ALL.map(|space| Catalog::new(header, space)),
             garbage: VecDeque::new(),
             garbage_words: 0,
             body: Vec::new(),

@@ -5,8 +5,10 @@ use super::catalog::{Catalog, LOOKAHEAD};
 use super::tree::{Levels, Tree};
 use crate::changes::{Change, Changes, Part};
 use crate::layout::block::Kind;
+use crate::layout::heads::Heads;
+use crate::layout::names::{Hash, Hint};
 use crate::layout::record::{self, Record, Sets, StoredName, name_words};
-use crate::layout::tables::{Extent, Hash, Heads, Hint};
+use crate::layout::tables::Extent;
 use crate::region::Address;
 use crate::{Id, WriteError};
 
@@ -63,7 +65,7 @@ impl<'b> Rewriter<'_, 'b, '_> {
         mut changes: &[Change],
     ) -> Result<Option<Hint>, WriteError> {
         let (region, space, id) = (self.batch.region, self.catalog.space, changes[0].owner);
-        let previous = heads.get(id);
+        let previous = heads.get(id)?;
         let (mut old_name, mut old_sets) = (StoredName::default(), Sets::default());
         if previous != 0 {
             let old = Record::read(region, previous, space, id)?;
@@ -78,7 +80,7 @@ impl<'b> Rewriter<'_, 'b, '_> {
         let hint = self.write_name(id, previous, old_name, new_name);
         self.write_sets(old_sets, changes)?;
         let at = self.batch.heap.put(region, Kind::Record(space, id), self.body)?;
-        heads.words[id.0 as usize].publish(u64::from(at));
+        heads.publish(id, at);
         Ok(hint)
     }
 

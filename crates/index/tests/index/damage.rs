@@ -1,4 +1,4 @@
-//! A damaged region may refuse, but never crashes a reader, hangs it or allows what it should not.
+//! A damaged region may refuse, but never crashes a reader, hangs it or gives a wrong answer.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -50,7 +50,7 @@ impl Victim {
     fn interrogate(&self, reader: &Reader) -> usize {
         let refused = self.questions.iter().filter(|(question, allowed)| {
             let answer = check(reader, question.each_ref().map(String::as_str));
-            assert!(*allowed || answer != Ok(true), "damage allowed {question:?}");
+            assert_ne!(answer, Ok(!allowed), "damage changed the answer to {question:?}");
             answer == Err(ReadError::Damaged)
         });
         refused.count()
@@ -74,7 +74,7 @@ impl Victim {
 }
 
 #[test]
-fn random_damage_never_allows() {
+fn random_damage_never_allows_or_denies_wrongly() {
     let mut refusals = 0;
     for seed in 0..10 {
         let mut victim = Victim::new(seed);
@@ -88,7 +88,7 @@ fn random_damage_never_allows() {
 }
 
 #[test]
-fn no_flipped_bit_of_the_header_allows() {
+fn no_flipped_bit_of_the_header_changes_an_answer() {
     const LABEL_BYTES: usize = 96;
     let victim = Victim::new(1);
     for (offset, bit) in header_bits() {
