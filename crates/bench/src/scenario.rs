@@ -50,7 +50,7 @@ pub(crate) enum Scenario {
     Flood,
     /// Clients that stall, guess tokens and send malformed bodies, on every node
     Hostile,
-    /// 32 administrators send requests of 20,000 changes, back to back
+    /// 256 administrators send requests of 20,000 changes, back to back
     Overload,
 }
 

@@ -15,7 +15,8 @@ use super::{Admin, Draft, Load};
 use crate::board::Toggle;
 use crate::data::Key;
 
-const ADMINISTRATORS: usize = 32;
+/// Enough that the queue for room is longer than a node lets a request wait.
+const ADMINISTRATORS: usize = 256;
 const CHANGES_PER_REQUEST: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
