@@ -1,5 +1,6 @@
 //! A node's side of the protocol: it grants leases, vouches, collects vouches and feeds caches.
 
+mod absences;
 mod collector;
 mod conduct;
 mod grantor;

@@ -79,6 +79,8 @@ pub(crate) enum Drill {
     SilentCache,
     SlowCache,
     FlappingCache,
+    SeldomFlappingCache,
+    CrashingCache,
     DeafCache,
     LaggingFeeder,
 }

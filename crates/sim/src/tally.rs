@@ -51,6 +51,8 @@ pub(crate) enum Count {
     SilentCachesWaitedOut,
     SlowCachesFencedAndReadmitted,
     FlappingCachesFencedAndReadmitted,
+    SeldomFlappingCachesFencedAndReadmitted,
+    CrashingCachesFencedAndReadmitted,
     DeafCachesFencedAndReadmitted,
     LaggingFeedersLeft,
 }

@@ -1,10 +1,11 @@
 //! Agents that stop, die, come late or are cut off; and workers that do without one.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inforce_fleet::Flow;
 use inforce_protocol::MAX_LEASE;
 use rustix::process::Signal;
+use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{Cluster, Worker, reader};
@@ -51,6 +52,33 @@ async fn a_worker_rides_out_its_agents_absence_and_restarts() {
         server.start().unwrap();
         assert_eq!(worker.check_patiently(&ana).await, Deny, "{ending}");
     }
+}
+
+#[tokio::test]
+async fn an_agent_that_keeps_crashing_is_fenced_out_until_it_stops() {
+    const LEASE: Duration = Duration::from_secs(1);
+    const LIFE: Duration = Duration::from_secs(2);
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.server.lease) = (3, LEASE.try_into().unwrap());
+    })
+    .await;
+    let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
+    let crashes = async |_: &_| {
+        for crash in 0..5 {
+            server.kill();
+            sleep(LEASE).await;
+            server.start().unwrap();
+            sleep(LIFE).await;
+            match crash {
+                0 => assert_eq!(worker.check(&ana).await, Deny, "one crash is forgiven"),
+                1 => {}
+                _ => assert_eq!(worker.check(&ana).await, Refused, "after crash {crash}"),
+            }
+        }
+        sleep(Duration::from_secs(5) - LIFE).await;
+        assert_eq!(worker.check(&ana).await, Deny, "five seconds after its last start");
+    };
+    cluster.under_load(crashes).await;
 }
 
 #[tokio::test]

@@ -36,7 +36,7 @@ impl Conduct {
         self.debt = (self.owed(now) + harm).min(limit);
         self.charged_at = now;
         if self.debt == limit {
-            self.fenced_until = now + PROBATION;
+            self.fence_out_until(now + PROBATION);
         }
     }
 
@@ -46,6 +46,11 @@ impl Conduct {
         if now.since(self.charged_at) >= PROBATION {
             self.debt = Duration::ZERO;
         }
+    }
+
+    /// It serves a probation that its server has earned.
+    pub(super) fn fence_out_until(&mut self, until: Moment) {
+        self.fenced_until = self.fenced_until.max(until);
     }
 
     /// Whether it has been late just now, and for long enough that it should do something.

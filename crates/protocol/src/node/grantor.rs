@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 
+use super::absences::Absences;
 use super::conduct::Conduct;
 use super::pace::Pace;
 use super::record::{CacheView, Record};
@@ -17,6 +18,9 @@ use crate::{
 /// How often to call [`Grantor::survey`], which reads every record. The wait for a survey passes for
 /// slowness of the fleet, so with a longer one a slow cache on a short lease is hard to tell apart.
 pub const SURVEY_EVERY: Duration = Duration::from_millis(10);
+
+/// A node that has made no survey for this long has been paused.
+const STALL: Duration = Duration::from_millis(100);
 
 /// One life of a node's lease table.
 ///
@@ -36,6 +40,10 @@ pub struct Grantor {
     /// The conduct of those that left in debt. It passes to the next incarnation on their
     /// server, or a cache so slow that it has to reload would start afresh each time.
     bequests: BTreeMap<CacheName, Conduct>,
+    absences: Absences,
+    surveyed_at: Moment,
+    /// When any cache had last been heard of, as of that survey.
+    last_heard: Moment,
     leaseholders: u32,
     vouch: Vouch,
 }
@@ -52,6 +60,9 @@ impl Grantor {
             records: HashMap::default(),
             laggard: None,
             bequests: BTreeMap::new(),
+            absences: Absences::default(),
+            surveyed_at: now,
+            last_heard: now,
             leaseholders: 0,
             vouch: Vouch::default(),
         }
@@ -92,7 +103,8 @@ impl Grantor {
         self.report(now, Report::Applied(incarnation, applied));
         let floor = self.floor(now, length).and_then(|floor| {
             let record = self.records.entry(incarnation).or_default();
-            record.inherit(name, length, || Some(self.bequests.remove(&name)?.inherited(now)));
+            record.inherit(now, name, length, || Some(self.bequests.remove(&name)?.inherited(now)));
+            record.serve_probation(now, name, length, &self.absences);
             record.admit(now, length, &self.pace)?;
             record.grant(now, name, floor.position, length);
             Ok(floor)
@@ -105,6 +117,12 @@ impl Grantor {
     pub fn report(&mut self, now: Moment, report: Report) {
         let (Report::Applied(incarnation, _) | Report::Left(incarnation)) = report;
         let record = self.records.entry(incarnation).or_default();
+        // A cache that is behind as it leaves has usually died, and its successor speaks for it.
+        if (matches!(report, Report::Left(_)) || record.is_missed(now, self.last_heard))
+            && let Some(absence) = record.take_absence(now, &self.pace)
+        {
+            self.absences.charge(now, absence);
+        }
         match report {
             Report::Applied(_, mark) => record.report(now, mark, &self.history, &self.pace),
             Report::Left(_) => self.bequests.extend(record.leave(now)),
@@ -150,6 +168,7 @@ impl Grantor {
     pub fn survey(&mut self, now: Moment) {
         self.records.retain(|_, record| !record.can_be_forgotten(now));
         self.bequests.retain(|_, conduct| !conduct.is_clean(now));
+        self.call_the_roll(now);
         let mut reported = Vec::with_capacity(self.records.len());
         for record in self.records.values_mut() {
             record.match_report(&self.history);
@@ -178,6 +197,23 @@ impl Grantor {
         // Without this term a cache that renews but never applies would hold a write for ever.
         let overdue = self.applied.ago(now, MAX_LEASE - length.get());
         Ok(self.history.mark_from(self.vouch.position().max(read_index).max(overdue)))
+    }
+
+    /// Charges the caches that are absent, unless it is this node that was paused or cut off.
+    fn call_the_roll(&mut self, now: Moment) {
+        let paused = now.since(std::mem::replace(&mut self.surveyed_at, now)) > STALL;
+        self.absences.forget_lived_down(now);
+        self.last_heard = self.records.values().map(Record::heard_at).max().unwrap_or(now);
+        for record in self.records.values_mut() {
+            if paused || self.leaseholders == 0 {
+                record.excuse_silence();
+            } else if record.is_long_silent(now)
+                && record.is_missed(now, self.last_heard)
+                && let Some(absence) = record.take_absence(now, &self.pace)
+            {
+                self.absences.charge(now, absence);
+            }
+        }
     }
 
     fn laggard_remains(&mut self, now: Moment) -> bool {

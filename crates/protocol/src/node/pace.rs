@@ -17,7 +17,7 @@ const STRAGGLERS_ONE_IN: usize = 4;
 const SLACK_FACTOR: u32 = 2;
 
 /// And this fraction of its lease on top, so a distant server is accommodated by a longer lease.
-const PATIENCE_ONE_IN: u32 = 8;
+pub(super) const PATIENCE_ONE_IN: u32 = 8;
 
 /// When each position falls due, given how fast the leaseholders applied it.
 #[derive(Debug, Default)]
@@ -25,6 +25,8 @@ pub(super) struct Pace {
     /// When this node *began* on each position. Nodes differ by as much as a heavy batch takes, and
     /// their caches with them, so that time has to count towards the slack.
     offered: Timeline,
+    /// When all but the stragglers had applied each position.
+    reached: Timeline,
     due: Timeline,
 }
 
@@ -42,9 +44,15 @@ impl Pace {
         let Some(last) = reported.len().checked_sub(1) else { return };
         let stragglers = (reported.len() / STRAGGLERS_ONE_IN).max(1).min(last);
         let (_, &mut reached, _) = reported.select_nth_unstable(stragglers);
+        self.reached.raise(now, now, reached);
         if let Some(offered) = self.offered.passed(reached.previous()) {
             self.due.raise(now, now + now.since(offered) * SLACK_FACTOR, reached);
         }
+    }
+
+    /// For how long its peers have been ahead of a cache that is still at `applied`.
+    pub(super) fn behind_for(&self, now: Moment, applied: Position) -> Duration {
+        self.reached.passed(applied).map_or(Duration::ZERO, |since| now.since(since))
     }
 
     /// Since when a cache that is still at `applied` has been late, if it is.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use super::absences::{Absence, Absences};
 use super::conduct::Conduct;
-use super::pace::Pace;
+use super::pace::{PATIENCE_ONE_IN, Pace};
 use super::timeline::Timeline;
 use crate::{CacheName, History, LeaseLength, MAX_LEASE, Mark, Moment, Position, Withheld};
 
@@ -16,6 +17,9 @@ const REMEMBER_SILENT: Duration = Duration::from_secs(600);
 /// A cache is named as delaying writes once one has waited this long for it.
 const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 
+/// A cache that is well is heard this many times in a lease, at least.
+const HEARD_PER_LEASE: u32 = 2;
+
 /// N1: a lease as its grantor records it.
 #[derive(Clone, Copy, Debug)]
 struct Granted {
@@ -23,12 +27,22 @@ struct Granted {
     expiry: Moment,
 }
 
-/// An incarnation that has been granted a lease at some time, and has not left.
+/// An incarnation that has been granted a lease or put on probation, and has not left.
 #[derive(Debug)]
 struct Client {
     name: CacheName,
     length: LeaseLength,
     conduct: Conduct,
+    /// When it was last on time, unless the silence that followed has been judged or excused.
+    kept_up_at: Option<Moment>,
+    /// When it appeared, or was last found absent.
+    present_since: Moment,
+}
+
+impl Client {
+    fn new(now: Moment, name: CacheName, length: LeaseLength, conduct: Conduct) -> Box<Self> {
+        Box::new(Self { name, length, conduct, kept_up_at: Some(now), present_since: now })
+    }
 }
 
 /// One incarnation's reports and leases.
@@ -80,6 +94,10 @@ impl Record {
         self.applied
     }
 
+    pub(super) fn heard_at(&self) -> Moment {
+        self.heard_at
+    }
+
     /// Whether it has held a lease and not left, which is what makes it one of the fleet.
     pub(super) fn is_in_fleet(&self) -> bool {
         self.client.is_some()
@@ -97,7 +115,10 @@ impl Record {
         if let Some(client) = &mut self.client {
             match pace.late_since(now, self.applied, client.length) {
                 Some(since) => client.conduct.charge(now, since, client.length),
-                None => client.conduct.credit(now),
+                None => {
+                    client.conduct.credit(now);
+                    client.kept_up_at = Some(now);
+                }
             }
         }
         if mark.position > self.reported.position {
@@ -106,6 +127,39 @@ impl Record {
         }
         self.applied = self.applied.max(history.shared_with(mark));
         self.heard_at = now;
+    }
+
+    /// Whether it has been silent for longer than a cache that is well, while this node could hear:
+    /// it has heard somebody at `last_heard`.
+    pub(super) fn is_missed(&self, now: Moment, last_heard: Moment) -> bool {
+        self.client.as_ref().is_some_and(|client| {
+            let usual = client.length.get() / HEARD_PER_LEASE;
+            now.since(self.heard_at) > usual && last_heard.since(self.heard_at) > usual / 2
+        })
+    }
+
+    /// Whether it has been silent for a whole lease, after which silence does no more harm.
+    pub(super) fn is_long_silent(&self, now: Moment) -> bool {
+        self.client.as_ref().is_some_and(|it| now.since(self.heard_at) >= it.length.get())
+    }
+
+    /// Its present silence, if writes have had to wait for it. Each silence is an absence only once.
+    pub(super) fn take_absence(&mut self, now: Moment, pace: &Pace) -> Option<Absence> {
+        let client = self.client.as_mut()?;
+        let lease = client.length;
+        // One that had long been late has been charged for that, and its fault may be long over.
+        let just_before = |&at: &Moment| self.heard_at.since(at) <= lease.get() / HEARD_PER_LEASE;
+        let began = client.kept_up_at.filter(just_before)?;
+        if pace.behind_for(now, self.applied) <= lease.get() / PATIENCE_ONE_IN {
+            return None;
+        }
+        (client.kept_up_at, client.present_since) = (None, now);
+        Some(Absence { server: client.name, began, lease })
+    }
+
+    /// Its present silence is not to be held against it.
+    pub(super) fn excuse_silence(&mut self) {
+        self.client.iter_mut().for_each(|client| client.kept_up_at = None);
     }
 
     /// Credits the part of an earlier report that this node has since caught up with.
@@ -127,12 +181,28 @@ impl Record {
     /// A newcomer takes over the conduct that a predecessor left behind, if one did.
     pub(super) fn inherit(
         &mut self,
+        now: Moment,
         name: CacheName,
         length: LeaseLength,
         bequest: impl FnOnce() -> Option<Conduct>,
     ) {
         if self.client.is_none() && !self.left {
-            self.client = bequest().map(|conduct| Box::new(Client { name, length, conduct }));
+            self.client = bequest().map(|conduct| Client::new(now, name, length, conduct));
+        }
+    }
+
+    /// Fences it out for as much of its server's probation as falls to it.
+    pub(super) fn serve_probation(
+        &mut self,
+        now: Moment,
+        name: CacheName,
+        length: LeaseLength,
+        absences: &Absences,
+    ) {
+        let present_since = self.client.as_ref().map_or(now, |it| it.present_since);
+        let ends = absences.probation_ends(name, present_since, length);
+        if now < ends && !self.left {
+            self.enrol(now, name, length).conduct.fence_out_until(ends);
         }
     }
 
@@ -167,8 +237,7 @@ impl Record {
     ) {
         self.leases.retain(|lease| now < lease.expiry);
         self.leases.push(Granted { floor, expiry: now + length.get() });
-        let client = || Box::new(Client { name, length, conduct: Conduct::default() });
-        self.client.get_or_insert_with(client).length = length;
+        self.enrol(now, name, length).length = length;
     }
 
     /// N3: the lowest position that it might still answer from under a lease of this node.
@@ -207,6 +276,10 @@ impl Record {
             lease_left,
             silent_for,
         })
+    }
+
+    fn enrol(&mut self, now: Moment, name: CacheName, length: LeaseLength) -> &mut Client {
+        self.client.get_or_insert_with(|| Client::new(now, name, length, Conduct::default()))
     }
 
     /// Whether it is behind its peers, or, since it may have none yet, behind the log and not

@@ -1,5 +1,6 @@
 //! The protocol through its public interface. The simulation, in `crates/sim`, does the rest.
 
+mod absences;
 mod garbage;
 mod races;
 mod recoveries;

@@ -31,6 +31,8 @@ impl<M: Model> World<M> {
             Drill::SilentCache => self.silent_cache(culprit, lease),
             Drill::SlowCache => self.slow_cache(culprit, lease),
             Drill::FlappingCache => self.flapping_cache(culprit, lease),
+            Drill::SeldomFlappingCache => self.seldom_flapping_cache(culprit, lease),
+            Drill::CrashingCache => self.crashing_cache(culprit, lease),
             Drill::DeafCache => self.deaf_cache(culprit, lease),
             Drill::LaggingFeeder => self.lagging_feeder(culprit, lease),
         }?;
@@ -66,6 +68,40 @@ impl<M: Model> World<M> {
             self.watch(culprit, pause + ms(1_000), wait + PROMPT)?;
         }
         Ok(Count::FlappingCachesFencedAndReadmitted)
+    }
+
+    /// Its good spells are long enough to clear an incarnation's debt.
+    fn seldom_flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        self.fail_repeatedly(culprit, lease, |it, outage| {
+            it.servers[culprit.0].host.paused_until = it.env.now + outage;
+        })?;
+        Ok(Count::SeldomFlappingCachesFencedAndReadmitted)
+    }
+
+    /// It comes back as a new incarnation each time.
+    fn crashing_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        self.fail_repeatedly(culprit, lease, |it, outage| {
+            it.servers[culprit.0].crash();
+            it.servers[culprit.0].host.start_after(&mut it.env, outage);
+        })?;
+        Ok(Count::CrashingCachesFencedAndReadmitted)
+    }
+
+    /// Every few seconds `fail` takes the culprit away for a little over a lease.
+    fn fail_repeatedly(
+        &mut self,
+        culprit: ServerId,
+        lease: Duration,
+        fail: impl Fn(&mut Self, Duration),
+    ) -> Verdict {
+        const PERIOD: Duration = ms(3_400);
+        const FORGIVEN: usize = 3;
+        for failure in 0..FORGIVEN + 2 {
+            fail(self, lease + ms(100));
+            let wait = if failure < FORGIVEN { on_slowest_node(lease) } else { Time::ZERO };
+            self.watch(culprit, PERIOD, wait + PROMPT)?;
+        }
+        Ok(())
     }
 
     /// It is heard, and it hears its leases, but no data reaches it.

@@ -1,0 +1,174 @@
+//! One node, one write after another, and a server on which caches keep failing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use inforce_protocol::node::{Grantor, SURVEY_EVERY};
+use inforce_protocol::{
+    Author, History, Incarnation, LeaseLength, MAX_LEASE, Moment, Position, Report,
+};
+
+use crate::stage::{LEASE, request, server};
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Incarnations from here on are on healthy servers, and those below on the ward's.
+const ELSEWHERE: u8 = 200;
+
+/// The running caches apply each write at once, and renew every tenth step.
+struct Ward {
+    now: Moment,
+    history: History,
+    node: Grantor,
+    /// Whether the last write is still waiting, and with it the administrator.
+    held_up: bool,
+    /// The caches that are running, and whether each got a lease when it last asked.
+    running: BTreeMap<u8, bool>,
+}
+
+impl Ward {
+    fn with(caches: impl IntoIterator<Item = u8>) -> Self {
+        let mut node = Grantor::new(Moment::ZERO);
+        node.confirm_read_index(Position(1));
+        let running = (ELSEWHERE..ELSEWHERE + 40).chain(caches).map(|it| (it, false)).collect();
+        let now = Moment::ZERO + MAX_LEASE;
+        let mut ward = Self { now, history: History::default(), node, held_up: false, running };
+        ward.run(ms(5_000));
+        ward
+    }
+
+    /// Returns for how much of the `span` writes were held up.
+    fn run(&mut self, span: Duration) -> Duration {
+        let mut held_up = Duration::ZERO;
+        for step in 0..span.div_duration_f64(SURVEY_EVERY) as u32 {
+            self.now = self.now + SURVEY_EVERY;
+            if !self.held_up {
+                self.history.append(Author::Leader { term: 1, life: 7 });
+                self.node.advance(self.now, self.history.clone());
+            }
+            self.hear_caches(step % 10 == 0);
+            self.node.survey(self.now);
+            self.held_up = self.node.vouch(self.now).is_none();
+            if self.held_up {
+                held_up += SURVEY_EVERY;
+            }
+        }
+        held_up
+    }
+
+    fn hear_caches(&mut self, renewing: bool) {
+        for (&cache, leased) in &mut self.running {
+            let request = request(cache, self.history.mark(), LeaseLength::DEFAULT);
+            self.node.report(self.now, Report::Applied(request.incarnation, request.applied));
+            if renewing {
+                let name = if cache < ELSEWHERE { "ward".into() } else { format!("other-{cache}") };
+                *leased = self.node.request(self.now, server(&name), request).floor.is_ok();
+            }
+        }
+    }
+
+    /// `before` falls silent, and `after` runs once the `outage` is over.
+    fn fail(&mut self, before: u8, outage: Duration, after: u8) -> Duration {
+        self.running.remove(&before);
+        let held_up = self.run(outage);
+        self.running.insert(after, false);
+        held_up
+    }
+
+    fn time_to_lease(&mut self, cache: u8) -> Duration {
+        let start = self.now;
+        while !self.running[&cache] {
+            assert!(self.now.since(start) < ms(10_000), "it is never let in");
+            self.run(SURVEY_EVERY);
+        }
+        self.now.since(start)
+    }
+}
+
+#[test]
+fn an_agent_that_crashes_every_few_seconds_stops_delaying_writes() {
+    let mut ward = Ward::with([0]);
+    for life in 0..20 {
+        let held_up = ward.fail(life, ms(1_000), life + 1) + ward.run(ms(3_000));
+        assert_eq!(held_up.is_zero(), life >= 3, "life {life} cost {held_up:?}");
+    }
+}
+
+#[test]
+fn so_does_one_that_is_restarted_at_once_and_leaves_for_its_predecessor() {
+    let mut ward = Ward::with([0]);
+    for life in 0..30 {
+        let held_up = ward.fail(life, ms(150), life + 1);
+        ward.node.report(ward.now, Report::Left(Incarnation([life; 16])));
+        assert!(life < 15 || held_up.is_zero(), "life {life} cost {held_up:?}");
+        ward.run(ms(2_200));
+    }
+}
+
+#[test]
+fn a_cache_that_flaps_with_long_good_spells_stops_delaying_writes() {
+    for outage in [ms(400), ms(1_000)] {
+        let mut ward = Ward::with([0]);
+        for flap in 0..20 {
+            let held_up = ward.fail(0, outage, 0) + ward.run(ms(3_000));
+            assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
+        }
+    }
+}
+
+#[test]
+fn the_probation_grows_ends_within_five_seconds_of_the_crash_and_is_lived_down() {
+    let mut ward = Ward::with([0]);
+    let crash = |ward: &mut Ward, life| {
+        ward.fail(life, LEASE, life + 1);
+        let away = LEASE + ward.time_to_lease(life + 1);
+        ward.run(ms(500));
+        away
+    };
+    let away: Vec<_> = (0..10).map(|life| crash(&mut ward, life)).collect();
+    assert_eq!(away[0], LEASE + SURVEY_EVERY);
+    assert!(away[0] < away[1] && away[1] < away[2], "{away:?}");
+    assert!(away.iter().all(|&it| it < ms(5_000) - LEASE / 2), "{away:?}");
+
+    ward.run(ms(40_000));
+    assert_eq!(crash(&mut ward, 10), away[0]);
+}
+
+#[test]
+fn a_private_cache_keeps_its_leases_while_its_sibling_keeps_crashing() {
+    const SIBLING: u8 = 100;
+    let mut ward = Ward::with([0, SIBLING]);
+    for life in 0..10 {
+        // The successor appears before its predecessor is missed.
+        ward.fail(life, ms(50), life + 1);
+        for _ in 0..30 {
+            let held_up = ward.run(ms(100));
+            assert!(ward.running[&SIBLING] && (life < 4 || held_up.is_zero()), "life {life}");
+        }
+    }
+}
+
+#[test]
+fn private_caches_that_are_killed_together_are_one_absence() {
+    let mut ward = Ward::with(0..8);
+    ward.running.retain(|&cache, _| cache >= ELSEWHERE);
+    ward.fail(0, LEASE, 8);
+    assert_eq!(ward.time_to_lease(8), SURVEY_EVERY);
+}
+
+#[test]
+fn a_node_that_keeps_hearing_nobody_blames_nobody() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..10 {
+        // The cache is the last to report when the node is cut off, and the last to find it again.
+        ward.fail(0, SURVEY_EVERY, 0);
+        let running = std::mem::take(&mut ward.running);
+        ward.run(ms(600));
+        ward.running = running;
+        ward.fail(0, ms(100), 0);
+        assert!(ward.time_to_lease(0) <= ms(200));
+        ward.run(ms(2_500));
+    }
+}
