@@ -77,3 +77,18 @@ A build that waited for the unlink on purpose met the race four times in 100 s, 
 
 The other two faults on checkpoints had the same race, and two more: a draft was taken for a checkpoint, and a rollback could keep an empty disk as
 its past. The faults on nodes' disks kill before they look, and the rest do not depend on what a disk holds.
+
+## A load that was not offered
+
+A run of 1,200 servers that asked for 500 writes a second had 280 acknowledged, and passed without a word. The loop was not closed, and had
+senders enough. But it skipped every write that it woke late for, shared a task with the saboteur, which blocks to start and kill
+processes, and made up nothing while 1,000 were waiting. It now has a task of its own and skips nothing, four seconds' worth may wait, and the checker
+fails a run that fell short. With 100 servers of 8 workers for about 30 s, once each, on 12 cores at a load of 34 to 86:
+
+| faults | sent before | sent now | due now | now over 100 ms late |
+| --- | ---: | ---: | ---: | ---: |
+| reset connections | 12,033 | 15,086 | 15,086 | 0 |
+| waves of caches | 10,722 | 15,378 | 15,380 | 0 |
+| kill a majority | 11,169 | 16,846 | 16,846 | 164 |
+
+Fewer are acknowledged than sent, by design: one in twenty has a precondition that fails, and some are given up after `not_applied`.

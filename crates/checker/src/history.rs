@@ -92,6 +92,22 @@ pub enum Event {
     Inquiry(Inquiry),
     /// The administrator followed the audit trail from the first change to the last.
     Trail(Trail),
+    /// The administrator stopped making up requests.
+    Offer(Offer),
+}
+
+/// A request that is first sent within this time of falling due is on time.
+pub const PUNCTUAL: Duration = Duration::from_millis(100);
+
+/// How well the administrator kept to the rate that was asked for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Offer {
+    /// The requests that fell due.
+    pub due: u64,
+    /// Those of them that it sent.
+    pub sent: u64,
+    /// Those of these that were not [`PUNCTUAL`].
+    pub late: u64,
 }
 
 /// The setting of a run on one machine.

@@ -1,6 +1,7 @@
 //! The administrator: sends requests at a steady rate to any node, and records every attempt.
 
 mod reads;
+mod schedule;
 mod trail;
 
 use std::{
@@ -20,20 +21,17 @@ use inforce_checker::{
 use parking_lot::Mutex;
 use rand::{random_range, random_ratio, seq::IndexedRandom};
 use tokio::{
+    sync::oneshot,
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{sleep, timeout},
 };
 
-use crate::{clock::Clock, names, notice::Herald, scribe::Scribe, workload::Workload};
+use crate::{clock::Clock, names, notice::Herald, scribe::Scribe};
 
-/// With this many requests waiting, as in an outage, no more are made up.
-const MAX_IN_FLIGHT: usize = 1_000;
 /// How many decided requests are kept to be sent again.
 const MEMORY: usize = 256;
 /// An id is promised to be remembered for an hour; this leaves time for the attempt itself.
 const OLDEST_REPEAT: Duration = Duration::from_secs(55 * 60);
-const BURST_EVERY: Duration = Duration::from_secs(7);
-const EXPORT_EVERY: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Longer than any write may wait while the nodes are well.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(10);
@@ -43,7 +41,7 @@ const CLOSING_TIME: Duration = Duration::from_secs(30);
 /// What the administrator sends.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub(crate) struct Load {
-    /// Requests a second
+    /// Requests a second, whether or not earlier ones have been answered
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) writes: u32,
     /// Changes in the large batch that is sent every few seconds
@@ -105,36 +103,13 @@ impl Administrator {
         timed: bool,
         closing: impl Future<Output = T>,
     ) -> T {
-        let mut workload = Workload::new(seed, load.wards);
-        let periods = [Duration::from_secs(1) / load.writes, BURST_EVERY, EXPORT_EVERY];
-        let [mut writes, mut bursts, mut exports] = periods.map(interval);
-        writes.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut errands = JoinSet::new();
         let watcher = tokio::spawn(self.clone().watch());
-        let mut closing = std::pin::pin!(closing);
-        let result = loop {
-            let room = errands.len() < MAX_IN_FLIGHT;
-            tokio::select! {
-                result = &mut closing => break result,
-                Some(errand) = errands.join_next() => errand.expect("an errand panicked"),
-                _ = writes.tick(), if room => {
-                    let request = workload.request(timed.then(|| self.clock.now()));
-                    errands.spawn(self.clone().pursue(request));
-                    if random_ratio(1, 10) {
-                        errands.spawn(self.clone().repeat());
-                        let this = self.clone();
-                        errands.spawn(async move { drop(this.inquire().await) });
-                    }
-                }
-                _ = bursts.tick(), if room => {
-                    errands.spawn(self.clone().pursue(workload.burst(load.burst)));
-                }
-                _ = exports.tick(), if room => {
-                    let this = self.clone();
-                    errands.spawn(async move { drop(this.export().await) });
-                }
-            }
-        };
+        // On a task of its own, because `closing` may block this one to start and kill processes.
+        let (stop, stopped) = oneshot::channel();
+        let schedule = tokio::spawn(self.clone().keep_schedule(load, seed, timed, stopped));
+        let result = closing.await;
+        _ = stop.send(());
+        let errands = schedule.await.expect("the schedule panicked");
         self.close(errands).await;
         watcher.abort();
         self.herald.announce(|notice| notice.over = true);

@@ -2,8 +2,11 @@
 
 use crate::{
     Checker, Count, Report, Rule,
-    history::{Event, Reach, Stage},
+    history::{Event, Offer, Reach, Stage},
 };
+
+/// The rest may have fallen due just as the run ended.
+const LEAST_PERCENT_SENT: u64 = 98;
 
 pub(crate) fn judge(checker: &Checker, report: &mut Report) {
     for count in [
@@ -23,13 +26,30 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
         "most answers could have gone either way".into()
     });
     for event in checker.events {
-        if let Event::Casualty(moment, what) = event {
-            report.require(Rule::Progress, false, || format!("at {moment}, {what}"));
+        match event {
+            Event::Casualty(moment, what) => {
+                report.require(Rule::Progress, false, || format!("at {moment}, {what}"));
+            }
+            Event::Offer(offer) => load(*offer, report),
+            _ => {}
         }
     }
     if let Some(stage) = checker.conditions.stage {
         faults(checker, stage, report);
     }
+}
+
+/// An outage holds some requests back, but a run must not pass at a lower rate than it claims.
+fn load(Offer { due, sent, late }: Offer, report: &mut Report) {
+    report.add(Count::Due, due);
+    report.add(Count::Sent, sent);
+    report.add(Count::SentLate, late);
+    report.require(Rule::Evidence, sent * 100 >= due * LEAST_PERCENT_SENT, || {
+        format!("the load was not offered: of {due} writes that fell due, {sent} were sent")
+    });
+    report.require(Rule::Evidence, sent >= 2 * late, || {
+        format!("the load was not steady: of {sent} writes, {late} were sent late")
+    });
 }
 
 fn faults(checker: &Checker, stage: &Stage, report: &mut Report) {

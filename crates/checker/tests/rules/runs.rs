@@ -40,6 +40,18 @@ fn a_machine_that_stalled_throughout_proves_nothing() {
 }
 
 #[test]
+fn a_run_proves_nothing_of_a_rate_that_it_did_not_offer() {
+    let offering = |sent, late| {
+        let mut history = History::sound();
+        history.events.push(Event::Offer(Offer { due: 500, sent, late }));
+        history
+    };
+    offering(499, 100).passes();
+    offering(280, 0).breaks(&[Rule::Evidence]);
+    offering(500, 300).breaks(&[Rule::Evidence]);
+}
+
+#[test]
 fn every_server_must_answer_in_the_end() {
     let mut history = History::sound();
     history.rounds[1].pop();
