@@ -2,7 +2,7 @@
 
 mod checkpoints;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use anyhow::Result;
 use inforce_checker::history::Reach;
@@ -27,7 +27,11 @@ enum Harm {
     Disk(Damage),
     Link(Trouble),
     OneNodeLeft,
+    /// Killed again and again, before it has loaded or soon after.
+    CrashLoop,
     Flap,
+    /// Cut off again and again, with good spells that are long enough to be trusted again.
+    Relapse,
     Reset,
 }
 
@@ -35,6 +39,7 @@ const DECK: &[Card<Harm>] = &[
     ("freeze a cache", Harm::Cache(Blow::Freeze)),
     ("kill a cache", Harm::Cache(Blow::Kill)),
     ("stop a cache", Harm::Cache(Blow::Stop)),
+    ("make a cache crash in a loop", Harm::CrashLoop),
     ("freeze a whole server", Harm::Machine(Blow::Freeze)),
     ("kill a wave of caches", Harm::Wave(Blow::Kill)),
     ("stop a wave of caches", Harm::Wave(Blow::Stop)),
@@ -48,6 +53,7 @@ const DECK: &[Card<Harm>] = &[
     ("slow a server's links a lot", Harm::Link(Trouble::Slow(Duration::from_millis(350)))),
     ("cut a server from all nodes but one", Harm::OneNodeLeft),
     ("make a server flap", Harm::Flap),
+    ("make a server flap, with good spells", Harm::Relapse),
     ("reset a server's connections", Harm::Reset),
 ];
 
@@ -55,7 +61,11 @@ const WORKER_DECK: &[Card<Blow>] =
     &[("freeze workers", Blow::Freeze), ("kill workers", Blow::Kill)];
 
 /// From well within a lease to past the longest one, in milliseconds.
-const OUTAGE: std::ops::Range<u64> = 50..3_000;
+const OUTAGE: Range<u64> = 50..3_000;
+/// Some are too short for a server to owe answers again, and some are not.
+const GOOD_SPELL: Range<u64> = 2_000..7_000;
+const RELAPSES: usize = 3;
+const CRASHES: usize = 8;
 
 pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
     // A private cache has no disk.
@@ -98,12 +108,13 @@ impl Lane<'_> {
             many => format!("{} and {} more", server.name, many - 1),
         };
         let reach = match harm {
-            Harm::Link(Trouble::Deaf | Trouble::Slow(_)) | Harm::Flap | Harm::Reset => {
-                Reach::Hampered(hosts)
-            }
+            Harm::Link(Trouble::Deaf | Trouble::Slow(_))
+            | Harm::CrashLoop
+            | Harm::Flap
+            | Harm::Reset => Reach::Hampered(hosts),
             _ => Reach::Silenced(hosts),
         };
-        let begin = || Injury::begin(stage, kind, reach, &victims);
+        let begin = || Injury::begin(stage, kind, reach.clone(), &victims);
         let others = stage.fleet.nodes().iter().map(|node| node.name.clone()).collect();
         let mut obstacle =
             Obstacle { victims: vec![server.name.clone()], others, trouble: Trouble::Cut };
@@ -123,6 +134,8 @@ impl Lane<'_> {
                 obstacle.others.swap_remove(self.random.random_range(0..obstacle.others.len()));
                 self.obstruct(begin(), &obstacle).await;
             }
+            Harm::CrashLoop => self.crash_loop(begin(), &caches).await?,
+            Harm::Relapse => self.relapse(begin, &obstacle).await,
             Harm::Flap => begin().during(self.flap(&obstacle)).await,
             Harm::Reset => {
                 begin().during(async { stage.fleet.network().reset(&server.name) }).await
@@ -135,7 +148,7 @@ impl Lane<'_> {
     fn choose_hosts(&mut self, harm: Harm) -> Vec<usize> {
         let all = self.stage.hosts.len();
         let (among, count) = match harm {
-            Harm::Cache(_) | Harm::Machine(_) | Harm::Disk(_) => (all, 1),
+            Harm::Cache(_) | Harm::CrashLoop | Harm::Machine(_) | Harm::Disk(_) => (all, 1),
             Harm::Wave(_) => (all, all.div_ceil(4)),
             _ => (all.min(WIRED_SERVERS), 1),
         };
@@ -160,6 +173,30 @@ impl Lane<'_> {
         injury.hold(true, self.pause(OUTAGE)).await;
         self.links.lift(obstacle);
         injury.over();
+    }
+
+    async fn crash_loop(&mut self, mut injury: Injury<'_>, caches: &[&Process]) -> Result<()> {
+        let mut fired = true;
+        for _ in 0..CRASHES {
+            fired &= Blow::Kill.deal(caches).await;
+            self.pause(0..200).await;
+            Blow::Kill.undo(caches).await?;
+            // Half of its lives end while it loads or catches up, the others once it has leases.
+            let life = if self.random.random() { 10..150 } else { 150..1_200 };
+            self.pause(life).await;
+        }
+        injury.hold(fired, async {}).await;
+        injury.over();
+        Ok(())
+    }
+
+    /// Each cut is a fault of its own, so it may cost a write one lease and no more.
+    async fn relapse<'a>(&mut self, begin: impl Fn() -> Injury<'a>, obstacle: &Obstacle) {
+        self.obstruct(begin(), obstacle).await;
+        for _ in 0..RELAPSES {
+            self.pause(GOOD_SPELL).await;
+            self.obstruct(begin(), obstacle).await;
+        }
     }
 
     async fn flap(&mut self, obstacle: &Obstacle) {
