@@ -70,10 +70,11 @@ The disk then had none for 43 to 501 ms. The harness had looked at the disk, and
 | --- | --- |
 | Start the agent again within the same fault (3c31c69, reverted) | It excuses refusals for longer, and passes an agent that loses its checkpoint whenever it stops. |
 | Kill the agent while it is frozen for the look | No race, but no longer a test of what a polite stop leaves behind. |
-| **End the fault, await recovery, begin another** | Only if the agent logged a reload after the look, and twice at most. Waiting for a checkpoint is now outside the fault too. |
+| **End the fault, await recovery, begin another** | Only if the agent logged a reload after the look, and twice at most. Waiting for a checkpoint, 5 s at most as before, is now outside the fault too. |
 
 I had assumed that the agent logs after it unlinks. The trace shows the opposite, so no look is taken while a reload is under way.
 A build that waited for the unlink on purpose met the race four times in 100 s, and each second try fired.
+A review found my first version weaker than the old test: it waited 30 s for a checkpoint, and in a rollback did so with refusals excused.
 
 The other two faults on checkpoints had the same race, and two more: a draft was taken for a checkpoint, and a rollback could keep an empty disk as
 its past. The faults on nodes' disks kill before they look, and the rest do not depend on what a disk holds.

@@ -18,8 +18,6 @@ use tokio::time::{Instant, sleep};
 use self::links::Links;
 use crate::stage::Stage;
 
-/// Members that have not resumed writes or recovered in this time are taken to hang.
-const HANG: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn rampage(

@@ -14,12 +14,15 @@ use tokio::time::{sleep, timeout};
 
 use self::roster::Operation;
 use super::{
-    Card, HANG, Lane, POLL,
+    Card, Lane, POLL,
     disks::{self, Damage},
     injury::{Blow, Injury},
     links::{Obstacle, Trouble},
 };
 use crate::stage::{Stage, WIRED_SERVERS};
+
+/// Nodes that have not resumed writes or recovered in this time are taken to hang.
+const HANG: Duration = Duration::from_secs(30);
 
 /// The victims. The first three are a minority.
 #[derive(Clone, Copy, PartialEq, Eq)]

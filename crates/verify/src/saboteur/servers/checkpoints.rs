@@ -4,7 +4,7 @@
 //! its own, and the damage is tried again once the server has recovered. Only the agent's word that
 //! it was reloading earns another try: a checkpoint that is gone for no reason fails the run.
 
-use std::{fs, path::Path, slice};
+use std::{fs, path::Path, slice, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use inforce_checker::history::Reach;
@@ -12,13 +12,15 @@ use inforce_fleet::Process;
 use tokio::time::{sleep, timeout};
 
 use super::{Blow, Damage, Injury, Lane, OUTAGE};
-use crate::saboteur::{HANG, POLL, disks};
+use crate::saboteur::{POLL, disks};
 
 const CHECKPOINT: &str = "checkpoint";
 /// What an agent logs just before it discards its checkpoint.
 const RELOADING: &str = "loading the state again";
 /// What it logs when a load of either kind has ended.
 const LOADED: [&str; 2] = ["downloaded a snapshot", "loaded the checkpoint"];
+/// How long an agent may be without a checkpoint when one is to be damaged.
+const PATIENCE: Duration = Duration::from_secs(5);
 const TRIES: usize = 3;
 /// How often an agent is sent for a snapshot, in the hope of a newer one.
 const FETCHES: usize = 10;
@@ -32,7 +34,7 @@ impl<'a> Lane<'a> {
     ) -> Result<()> {
         let (stage, server) = (self.stage, &self.stage.hosts[host].server);
         for tries_left in (0..TRIES).rev() {
-            let mut sighting = Sighting::of(server, &server.data).await?;
+            let mut sighting = Sighting::awaited(server, &server.data).await?;
             let mut injury = Injury::begin(stage, kind, Reach::Silenced(vec![host]), &server.name);
             if damage == Damage::RollBack {
                 disks::back_up_file(&server.data, CHECKPOINT, sighting.checkpoint.clone())?;
@@ -70,12 +72,14 @@ impl<'a> Lane<'a> {
             server.start()?;
             fleet.wait_for_servers(slice::from_ref(server)).await?;
             self.pause(500..1_000).await;
-            let sighting = Sighting::of(server, &server.data).await?;
-            if sighting.checkpoint != old {
+            // No waiting here: the fault is open, so the server's refusals are excused.
+            if let Some(sighting) = Sighting::now(server, &server.data)?
+                && sighting.checkpoint != old
+            {
                 return Ok(sighting);
             }
         }
-        bail!("{} was handed the same snapshot {FETCHES} times", server.name)
+        bail!("{} had no newer checkpoint after {FETCHES} loads", server.name)
     }
 }
 
@@ -99,21 +103,25 @@ enum Fate {
 }
 
 impl<'a> Sighting<'a> {
-    /// Waits for one: an agent that is loading has none, a draft, or one that is about to go.
-    async fn of(agent: &'a Process, data: &'a Path) -> Result<Self> {
+    /// None while the agent loads: it then has no checkpoint, a draft, or one that is about to go.
+    fn now(agent: &'a Process, data: &'a Path) -> Result<Option<Self>> {
+        let log = log(agent)?;
+        let loaded = LOADED.iter().any(|words| log.rfind(words) > log.rfind(RELOADING));
+        let checkpoint = fs::read(data.join(CHECKPOINT)).ok().filter(|_| loaded);
+        let reloads = log.matches(RELOADING).count();
+        Ok(checkpoint.map(|checkpoint| Self { agent, data, checkpoint, reloads }))
+    }
+
+    async fn awaited(agent: &'a Process, data: &'a Path) -> Result<Self> {
         let look = async {
             loop {
-                let log = log(agent)?;
-                if LOADED.iter().any(|words| log.rfind(words) > log.rfind(RELOADING))
-                    && let Ok(checkpoint) = fs::read(data.join(CHECKPOINT))
-                {
-                    let reloads = log.matches(RELOADING).count();
-                    return Ok(Self { agent, data, checkpoint, reloads });
+                match Self::now(agent, data)? {
+                    Some(sighting) => return Ok(sighting),
+                    None => sleep(POLL).await,
                 }
-                sleep(POLL).await;
             }
         };
-        timeout(HANG, look).await.with_context(|| format!("no checkpoint came to {data:?}"))?
+        timeout(PATIENCE, look).await.with_context(|| format!("no checkpoint came to {data:?}"))?
     }
 
     /// To be asked once the agent has stopped.
@@ -151,7 +159,7 @@ mod tests {
         );
         let agent = Process::new(vec!["sh".into(), "-c".into(), script], folder.path().join("log"));
         agent.start().unwrap();
-        let sighting = Sighting::of(&agent, folder.path()).await.unwrap();
+        let sighting = Sighting::awaited(&agent, folder.path()).await.unwrap();
         assert!(Blow::Stop.deal(&[&agent]).await);
         sighting.fate().unwrap()
     }
