@@ -10,6 +10,7 @@
 
 mod backup;
 mod config;
+mod course;
 mod disk;
 mod engine;
 mod error;

@@ -1,28 +1,26 @@
-//! One life of a node's log: open the disk, repair it, then run Raft until something stops it.
+//! What the tasks of one life of a node's log share.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
 use inforce_link::{Identity, NodeAddress, Purpose};
 use inforce_protocol::{NodeName, Position};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
-use crate::disk::{Disk, Folder, off_thread};
-use crate::engine::Raft;
+use crate::disk::Disk;
+use crate::engine::applier::Raft;
 use crate::error::Halt;
 use crate::net::Line;
 use crate::order::Router;
 use crate::repair::Report;
 use crate::types::{node_address, position, settled_voters};
-use crate::{Config, Machine, Members, Phase, Status, Stopped, engine, repair};
+use crate::{Config, Members, Phase, Status};
 
-/// What the tasks of one life share.
+/// One run of the log, from its start until it stops.
 pub(crate) struct Life {
     pub(crate) name: NodeName,
     /// Tells this start from every other (D1).
@@ -68,42 +66,6 @@ impl Life {
             leader_hung_up: Notify::new(),
             phase: Mutex::default(),
         })
-    }
-
-    /// Blocks until the log has stopped and let go of its folder.
-    pub(crate) fn live(self: Arc<Self>, runtime: Runtime, machine: Box<dyn Machine>) {
-        let mut folder = None;
-        let reason = catch_unwind(AssertUnwindSafe(|| {
-            runtime.block_on(async {
-                tokio::select! {
-                    reason = self.halt.stopped() => reason,
-                    Err(reason) = self.run(&mut folder, machine) => reason,
-                }
-            })
-        }));
-        self.halt.stop(reason.unwrap_or_else(|_| Stopped::Failed("its thread panicked".into())));
-        self.router.follow(None);
-        drop(runtime);
-        if let Some(disk) = self.disk() {
-            disk.close();
-        }
-    }
-
-    async fn run(
-        self: &Arc<Self>,
-        folder: &mut Option<Folder>,
-        machine: Box<dyn Machine>,
-    ) -> Result<Infallible, Stopped> {
-        let (data, halt) = (self.config.data.clone(), self.halt.clone());
-        let (opened, disk) = off_thread(move || Folder::open(data, halt)).await?;
-        *self.disk.lock() = Some(disk.clone());
-        let repaired = repair::run(self, folder.insert(opened), disk).await;
-        let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
-        self.enter(Phase::Loading);
-        let raft = engine::start(self, disk.clone(), machine).await?;
-        let raft = self.raft.get_or_init(|| raft);
-        self.enter(Phase::Running);
-        Err(engine::tend(self, raft, &disk).await)
     }
 
     pub(crate) fn disk(&self) -> Option<Disk> {

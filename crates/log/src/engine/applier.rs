@@ -12,6 +12,8 @@ use crate::disk::{Disk, Header, Snapshot, off_thread};
 use crate::types::{LogId, Types, committed};
 use crate::{Machine, WriteSnapshot};
 
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
+
 type Job = Box<dyn FnOnce(&mut dyn Machine) + Send>;
 
 /// Runs one job at a time on the machine's thread, which ends when this is dropped.

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use openraft::LogIdOptionExt;
 use openraft::errors::Fatal;
 
-use super::Raft;
+use super::applier::Raft;
 use crate::disk::{Contents, Disk};
 use crate::types::Types;
 

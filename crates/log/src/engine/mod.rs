@@ -1,6 +1,6 @@
 //! openraft, fitted to this crate's disk, links and machine.
 
-mod applier;
+pub(crate) mod applier;
 mod compaction;
 mod network;
 mod storage;
@@ -16,7 +16,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
 
-use self::applier::Applier;
+use self::applier::{Applier, Raft};
 use self::compaction::Compaction;
 use self::network::Network;
 use crate::disk::Disk;
@@ -24,8 +24,6 @@ use crate::life::Life;
 use crate::order::Leader;
 use crate::types::{Types, node_address};
 use crate::{Machine, Stopped};
-
-pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
 const HEARTBEAT_MS: u64 = 50;
 

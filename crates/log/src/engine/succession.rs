@@ -13,7 +13,7 @@ use openraft::errors::Fatal;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
-use super::Raft;
+use super::applier::Raft;
 use crate::life::Life;
 use crate::net::{CallError, Line, Reply, Request};
 use crate::types::{Types, node_address};

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::{BATCH_BYTES, Line, Reply, Request};
 use crate::disk::{Disk, Draft, Snapshot, off_thread};
-use crate::engine::Raft;
+use crate::engine::applier::Raft;
 use crate::life::Life;
 use crate::types::Vote;
 

@@ -13,7 +13,7 @@ use super::obey::done;
 use super::{Change, Done};
 use crate::ChangeError;
 use crate::ProposeError::{NotApplied, Unknown};
-use crate::engine::Raft;
+use crate::engine::applier::Raft;
 use crate::life::Life;
 use crate::types::position;
 

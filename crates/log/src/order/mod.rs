@@ -3,6 +3,7 @@
 mod members;
 mod obey;
 mod route;
+mod router;
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,7 @@ use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::obey::unix_ms;
-pub(crate) use self::route::{Leader, Router};
+pub(crate) use self::router::{Leader, Router};
 use crate::types::LogId;
 
 /// One step in changing the members (R3).

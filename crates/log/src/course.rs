@@ -1,0 +1,49 @@
+//! The course of one life: open the disk, repair it, then run Raft until something stops it.
+
+use std::convert::Infallible;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use tokio::runtime::Runtime;
+
+use crate::disk::{Folder, off_thread};
+use crate::life::Life;
+use crate::{Machine, Phase, Stopped, engine, repair};
+
+impl Life {
+    /// Blocks until the log has stopped and let go of its folder.
+    pub(crate) fn live(self: Arc<Self>, runtime: Runtime, machine: Box<dyn Machine>) {
+        let mut folder = None;
+        let reason = catch_unwind(AssertUnwindSafe(|| {
+            runtime.block_on(async {
+                tokio::select! {
+                    reason = self.halt.stopped() => reason,
+                    Err(reason) = self.run(&mut folder, machine) => reason,
+                }
+            })
+        }));
+        self.halt.stop(reason.unwrap_or_else(|_| Stopped::Failed("its thread panicked".into())));
+        self.router.follow(None);
+        drop(runtime);
+        if let Some(disk) = self.disk() {
+            disk.close();
+        }
+    }
+
+    async fn run(
+        self: &Arc<Self>,
+        folder: &mut Option<Folder>,
+        machine: Box<dyn Machine>,
+    ) -> Result<Infallible, Stopped> {
+        let (data, halt) = (self.config.data.clone(), self.halt.clone());
+        let (opened, disk) = off_thread(move || Folder::open(data, halt)).await?;
+        *self.disk.lock() = Some(disk.clone());
+        let repaired = repair::run(self, folder.insert(opened), disk).await;
+        let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        self.enter(Phase::Loading);
+        let raft = engine::start(self, disk.clone(), machine).await?;
+        let raft = self.raft.get_or_init(|| raft);
+        self.enter(Phase::Running);
+        Err(engine::tend(self, raft, &disk).await)
+    }
+}
