@@ -2,6 +2,7 @@
 
 mod bits;
 mod hospital;
+mod names;
 mod product;
 
 pub(crate) use bits::Bits;

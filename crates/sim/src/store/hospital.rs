@@ -8,20 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use inforce_ledger::{Condition, Op, Request, Triple};
 
+use super::names::{ACTIONS, Grant, Name, RESOURCES, SUBJECTS, questions};
 use super::product::{Command, ProductIndex, ProductLedger};
 use super::{Answers, Model, encode};
 use crate::clock::Time;
 use crate::dice::Dice;
-
-const SUBJECTS: [&str; 6] = ["ana", "bo", "nurses", "night shift", "contractors", "Zoë Ångström"];
-const ACTIONS: [&str; 4] = ["read", "write", "clinician", "attending"];
-const RESOURCES: [&str; 5] =
-    ["clinic", "ward/4", "ward/5", "chart/17", "chart/17/notes/2027-01-01"];
-
-const _: () = assert!(SUBJECTS.len() * ACTIONS.len() * RESOURCES.len() <= Answers::BITS as usize);
-
-type Name = &'static str;
-type Grant = (Name, Name, Name);
 
 /// Pairs of names, each leading to a wider one: its group, its role or its parent.
 type Links = BTreeSet<(Name, Name)>;
@@ -35,12 +26,6 @@ pub(crate) struct Hospital {
     roles: Links,
     parents: Links,
     ids_used: usize,
-}
-
-/// Every question that can be asked, in the order of the bits of [`Answers`].
-pub(super) fn questions() -> impl Iterator<Item = Grant> {
-    let pairs = SUBJECTS.into_iter().flat_map(|subject| ACTIONS.map(|action| (subject, action)));
-    pairs.flat_map(|(subject, action)| RESOURCES.map(|resource| (subject, action, resource)))
 }
 
 impl Model for Hospital {

@@ -6,7 +6,7 @@ use inforce_ledger::Request;
 use inforce_protocol::{Incarnation, Moment, Origin, Position};
 use serde::{Deserialize, Serialize};
 
-use super::hospital::questions;
+use super::names::questions;
 use super::{Answers, Index, Ledger, decode};
 
 /// What an entry asks of the ledger, with the time that the leader stamped on it.
