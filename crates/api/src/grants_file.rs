@@ -34,25 +34,19 @@ pub struct GrantsReader<R> {
     /// The line that `row` starts on.
     line: u64,
     lines_read: u64,
-    bytes_read: u64,
 }
 
 impl<R: Read> GrantsReader<R> {
     /// Reads and checks the header.
     pub fn new(file: R) -> Result<Self, BadRow> {
         let file = BufReader::with_capacity(BUFFER_BYTES, file);
-        let mut reader = Self { file, row: Vec::new(), line: 1, lines_read: 0, bytes_read: 0 };
+        let mut reader = Self { file, row: Vec::new(), line: 1, lines_read: 0 };
         reader.advance()?;
         let header = reader.row.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&reader.row);
         if !parse(header).is_ok_and(|names| names == HEADER) {
             return Err(reader.bad(format!("the header must be `{}`", HEADER.join(","))));
         }
         Ok(reader)
-    }
-
-    /// How far into the file the rows read so far reach, for a progress bar.
-    pub fn bytes_read(&self) -> u64 {
-        self.bytes_read
     }
 
     /// Checks up to `most` rows without making grants of them, and says how many there were.
@@ -93,7 +87,6 @@ impl<R: Read> GrantsReader<R> {
             return Err(self.bad("a name is longer than 1024 bytes, or a quote is never closed"));
         }
         self.lines_read += 1;
-        self.bytes_read += bytes as u64;
         Ok(bytes > 0)
     }
 

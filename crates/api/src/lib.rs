@@ -11,8 +11,10 @@ mod change;
 mod check;
 #[cfg(feature = "client")]
 pub mod client;
+mod explanation;
 mod grants_file;
 mod name;
+mod page;
 mod problem;
 mod profile;
 mod question;
@@ -29,14 +31,15 @@ pub use audit::{
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
+pub use explanation::{Because, Explanation};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId};
+pub use page::{BadCursor, BadPageSize, Cursor, PageSize};
 pub use problem::{Outcome, Problem, ProblemKind};
 pub use profile::{Impact, ImpactRequest, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample};
 pub use question::{
-    Access, AccessPage, BadCursor, BadPageSize, Because, Cursor, Explanation, HeldGrant,
-    HoldersQuery, NameKind, NamesPage, NamesQuery, PageSize, PermissionsQuery,
+    Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };
 pub use rights::{
     Administrator, Administrators, ApiToken, MAX_SCOPES, Rights, RightsChange, RightsRequest,

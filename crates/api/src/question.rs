@@ -1,17 +1,14 @@
-//! What administrators ask: what a subject can do, who can reach a resource, and why.
+//! What administrators ask: what a subject can do, who can reach a resource, and what names there are.
 //!
 //! Each answer is as of one position, which is no earlier than any write acknowledged before the
 //! question. The pages of one list may be at different positions.
-
-use std::fmt;
-use std::str::FromStr;
 
 use inforce_protocol::Position;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Name, Verdict};
+use crate::{Cursor, Name, PageSize};
 
 /// `GET /v1/permissions`: what can this subject do?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -94,51 +91,6 @@ pub struct HeldGrant {
     pub expires_at: Option<Timestamp>,
 }
 
-/// `GET /v1/explain`: why is this check allowed or denied?
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Explanation {
-    /// The position that this is as of.
-    #[schema(value_type = u64)]
-    pub position: Position,
-    /// What a check at that position answers.
-    pub decision: Verdict,
-    /// Why.
-    pub because: Because,
-}
-
-/// The reason for a decision. No list here repeats the name that it starts from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "kind", rename_all = "snake_case")]
-pub enum Because {
-    /// A grant reaches the subject.
-    Granted {
-        /// The grant.
-        grant: HeldGrant,
-        /// The chain of groups from the subject up to the grant's.
-        groups: Vec<Name>,
-        /// The chain of roles from the action up to the grant's.
-        roles: Vec<Name>,
-        /// The chain of parents from the resource up to the grant's.
-        parents: Vec<Name>,
-    },
-    /// The subject is locked out, whatever it holds.
-    Suspended {
-        /// The subject itself, or one of its groups.
-        suspended: Name,
-        /// The chain of groups from the subject up to that one.
-        groups: Vec<Name>,
-    },
-    /// No grant reaches the subject. The lists say where one was looked for.
-    NotGranted {
-        /// Every group that the subject is in.
-        groups: Vec<Name>,
-        /// Every role that includes the action.
-        roles: Vec<Name>,
-        /// Everything that the resource is under.
-        parents: Vec<Name>,
-    },
-}
-
 /// `GET /v1/names`: which names start like this?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -185,86 +137,4 @@ pub struct NamesPage {
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<Name>,
-}
-
-/// How many rows a page may hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "usize")]
-pub struct PageSize(usize);
-
-/// A size that no page may have.
-#[derive(Debug, thiserror::Error)]
-#[error("a page holds 1 to {} rows", PageSize::MAX.0)]
-pub struct BadPageSize;
-
-impl PageSize {
-    /// The largest page.
-    pub const MAX: Self = Self(10_000);
-
-    /// The number of rows.
-    pub const fn get(self) -> usize {
-        self.0
-    }
-}
-
-impl Default for PageSize {
-    fn default() -> Self {
-        Self(100)
-    }
-}
-
-impl TryFrom<usize> for PageSize {
-    type Error = BadPageSize;
-
-    fn try_from(rows: usize) -> Result<Self, BadPageSize> {
-        (1..=Self::MAX.0).contains(&rows).then_some(Self(rows)).ok_or(BadPageSize)
-    }
-}
-
-/// The last row of a page. It is made of names, so it works on any node and never goes stale.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Cursor {
-    /// The subject or resource that the list is sorted by.
-    pub name: Name,
-    /// The row's action.
-    pub action: Name,
-}
-
-/// A string that no page returned.
-#[derive(Debug, thiserror::Error)]
-#[error("not a cursor: pass the `next` of the page before unchanged")]
-pub struct BadCursor;
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}{}", self.name.len(), self.name, self.action)
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = BadCursor;
-
-    fn from_str(text: &str) -> Result<Self, BadCursor> {
-        let parse = || {
-            let (length, names) = text.split_once('.')?;
-            let (name, action) = names.split_at_checked(length.parse().ok()?)?;
-            Some(Self { name: name.parse().ok()?, action: action.parse().ok()? })
-        };
-        parse().ok_or(BadCursor)
-    }
-}
-
-impl TryFrom<String> for Cursor {
-    type Error = BadCursor;
-
-    fn try_from(text: String) -> Result<Self, BadCursor> {
-        text.parse()
-    }
-}
-
-impl From<Cursor> for String {
-    fn from(cursor: Cursor) -> Self {
-        cursor.to_string()
-    }
 }
