@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::access::Access;
 use crate::closings::{Closings, Door};
 use crate::schema::{ACTIVE, EMAILS, EXTERNAL_ID, items};
-use crate::{Error, Id, Kind, Object, Revision, Turn};
+use crate::{Error, Id, Kind, Object, Operation, Revision, Turn};
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,17 +46,6 @@ pub struct Resource {
     pub(crate) members: Vec<Id>,
 }
 
-/// What a provider asks for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Operation {
-    /// Makes a resource under a new id.
-    Create(Id, Revision),
-    /// Replaces or patches one.
-    Revise(Id, Revision),
-    /// Deletes one.
-    Delete(Id),
-}
-
 /// What an operation comes to.
 pub struct Provisioned {
     /// The directory after it.
@@ -65,35 +54,6 @@ pub struct Provisioned {
     pub changes: Vec<Change>,
     /// What to reply with. A group is left out after a patch, since it may be huge.
     pub resource: Option<Resource>,
-}
-
-impl Operation {
-    /// The bytes for the log. Its values need a format that describes itself.
-    pub fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("an operation is JSON")
-    }
-
-    /// Reads what [`encode`](Self::encode) wrote.
-    pub fn decode(bytes: &[u8]) -> serde_json::Result<Self> {
-        serde_json::from_slice(bytes)
-    }
-
-    /// The members that it names.
-    pub fn members(&self) -> usize {
-        match self {
-            Self::Create(_, revision) | Self::Revise(_, revision) => revision.members.len(),
-            Self::Delete(_) => 0,
-        }
-    }
-
-    /// For the audit trail.
-    pub fn reason(&self) -> String {
-        match self {
-            Self::Create(id, _) => format!("SCIM: create {id}"),
-            Self::Revise(id, _) => format!("SCIM: update {id}"),
-            Self::Delete(id) => format!("SCIM: delete {id}"),
-        }
-    }
 }
 
 impl Directory {

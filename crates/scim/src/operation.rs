@@ -1,0 +1,45 @@
+//! A provider's request, as the log holds it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Id, Revision};
+
+/// What a provider asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Makes a resource under a new id.
+    Create(Id, Revision),
+    /// Replaces or patches one.
+    Revise(Id, Revision),
+    /// Deletes one.
+    Delete(Id),
+}
+
+impl Operation {
+    /// The bytes for the log. Its values need a format that describes itself.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("an operation is JSON")
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice(bytes)
+    }
+
+    /// The members that it names.
+    pub fn members(&self) -> usize {
+        match self {
+            Self::Create(_, revision) | Self::Revise(_, revision) => revision.members.len(),
+            Self::Delete(_) => 0,
+        }
+    }
+
+    /// For the audit trail.
+    pub fn reason(&self) -> String {
+        match self {
+            Self::Create(id, _) => format!("SCIM: create {id}"),
+            Self::Revise(id, _) => format!("SCIM: update {id}"),
+            Self::Delete(id) => format!("SCIM: delete {id}"),
+        }
+    }
+}
