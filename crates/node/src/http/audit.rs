@@ -1,28 +1,21 @@
 //! The audit trail. Reading it needs the right `read`, and takes a thread that may block.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use inforce_api::{
     Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Problem,
-    ProblemKind, TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WriteReply,
+    TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WriteReply,
 };
 use inforce_audit::{ReadError, Reader, Spine};
 use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use super::admission::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
-
-/// How long a search waits for those before it.
-const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Search the audit trail
 #[utoipa::path(
@@ -144,10 +137,7 @@ impl Api {
         position: Position,
         ask: impl FnOnce(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Problem> {
-        let busy = |_| Problem::new(ProblemKind::Overloaded, "too many searches are in progress");
-        let turn =
-            timeout(QUEUE_PATIENCE, self.searches.clone().acquire_owned()).await.map_err(busy)?;
         let trail = self.trail(position).await?;
-        Ok(spawn_blocking(move || (ask(&trail), turn).0).await.map_err(unavailable)??)
+        Ok(self.searches.take(move || ask(&trail)).await??)
     }
 }

@@ -15,6 +15,7 @@ mod questions;
 mod rights;
 mod roster;
 mod scim;
+mod turns;
 mod watch;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use utoipa_axum::routes;
 pub use self::admission::Access;
 use self::admission::Pace;
 use self::metrics::Metrics;
+use self::turns::Turns;
 use crate::Node;
 
 /// Requests whose bodies are in memory take no more than this together.
@@ -40,9 +42,6 @@ const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
 /// Each export holds a thread, and keeps the index from reusing memory.
 const EXPORTS: usize = 4;
-
-/// Each search of the audit trail takes a core.
-const SEARCHES: usize = 2;
 
 /// Each watcher can hold a page of the trail in memory.
 const WATCHERS: usize = 64;
@@ -57,10 +56,10 @@ struct Api {
     pace: Pace,
     exports: Arc<Semaphore>,
     followers: Arc<Semaphore>,
-    questions: Arc<Semaphore>,
+    questions: Turns,
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
-    lookups: Arc<Semaphore>,
-    searches: Arc<Semaphore>,
+    lookups: Turns,
+    searches: Turns,
     watchers: Arc<Semaphore>,
     metrics: Metrics,
 }
@@ -87,9 +86,9 @@ pub fn router(node: Node, access: Access) -> Router {
         pace: Pace::default(),
         exports: Arc::new(Semaphore::new(EXPORTS)),
         followers: Arc::new(Semaphore::new(follow::AT_ONCE)),
-        questions: Arc::new(Semaphore::new(questions::AT_ONCE)),
-        lookups: Arc::new(Semaphore::new(questions::AT_ONCE)),
-        searches: Arc::new(Semaphore::new(SEARCHES)),
+        questions: Turns::new(),
+        lookups: Turns::new(),
+        searches: Turns::new(),
         watchers: Arc::new(Semaphore::new(WATCHERS)),
         metrics: Metrics::new(),
     });

@@ -1,7 +1,5 @@
 //! An administrator's questions: each is answered by a thread from a pin, while writes go on.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -12,18 +10,9 @@ use inforce_api::{
 use inforce_http::{Failures, Query};
 use inforce_ledger::{Pin, TooComplex};
 use inforce_rights::Need;
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
-use tokio::time::{Duration, timeout};
 
 use super::admission::Caller;
 use super::{Api, Shared};
-
-/// A long list keeps a core busy for a good part of a second, so only so many run at once.
-pub(super) const AT_ONCE: usize = 2;
-
-/// A question that has waited this long for its turn is turned away.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// List what a subject can do
 #[utoipa::path(
@@ -123,19 +112,6 @@ pub(super) async fn answer<T: Send + 'static>(
     ask: impl FnOnce(&Pin) -> Result<T, TooComplex> + Send + 'static,
 ) -> Result<Json<T>, Problem> {
     let pin = api.read(caller).await?;
-    let answer = in_turn(&api.questions, move || ask(&pin)).await?;
+    let answer = api.questions.take(move || ask(&pin)).await?;
     answer.map(Json).map_err(|error| Problem::new(ProblemKind::TooComplex, error))
-}
-
-/// Works out an answer on a thread, once it has one of the `turns`.
-pub(super) async fn in_turn<T: Send + 'static>(
-    turns: &Arc<Semaphore>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Problem> {
-    let turn = timeout(PATIENCE, turns.clone().acquire_owned()).await;
-    let turn =
-        turn.map_err(|_| Problem::new(ProblemKind::Overloaded, "too many questions wait"))?;
-    // The thread keeps the turn, since it works on even if the client hangs up.
-    let answer = spawn_blocking(move || (work(), turn).0).await;
-    answer.map_err(|error| Problem::new(ProblemKind::Internal, error))
 }

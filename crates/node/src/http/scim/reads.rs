@@ -10,7 +10,6 @@ use serde_json::Value;
 
 use super::{Documents, Reply, Scim, Target, document};
 use crate::http::problems::unavailable;
-use crate::http::questions::in_turn;
 use crate::http::{Api, Shared};
 
 /// SCIM: get a user or a group
@@ -103,7 +102,7 @@ async fn read(
 ) -> Reply {
     let directory = api.node.read(|state| state.directory.clone()).await.map_err(unavailable)?;
     api.judge(&caller, Need::Provision).map_err(Problem::from)?;
-    in_turn(&api.lookups, move || found(look(&directory, &view))).await?
+    api.lookups.take(move || found(look(&directory, &view))).await?
 }
 
 fn found(found: Result<Value, Error>) -> Reply {
