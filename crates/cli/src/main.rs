@@ -5,12 +5,15 @@
 
 mod commands;
 mod connection;
+mod download;
 mod failure;
 mod https;
+mod member;
 mod operator;
 mod output;
 mod runtime;
 mod settings;
+mod times;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

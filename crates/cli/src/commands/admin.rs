@@ -13,9 +13,10 @@ use inforce_api::{
 use inforce_protocol::Position;
 use serde_json::json;
 
-use super::change::{Write, expiry};
+use super::change::Write;
 use crate::connection::Connection;
 use crate::output::{Output, harmless, table};
+use crate::times::future;
 
 /// Appoint and dismiss administrators, and issue their tokens
 #[derive(clap::Subcommand)]
@@ -88,7 +89,7 @@ pub(crate) struct Issue {
     /// The administrator.
     name: Name,
     /// When it stops working: after a time such as 30d, or at one in RFC 3339. At most a year.
-    #[arg(long, value_name = "WHEN", value_parser = expiry, default_value = "90d")]
+    #[arg(long, value_name = "WHEN", value_parser = future, default_value = "90d")]
     expires: Timestamp,
     /// Write it to this new file, which only you can read, and not to standard output.
     #[arg(long, short, value_name = "FILE")]

@@ -9,8 +9,10 @@ use inforce_link::{Credentials, Dialer, NodeAddress};
 use inforce_protocol::LeaseLength;
 
 use crate::https::Https;
+use crate::member::{become_member, wait_for_port};
 use crate::output::Output;
-use crate::runtime::{become_member, interrupted, lease_length, wait_for_port};
+use crate::runtime::interrupted;
+use crate::times::lease_length;
 
 /// Run one server's cache, which all its workers share
 ///

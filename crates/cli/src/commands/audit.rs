@@ -1,25 +1,22 @@
-//! `inforce audit` and `inforce watch`: what has changed, and what is changing.
+//! `inforce audit`: what has changed.
 
-mod show;
+pub(super) mod show;
 mod verify;
 
 use std::io;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use inforce_api::client::Client;
 use inforce_api::{
     AuditEntry, AuditQuery, Grant, Name, PageSize, PastQuery, Reason, Timestamp, TrimRequest,
 };
-use inforce_protocol::Position;
 
+use self::show::CHANGES_SHOWN;
 use super::ask::explain;
 use super::change::Names;
 use crate::connection::Connection;
 use crate::output::Output;
-
-/// More changes than this, of one entry, are for `audit export` or `--json`.
-const CHANGES_SHOWN: usize = 10;
+use crate::times::past;
 
 /// Show who changed what, when and why, newest first
 #[derive(clap::Args)]
@@ -95,21 +92,6 @@ struct Search {
     connection: Connection,
 }
 
-/// Follow the changes as they are made, with none left out
-///
-/// It goes on through the failure of any node.
-#[derive(clap::Args)]
-#[command(after_help = "Examples:
-  inforce watch --cluster demo
-  inforce watch --after 17 --json --cluster demo")]
-pub(crate) struct WatchArgs {
-    /// Start right after this position, such as an export's, and not now.
-    #[arg(long, value_name = "POSITION")]
-    after: Option<u64>,
-    #[command(flatten)]
-    connection: Connection,
-}
-
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     match args.command {
         None => list(args.search, args.limit, output).await,
@@ -125,15 +107,6 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let reply = connection.client()?.trim_audit(&TrimRequest { before, reason }).await?;
             output.show(&reply, format!("deleted the volumes that end before {before:.0}"))
         }
-    }
-}
-
-pub(crate) async fn watch(args: WatchArgs, output: Output) -> Result<()> {
-    let mut watch = args.connection.client()?.watch(args.after.map(Position)).await?;
-    loop {
-        let entry = watch.next().await;
-        let entry = entry.with_context(|| format!("go on with --after {}", watch.position()))?;
-        output.show(&entry, show::describe(&entry, CHANGES_SHOWN))?;
     }
 }
 
@@ -181,12 +154,4 @@ impl Search {
         let query = AuditQuery { subject, resource, actor, since, until, ..AuditQuery::default() };
         Ok((connection.client()?, query))
     }
-}
-
-fn past(text: &str) -> Result<Timestamp> {
-    let ago = |span: Duration| Ok(Timestamp::now().checked_sub(span)?);
-    humantime::parse_duration(text).map_or_else(
-        |_| text.parse().context("give a time such as 7d, or 2030-01-31T17:00:00Z"),
-        ago,
-    )
 }

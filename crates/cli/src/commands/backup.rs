@@ -1,26 +1,21 @@
-//! `inforce backup` and `inforce restore`.
+//! `inforce backup`: the state and the audit trail, copied from a running cluster.
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
-use inforce_audit::Shelf;
-use inforce_link::{Dialer, NodeAddress};
 use inforce_log::Backup;
-use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
 
-use super::export::save;
 use crate::connection::Connection;
-use crate::failure::BadInput;
-use crate::operator::Operator;
+use crate::download::save;
 use crate::output::{Output, count};
 
 /// The folder, beside a backup, for the audit trail's sealed volumes. They never change and can
 /// come to terabytes, so all the backups in one place share them.
-const VOLUMES: &str = "audit-volumes";
+pub(super) const VOLUMES: &str = "audit-volumes";
 
 /// Write the state of a running cluster to a file
 ///
@@ -35,29 +30,6 @@ pub(crate) struct Args {
     file: PathBuf,
     #[command(flatten)]
     connection: Connection,
-}
-
-/// Create a new cluster from a backup
-///
-/// Every change made after the backup is lost, revocations included: people who have lost access
-/// since then get it back, until you revoke it again.
-///
-/// Stop every node of the old cluster for good. Start the new nodes with empty folders, and run
-/// this in place of `inforce init`. Agents that are still running refuse checks, and then load the
-/// restored state by themselves if one of their --node addresses is a new node's.
-#[derive(clap::Args)]
-#[command(after_help = "Example:
-  inforce restore monday.backup --old-nodes-are-stopped --tls tls/operator \\
-    --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
-pub(crate) struct RestoreArgs {
-    /// A file that `inforce backup` wrote, with its folder `audit-volumes` beside it.
-    file: PathBuf,
-    /// Confirm that no node of the old cluster runs, or will again. Servers that could still reach
-    /// them would go on answering from the old state.
-    #[arg(long)]
-    old_nodes_are_stopped: bool,
-    #[command(flatten)]
-    operator: Operator,
 }
 
 pub(crate) async fn run(Args { file, connection }: Args, output: Output) -> Result<()> {
@@ -91,56 +63,6 @@ async fn save_volumes(client: &Client, folder: &Path) -> Result<usize> {
     Ok(names.len())
 }
 
-pub(crate) async fn restore(args: RestoreArgs, output: Output) -> Result<()> {
-    let backup = open(&args.file).context(BadInput)?;
-    let position = backup.position();
-    let time = humantime::format_rfc3339_seconds(backup.time()).to_string();
-    let warning = format!(
-        "Every change after position {position} ({time}) is lost. Access that was revoked since \
-         then is granted again, and so are administrators' rights and tokens."
-    );
-    if !args.old_nodes_are_stopped {
-        let advice = "To go on, stop every old node for good and add --old-nodes-are-stopped.";
-        return Err(anyhow!("{warning} {advice}").context(BadInput));
-    }
-    // The old nodes' last leases must have run out before the new cluster acknowledges anything.
-    tokio::time::sleep(MAX_LEASE).await;
-    let folder = args.file.with_file_name(VOLUMES);
-    let restoring = args.operator.command(async |dialer, nodes| {
-        inforce_log::restore(dialer, nodes, &backup).await?;
-        Ok(restore_volumes(dialer, nodes, &folder, position).await)
-    });
-    let by_hand = "Copy them into the folder `audit` of any one node.";
-    let missing = restoring.await?.with_context(|| {
-        format!("The cluster is restored, but not its audit volumes. {by_hand} {warning}")
-    })?;
-    let mut text = format!("The cluster is restored.\n{warning} Make those revocations again now.");
-    if missing > 0 {
-        let (volumes, folder) = (count(missing, "volume"), folder.display());
-        text += &format!(
-            "\nThe audit trail lacks {volumes}, absent from {folder} or damaged. {by_hand}"
-        );
-    }
-    let json = json!({"position": position, "time": time, "warning": warning, "audit_volumes_missing": missing});
-    output.show(&json, text)
-}
-
-/// Gives every node the volumes, and says how many none of them has. One node is enough, since
-/// the others fetch from it.
-async fn restore_volumes(
-    dialer: &Dialer,
-    nodes: &[NodeAddress],
-    folder: &Path,
-    position: Position,
-) -> Result<usize> {
-    let mut outcome = Err(anyhow!("no node was named"));
-    for node in nodes {
-        let restocked = inforce_node::restock(dialer, node, &Shelf::at(folder), position).await;
-        outcome = outcome.or(restocked.map_err(Into::into));
-    }
-    outcome
-}
-
-fn open(file: &Path) -> Result<Backup> {
+pub(super) fn open(file: &Path) -> Result<Backup> {
     Backup::open(file).with_context(|| format!("cannot use {} as a backup", file.display()))
 }

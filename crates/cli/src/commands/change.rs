@@ -1,7 +1,5 @@
 //! `inforce grant`, `revoke` and the other commands that make one change.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use inforce_api::{
     Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Timestamp, WriteReply,
@@ -10,6 +8,7 @@ use inforce_api::{
 
 use crate::connection::Connection;
 use crate::output::{Output, count};
+use crate::times::future;
 
 /// The commands that make one change.
 #[derive(clap::Subcommand)]
@@ -22,7 +21,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         grant: Names,
         /// When the grant ends by itself: after a time such as 12h, or at one in RFC 3339.
-        #[arg(long, value_name = "WHEN", value_parser = expiry)]
+        #[arg(long, value_name = "WHEN", value_parser = future)]
         expires: Option<Timestamp>,
         #[command(flatten)]
         write: Write,
@@ -187,13 +186,5 @@ fn describe(reply: &WriteReply) -> String {
         (count(reply.caches, "cache"), reply);
     format!(
         "in force after {waited_ms} ms: on {caches}{fenced} (position {position}, token {token})"
-    )
-}
-
-pub(super) fn expiry(text: &str) -> Result<Timestamp> {
-    let after = |span: Duration| Ok(Timestamp::now().checked_add(span)?);
-    humantime::parse_duration(text).map_or_else(
-        |_| text.parse().context("give a time such as 12h, or 2030-01-31T17:00:00Z"),
-        after,
     )
 }

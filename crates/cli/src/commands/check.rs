@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::failure::{BadInput, TRY_AGAIN};
 use crate::output::{Output, word};
-use crate::runtime::lease_length;
+use crate::times::lease_length;
 
 const DENIED: u8 = 1;
 /// `EX_SOFTWARE`. It must not be mistaken for a denial, nor for a refusal that will pass.

@@ -18,9 +18,11 @@ mod import;
 mod init;
 mod node;
 mod probe;
+mod restore;
 mod roster;
 mod status;
 mod up;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -42,7 +44,7 @@ pub(crate) enum Command {
     #[command(flatten)]
     Ask(ask::Command),
     Audit(audit::Args),
-    Watch(audit::WatchArgs),
+    Watch(watch::Args),
     #[command(subcommand)]
     Admin(admin::Command),
     Status(status::Args),
@@ -56,7 +58,7 @@ pub(crate) enum Command {
     Drain(roster::DrainArgs),
     Excuse(excuse::Args),
     Backup(backup::Args),
-    Restore(backup::RestoreArgs),
+    Restore(restore::Args),
     #[command(subcommand)]
     Cert(cert::Command),
     #[command(after_help = "Examples:
@@ -81,7 +83,7 @@ impl Command {
             Self::Export(args) => block_on(export::run(args, output))?,
             Self::Ask(command) => block_on(ask::run(command, output))?,
             Self::Audit(args) => block_on(audit::run(args, output))?,
-            Self::Watch(args) => block_on(audit::watch(args, output))?,
+            Self::Watch(args) => block_on(watch::run(args, output))?,
             Self::Admin(command) => block_on(admin::run(command, output))?,
             Self::Status(args) => block_on(status::run(args, output))?,
             Self::Check(args) => return check::run(args, output),
@@ -92,7 +94,7 @@ impl Command {
             Self::Drain(args) => block_on(roster::drain(args, output))?,
             Self::Excuse(args) => block_on(excuse::run(args, output))?,
             Self::Backup(args) => block_on(backup::run(args, output))?,
-            Self::Restore(args) => block_on(backup::restore(args, output))?,
+            Self::Restore(args) => block_on(restore::run(args, output))?,
             Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,

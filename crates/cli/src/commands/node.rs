@@ -16,8 +16,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::https::Https;
+use crate::member::{become_member, wait_for_port};
 use crate::output::Output;
-use crate::runtime::{become_member, interrupted, wait_for_port};
+use crate::runtime::interrupted;
 
 /// Run one log node
 ///

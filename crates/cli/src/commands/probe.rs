@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use inforce_api::client::{self, Client};
-use inforce_api::{Change, Grant, Name, Reason, Timestamp, WriteReply, WriteRequest};
+use inforce_api::{Change, Grant, Reason, Timestamp, WriteReply, WriteRequest};
 use inforce_worker::{Cache, Decision, Position};
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
@@ -16,7 +16,8 @@ use crate::failure::BadInput;
 use crate::output::Output;
 use crate::runtime::interrupted;
 
-const SUBJECT: &str = "inforce-probe";
+/// The canary's resource, and the start of its subjects.
+const NAME: &str = "inforce-probe";
 const ACTION: &str = "probe";
 
 /// A probe that is killed between its grant and its revoke leaves the canary for this long.
@@ -26,7 +27,8 @@ const CANARY_LIFETIME: Duration = Duration::from_secs(60 * 60);
 ///
 /// Run it on a server. Each round grants a made-up subject the canary and revokes it again, and
 /// checks the server's cache the moment that each change is acknowledged. A stale answer ends the
-/// probe with exit code 1; refusals and failed writes are reported, and it goes on.
+/// probe with exit code 1; refusals and failed writes are reported, and it goes on. Its token needs
+/// no right but `--change-under inforce-probe`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce probe --cluster demo --rounds 10
@@ -35,9 +37,6 @@ pub(crate) struct Args {
     /// The regions to check [default: those of every server in --cluster]
     #[arg(long = "cache", value_name = "PATH", value_delimiter = ',')]
     caches: Vec<PathBuf>,
-    /// The resource to grant. The token needs no right but --change-under this.
-    #[arg(long, value_name = "RESOURCE", default_value = "inforce-probe")]
-    canary: Name,
     /// The time between rounds.
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
     every: Duration,
@@ -78,7 +77,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             () = &mut interrupted => return Ok(()),
             _ = rounds.tick() => {}
         }
-        match probe.round(&args.canary).await {
+        match probe.round().await {
             Err(error) if error.downcast_ref().is_some_and(client::Error::is_retryable) => {
                 eprintln!("warning: a round failed: {error:#}");
             }
@@ -99,9 +98,9 @@ fn regions(args: &Args) -> Result<Vec<PathBuf>> {
 
 impl Probe {
     /// Each round has its own subject, so a write of unknown outcome cannot land in a later one.
-    async fn round(&mut self, resource: &Name) -> Result<()> {
-        let subject = format!("{SUBJECT}-{}", inforce_api::RequestId::random());
-        let canary = Grant::new(&subject, ACTION, resource)?;
+    async fn round(&mut self) -> Result<()> {
+        let subject = format!("{NAME}-{}", inforce_api::RequestId::random());
+        let canary = Grant::new(&subject, ACTION, NAME)?;
         let Grant { subject, action, resource } = canary.clone();
         let expires_at = Some(Timestamp::now() + CANARY_LIFETIME);
         let granted = self.write(Change::Grant { subject, action, resource, expires_at }).await?;

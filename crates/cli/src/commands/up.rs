@@ -19,7 +19,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::import::{self, Source};
 use crate::failure::BadInput;
 use crate::output::Output;
-use crate::runtime::{interrupted, lease_length};
+use crate::runtime::interrupted;
+use crate::times::lease_length;
 
 const SHAPE_FILE: &str = "up.json";
 

@@ -10,11 +10,14 @@ use inforce_api::{
 use crate::commands::admin::spell;
 use crate::output::{count, harmless, word};
 
+/// More changes than this, of one entry, are for `audit export` or `--json`.
+pub(crate) const CHANGES_SHOWN: usize = 10;
+
 pub(super) const COLUMNS: [&str; 9] =
     ["position", "time", "in_force_by", "actor", "id", "reason", "outcome", "what", "hash"];
 
 /// A heading, and under it at most `most` changes and as many effects.
-pub(super) fn describe(entry: &AuditEntry, most: usize) -> String {
+pub(crate) fn describe(entry: &AuditEntry, most: usize) -> String {
     let mut text = format!("{}  {:.3}  {}", entry.position, entry.time, harmless(&entry.actor));
     if entry.outcome != AuditOutcome::Applied {
         text += &format!("  NOT APPLIED ({})", word(entry.outcome));

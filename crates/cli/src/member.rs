@@ -1,0 +1,49 @@
+//! What a node's process and an agent's do before they start their work.
+
+use std::io::{self, ErrorKind, IsTerminal};
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use inforce_http::Endpoint;
+use tracing_subscriber::EnvFilter;
+
+use crate::output::Output;
+
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const PREDECESSOR_POLL: Duration = Duration::from_millis(5);
+
+/// openraft warns at every retry to a node that is down. The log says that once, in its own words.
+const USUAL_LOGS: &str = "warn,inforce=info,openraft=error";
+
+/// Prepares this process to be a node or an agent.
+pub(crate) fn become_member(output: Output) -> Result<()> {
+    // A member that has lost a thread may go on making promises that nothing keeps any more. A
+    // dead one is a fault that the protocol is built for.
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        std::process::abort();
+    }));
+    let filter = std::env::var("INFORCE_LOG").unwrap_or_else(|_| USUAL_LOGS.to_owned());
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(filter)?)
+        .log_internal_errors(false)
+        .with_writer(io::stderr);
+    match output {
+        Output::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
+        Output::Json => logs.json().flatten_event(true).init(),
+    }
+    Ok(inforce_fleet::raise_open_file_limit()?)
+}
+
+/// A killed process keeps its ports until the kernel has freed its memory, and whoever killed it
+/// may not wait for that. If a port stays taken, the real attempt to listen says so.
+pub(crate) async fn wait_for_port(endpoint: &Endpoint) {
+    let Endpoint::Tcp(address) = endpoint else { return };
+    let is_taken = || TcpListener::bind(address).is_err_and(|e| e.kind() == ErrorKind::AddrInUse);
+    let started = Instant::now();
+    while is_taken() && started.elapsed() < PREDECESSOR_PATIENCE {
+        tokio::time::sleep(PREDECESSOR_POLL).await;
+    }
+}
