@@ -27,7 +27,7 @@ use crate::{Space, WriteError};
 /// stopped ever has to read again. Under loom there is no grace, so that readers are overtaken.
 const GRACE_BATCHES: usize = if cfg!(test) { 0 } else { 64 };
 /// Unless that would keep more than this: large batches are slow, and so are grace enough.
-const GRACE_WORDS: usize = 1 << 16;
+const GRACE_WORDS: usize = 1 << 14;
 
 /// What one batch made useless to readers at its position and later.
 #[derive(Default)]
