@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Credentials, Identity, Link, LinkError, NodeAddress, Purpose};
+use crate::{Credentials, Identity, Link, LinkError, NodeAddress, Purpose, socket};
 
 /// Long enough for a node that a whole fleet dials at once; a silent peer holds nothing longer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,7 +54,7 @@ impl Dialer {
 
     async fn handshake(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
         let socket = TcpStream::connect(&node.address).await?;
-        socket.set_nodelay(true)?;
+        socket::tune(&socket)?;
         let name = ServerName::try_from(Identity::Node(node.name).to_string())
             .expect("a node's name is a DNS label");
         let connector = TlsConnector::from(self.credentials.client_config());
@@ -94,7 +94,7 @@ impl Acceptor {
     }
 
     async fn handshake(&self, socket: TcpStream) -> Result<(Identity, Purpose, Link), LinkError> {
-        socket.set_nodelay(true)?;
+        socket::tune(&socket)?;
         let acceptor = TlsAcceptor::from(self.credentials.server_config());
         let (socket, tls) = acceptor.accept(socket).await?.into_inner();
         let purpose = Purpose::ALL

@@ -15,6 +15,7 @@ mod link;
 mod purpose;
 mod receiver;
 mod sender;
+mod socket;
 
 #[cfg(feature = "authority")]
 pub use authority::{Authority, AuthorityError};
