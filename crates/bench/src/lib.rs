@@ -8,6 +8,7 @@
 
 mod board;
 mod clock;
+mod crowding;
 mod data;
 mod floor;
 mod histogram;

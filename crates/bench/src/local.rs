@@ -17,7 +17,7 @@ use crate::scenario::Scenario;
 use crate::servers::{Servers, Site};
 use crate::size::Size;
 use crate::traffic::Traffic;
-use crate::{Machine, Programme, hostile};
+use crate::{Machine, Programme, crowding, hostile};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -48,6 +48,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let (connect, audience) = (|| Ok(Arc::new(fleet.client()) as _), Arc::new(noticeboard));
     let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic(&fleet)?)?;
 
+    crowding::make_room_for_nodes(&fleet, &size);
     load.import()?;
     eprintln!("the grants are in force after {:.1?}", started.elapsed());
     servers.start()?;

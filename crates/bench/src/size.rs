@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::data::Data;
 
 const FULL_CORES: usize = 32;
-const FULL_SERVERS: usize = 1_200;
+pub(crate) const FULL_SERVERS: usize = 1_200;
 const WORKERS_PER_SERVER: usize = 8;
 pub(crate) const FULL_WORKERS: usize = FULL_SERVERS * WORKERS_PER_SERVER;
 const FULL_CHECKS_PER_SECOND: u64 = 2_000_000;
