@@ -139,6 +139,6 @@ fn console() -> Result<()> {
 /// Long enough for every kind of fault in the first run; the second has the other layout and size.
 fn verify() -> Result<()> {
     let small = "cargo run --quiet -- verify --servers 4 --checks 8000 --writes 100";
-    sh(&format!("{small} --duration 4m"))?;
-    sh(&format!("{small} --duration 90s --nodes 5 --layout private"))
+    sh(&format!("{small} --duration 390s"))?;
+    sh(&format!("{small} --duration 160s --nodes 5 --layout private"))
 }
