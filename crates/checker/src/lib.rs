@@ -16,6 +16,7 @@ pub mod record;
 mod report;
 mod requests;
 mod rules;
+mod time;
 mod timeline;
 pub mod ward;
 

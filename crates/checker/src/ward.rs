@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::Moment;
+use crate::time::Moment;
 
 /// The subjects of a ward. Any of them may serve as a group.
 pub const SUBJECTS: u8 = 8;

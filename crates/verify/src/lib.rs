@@ -9,6 +9,7 @@ mod apart;
 mod bystanders;
 mod caller;
 mod clock;
+mod flags;
 mod judge;
 mod names;
 mod notice;
@@ -33,7 +34,7 @@ pub struct Args {
     #[command(subcommand)]
     part: Option<Part>,
     #[command(flatten)]
-    trial: trial::Args,
+    trial: flags::Args,
 }
 
 /// The parts of a run, for a cluster on other machines.

@@ -26,9 +26,9 @@ use crate::{
     bystanders::Bystanders,
     caller::Caller,
     clock::Clock,
+    flags::{Args, Layout},
     notice::Herald,
     scribe::Scribe,
-    trial::{Args, Layout},
 };
 
 /// This many servers have links that can be cut, a probe on the wire and a caller over HTTP.

@@ -15,7 +15,7 @@ use super::{
     injury::{Blow, Injury},
     links::{Obstacle, Trouble},
 };
-use crate::{stage::WIRED_SERVERS, trial::Layout};
+use crate::{flags::Layout, stage::WIRED_SERVERS};
 
 #[derive(Clone, Copy)]
 enum Harm {
