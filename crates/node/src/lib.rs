@@ -17,6 +17,7 @@ mod listen;
 mod machine;
 mod node;
 mod provision;
+mod read;
 mod room;
 mod roster;
 mod status;
