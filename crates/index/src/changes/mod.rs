@@ -5,11 +5,14 @@
 
 mod section;
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use self::section::Section;
 use crate::edge::Key;
 use crate::{Id, Relation, Space};
 
-/// The changes in a window, if they are spread evenly over the records.
+/// A window ends with the record that brings it to this many changes.
 const WINDOW: usize = 2048;
 
 /// A part of a record. The order is the one in which a record stores them.
@@ -39,7 +42,8 @@ pub(crate) struct Changes<'a> {
     encoded: &'a [u8],
     /// In the order of the encoding, in which the later of two assignments wins.
     sections: Vec<Section<'a>>,
-    counts: [usize; Space::ALL.len()],
+    /// The sections that have more to give, by where their next change belongs.
+    queue: BinaryHeap<Reverse<(Space, Id, Part, usize)>>,
     id_limits: [u32; Space::ALL.len()],
 }
 
@@ -47,19 +51,17 @@ impl<'a> Changes<'a> {
     /// Checks what [`Delta::encode`](crate::Delta::encode) wrote, for one delta or for several end
     /// to end. Gives nothing if any of it is malformed.
     pub(crate) fn decode(encoded: &'a [u8]) -> Option<Self> {
-        let (sections, counts, id_limits) = Default::default();
-        let mut changes = Self { encoded, sections, counts, id_limits };
+        let (sections, queue, id_limits) = Default::default();
+        let mut changes = Self { encoded, sections, queue, id_limits };
         let mut rest = encoded;
         while !rest.is_empty() {
             let mut section = Section::open(rest)?;
             changes.sections.push(section);
-            let space = section.space as usize;
-            let (mut count, mut id_limit) = (0, 0);
-            section.read_up_to(Id(u32::MAX), |change| {
-                (count, id_limit) = (count + 1, change.owner.0 + 1);
-            })?;
-            changes.counts[space] += count;
-            changes.id_limits[space] = changes.id_limits[space].max(id_limit);
+            changes.enqueue(changes.sections.len() - 1);
+            let mut id_limit = 0;
+            section.read_up_to(Id(u32::MAX), |change| id_limit = change.owner.0 + 1)?;
+            let highest = &mut changes.id_limits[section.space as usize];
+            *highest = id_limit.max(*highest);
             rest = section.rest();
         }
         Some(changes)
@@ -71,21 +73,22 @@ impl<'a> Changes<'a> {
     }
 
     /// Replaces `window` with all the changes to the next few records of `space`: by owner, part
-    /// and key, with no two in one place. It is left empty at the end.
+    /// and key, with no two in one place. It is left empty at the end. Take the spaces in order.
     pub(crate) fn take_window(&mut self, space: Space, window: &mut Vec<Change>) {
         window.clear();
-        let sections = self.sections.iter().filter(|section| section.space == space);
-        let Some(first) = sections.filter_map(Section::next_owner).min() else { return };
-        let windows = self.counts[space as usize].div_ceil(WINDOW) as u32;
-        let last = Id(first.0 + self.id_limit(space) / windows);
-        let mut runs = 0;
-        for section in self.sections.iter_mut().filter(|section| section.space == space) {
-            let before = window.len();
-            section.read_up_to(last, |change| window.push(change)).expect("it was checked");
-            runs += usize::from(window.len() > before);
+        let (mut last, mut overlapping) = (None, false);
+        while let Some(&Reverse((next_space, owner, part, nth))) = self.queue.peek()
+            && next_space == space
+            && (window.len() < WINDOW || last.is_some_and(|(last, _)| last == owner))
+        {
+            self.queue.pop();
+            overlapping |= last.replace((owner, part)) == Some((owner, part));
+            let read = self.sections[nth].read_up_to(owner, |change| window.push(change));
+            read.expect("the whole delta was checked");
+            self.enqueue(nth);
         }
-        if runs > 1 {
-            merge_runs(window);
+        if overlapping {
+            keep_the_latest(window);
         }
     }
 
@@ -93,9 +96,16 @@ impl<'a> Changes<'a> {
     pub(crate) fn name(&self, change: &Change) -> &'a [u8] {
         section::name_in(self.encoded, change.key)
     }
+
+    fn enqueue(&mut self, nth: usize) {
+        let section = &self.sections[nth];
+        let place = |owner| Reverse((section.space, owner, section.part, nth));
+        self.queue.extend(section.next_owner().map(place));
+    }
 }
 
-fn merge_runs(changes: &mut Vec<Change>) {
+/// Merges changes from deltas that were put end to end.
+fn keep_the_latest(changes: &mut Vec<Change>) {
     // The stable sort merges sorted runs in linear time, and keeps later assignments later.
     changes.sort_by_key(Change::place);
     changes.dedup_by(|later, kept| {

@@ -9,7 +9,7 @@ use crate::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 #[derive(Clone, Copy)]
 pub(super) struct Section<'a> {
     pub(super) space: Space,
-    part: Part,
+    pub(super) part: Part,
     unread: u32,
     input: Input<'a>,
     /// The entry before, from which the next is written as a difference.
