@@ -2,6 +2,8 @@
 //!
 //! Leases and data travel on separate links, so that a renewal never queues behind a snapshot.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,8 @@ pub struct LeaseReply {
     pub id: RequestId,
     /// The lease's floor, or why there is no lease.
     pub floor: Result<Mark, Withheld>,
+    /// How much shorter the lease is than was asked for (N1).
+    pub shortened_by: Duration,
     /// What the node has applied, by which a cache notices that it is being left behind.
     pub latest: Mark,
     /// The cache is on its way to being fenced out. The fault may be its feeder's, which only it

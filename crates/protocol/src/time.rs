@@ -60,9 +60,9 @@ impl LeaseLength {
         self.0
     }
 
-    /// The part of the length that the holder may answer in (C2).
-    pub fn usable(self) -> Duration {
-        self.0 * USABLE_PERCENT / 100
+    /// The part of a lease, `shortened_by` its grantor, that the holder may answer in (C2).
+    pub fn usable(self, shortened_by: Duration) -> Duration {
+        self.0.saturating_sub(shortened_by) * USABLE_PERCENT / 100
     }
 }
 

@@ -77,6 +77,7 @@ pub(crate) enum Fault {
 #[derive(Clone, Copy, Debug, VariantArray)]
 pub(crate) enum Drill {
     SilentCache,
+    DeafenedCache,
     SlowCache,
     FlappingCache,
     SeldomFlappingCache,

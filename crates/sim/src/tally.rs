@@ -49,6 +49,7 @@ pub(crate) enum Count {
     Restores,
     ReloadsAfterRestore,
     SilentCachesWaitedOut,
+    DeafenedCachesWaitedOut,
     SlowCachesFencedAndReadmitted,
     FlappingCachesFencedAndReadmitted,
     SeldomFlappingCachesFencedAndReadmitted,

@@ -68,7 +68,7 @@ impl Leases {
         let Some(asked) = self.asked.take_if(|asked| asked.id == reply.id) else { return };
         self.held.retain(|lease| now < lease.until);
         if let Ok(floor) = reply.floor {
-            self.held.push(Held { floor, until: asked.at + length.usable() });
+            self.held.push(Held { floor, until: asked.at + length.usable(reply.shortened_by) });
         }
         (self.last_reply, self.answered) = (Some(reply), asked.at);
     }

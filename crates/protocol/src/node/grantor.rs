@@ -101,16 +101,18 @@ impl Grantor {
     pub fn request(&mut self, now: Moment, name: CacheName, request: LeaseRequest) -> LeaseReply {
         let LeaseRequest { incarnation, id, length, applied } = request;
         self.report(now, Report::Applied(incarnation, applied));
+        let mut shortened_by = Duration::ZERO;
         let floor = self.floor(now, length).and_then(|floor| {
             let record = self.records.entry(incarnation).or_default();
             record.inherit(now, name, length, || Some(self.bequests.remove(&name)?.inherited(now)));
             record.serve_probation(now, name, length, &self.absences);
             record.admit(now, length, &self.pace)?;
-            record.grant(now, name, floor.position, length);
+            shortened_by = record.shortening(now, length, &self.pace);
+            record.grant(now, name, floor.position, length, shortened_by);
             Ok(floor)
         });
         let warning = self.records.get(&incarnation).is_some_and(|it| it.deserves_warning(now));
-        LeaseReply { incarnation, id, floor, latest: self.history.mark(), warning }
+        LeaseReply { incarnation, id, floor, shortened_by, latest: self.history.mark(), warning }
     }
 
     /// Takes note of a report, from the cache itself or passed on by another node.

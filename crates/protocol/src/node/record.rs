@@ -20,6 +20,9 @@ const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 /// A cache that is well is heard this many times in a lease, at least.
 const HEARD_PER_LEASE: u32 = 2;
 
+/// A cache that gets no replies has stopped asking within this fraction of a lease.
+const DEAF_BUT_HEARD_ONE_IN: u32 = 4;
+
 /// N1: a lease as its grantor records it.
 #[derive(Clone, Copy, Debug)]
 struct Granted {
@@ -227,6 +230,12 @@ impl Record {
         }
     }
 
+    /// A cache that has gone deaf is still heard for a moment, and is granted leases that never reach
+    /// it. So that a write waits for one lease and no more, these count from when it fell behind.
+    pub(super) fn shortening(&self, now: Moment, length: LeaseLength, pace: &Pace) -> Duration {
+        pace.behind_for(now, self.applied).min(length.get() / DEAF_BUT_HEARD_ONE_IN)
+    }
+
     /// N1: a renewal is recorded beside the unexpired leases, which may have lower floors.
     pub(super) fn grant(
         &mut self,
@@ -234,9 +243,10 @@ impl Record {
         name: CacheName,
         floor: Position,
         length: LeaseLength,
+        shortened_by: Duration,
     ) {
         self.leases.retain(|lease| now < lease.expiry);
-        self.leases.push(Granted { floor, expiry: now + length.get() });
+        self.leases.push(Granted { floor, expiry: now + (length.get() - shortened_by) });
         self.enrol(now, name, length).length = length;
     }
 

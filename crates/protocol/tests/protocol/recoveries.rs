@@ -1,6 +1,6 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
-use inforce_protocol::cache::{Effect, Reload};
+use inforce_protocol::cache::{Effect, Follower, Reload};
 use inforce_protocol::{Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, server};
@@ -83,6 +83,22 @@ fn a_cache_that_reloads_after_each_outage_is_fenced_out_like_one_that_does_not()
         stage.nodes[0].report(stage.now, Report::Left(request.incarnation));
     }
     assert_eq!(answers, [Err(Withheld::Behind), Err(Withheld::FencedOut)]);
+}
+
+/// Its last requests are granted after the write, with floors from before it.
+#[test]
+fn a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease() {
+    let mut stage = Stage::new();
+    stage.renew();
+    let position = stage.commit();
+    set_the_pace(&mut stage, position.0 as usize);
+    for _ in 0..8 {
+        assert!(stage.in_force() < position);
+        stage.wait(LEASE / 8);
+        stage.tell_cache(Follower::tick);
+        stage.grant();
+    }
+    assert_eq!(stage.in_force(), position);
 }
 
 /// A healthy cache on another server has applied `position`.

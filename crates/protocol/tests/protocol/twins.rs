@@ -96,9 +96,14 @@ fn compare_vouches(steps: Vec<Step>) {
             Step::CacheApplies(cache) => caches[usize::from(cache)] += 1,
             Step::Request(cache, length) => {
                 let request = request(cache, mark_of(cache), length);
-                if let Ok(floor) = grantor.request(now, server("ward"), request).floor {
+                let reply = grantor.request(now, server("ward"), request);
+                if let Ok(floor) = reply.floor {
                     assert_eq!(floor.position.0, twin.floor(now, length));
-                    twin.leases.push((cache, floor.position.0, now + length.get()));
+                    twin.leases.push((
+                        cache,
+                        floor.position.0,
+                        now + (length.get() - reply.shortened_by),
+                    ));
                 }
             }
             Step::Report(cache) => {

@@ -147,7 +147,7 @@ impl<L: Ledger> Process<L> {
         if let Ok(floor) = reply.floor {
             env.tally.count(Count::Leases);
             let floor = Rc::clone(env.log.at(floor.position));
-            let expiry = self.clock.reaches(now + request.length.get());
+            let expiry = self.clock.reaches(now + (request.length.get() - reply.shortened_by));
             env.judge.granted(env.now, request.incarnation, Lease { node: self.id, floor, expiry });
         }
         env.tell_server(self.id, to, ToServer::Reply(self.id, reply));

@@ -29,6 +29,7 @@ impl<M: Model> World<M> {
         self.env.note(format_args!("DRILL: {drill:?}, with {culprit}"));
         let passed = match drill {
             Drill::SilentCache => self.silent_cache(culprit, lease),
+            Drill::DeafenedCache => self.deafened_cache(culprit, lease),
             Drill::SlowCache => self.slow_cache(culprit, lease),
             Drill::FlappingCache => self.flapping_cache(culprit, lease),
             Drill::SeldomFlappingCache => self.seldom_flapping_cache(culprit, lease),
@@ -47,6 +48,19 @@ impl<M: Model> World<M> {
         self.watch(culprit, lease * 2, on_slowest_node(lease) + PROMPT)?;
         self.watch(culprit, WATCH, PROMPT)?;
         Ok(Count::SilentCachesWaitedOut)
+    }
+
+    /// Promise 5 again, for one that is still heard but hears nothing at all.
+    fn deafened_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        for node in NodeId::all() {
+            for lane in [Lane::Control, Lane::Feed] {
+                let wire = self.env.network.wire(Party::Node(node), Party::Server(culprit), lane);
+                wire.cut(Cut::Drops, self.env.now + lease * 2);
+            }
+        }
+        self.write();
+        self.watch(culprit, lease * 2, on_slowest_node(lease) + PROMPT)?;
+        Ok(Count::DeafenedCachesWaitedOut)
     }
 
     /// It renews its leases on time, and takes half of one to apply each range.
