@@ -53,7 +53,7 @@ impl Dialer {
     }
 
     async fn handshake(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
-        let socket = TcpStream::connect(&node.address).await?;
+        let socket = socket::connect(&node.address).await?;
         socket::tune(&socket)?;
         let name = ServerName::try_from(Identity::Node(node.name).to_string())
             .expect("a node's name is a DNS label");

@@ -7,22 +7,72 @@ use std::io;
 use std::time::Duration;
 
 use nix::sys::socket::setsockopt;
-use nix::{libc, setsockopt_impl, sockopt_impl};
+use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 
 /// The least that the kernel waits, beyond a round trip, before it sends a segment again. Even two
 /// losses in a row then fit into a short lease. A lower one would also hasten delayed
 /// acknowledgements so much that few could ride on the next message.
 const RESEND_AFTER: Duration = Duration::from_millis(20);
 
+/// No socket option hastens a lost SYN, so after this long a second connection races the first.
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 
-sockopt_impl!(LeastResendMicros, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+sockopt_impl!(LeastResendMicros, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let again = async {
+        sleep(CONNECT_AGAIN_AFTER).await;
+        TcpStream::connect(address).await
+    };
+    tokio::select! {
+        biased;
+        connected = TcpStream::connect(address) => connected,
+        connected = again => connected,
+    }
+}
 
 /// Readies either end of a connection for the handshake.
 pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     // An older kernel refuses, and the link is then only slower to get over a loss.
     setsockopt(socket, LeastResendMicros, &(RESEND_AFTER.as_micros() as usize)).ok();
     socket.set_nodelay(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::socket::getsockopt;
+    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    /// A listener whose queue is full drops a SYN, just as a network does.
+    #[tokio::test]
+    async fn a_lost_syn_is_not_waited_a_second_for() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let _queued = connect(&address).await.unwrap();
+
+        let mut connecting = std::pin::pin!(connect(&address));
+        assert!(timeout(Duration::from_millis(1), &mut connecting).await.is_err());
+        listener.accept().await.unwrap();
+        timeout(Duration::from_millis(900), connecting).await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_kernel_that_can_resend_early_is_told_to_and_any_other_is_no_obstacle() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        tune(&socket).unwrap();
+        assert!(socket.nodelay().unwrap());
+        let least = getsockopt(&socket, LeastResendMicros);
+        assert!(matches!(least, Ok(20_000) | Err(nix::Error::ENOPROTOOPT)), "{least:?}");
+    }
 }
