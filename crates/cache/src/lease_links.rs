@@ -123,13 +123,10 @@ async fn carry(
     events: &Events,
     failures: &mut u32,
 ) -> Result<std::convert::Infallible, LinkError> {
-    let mut unanswered = None;
     loop {
         tokio::select! {
-            Some(message) = queue.recv() => { link.send(&message).await?; unanswered = Some(message); }
-            () = tokio::time::sleep(Duration::from_millis(30)), if unanswered.is_some() => link.send(&unanswered.take().unwrap()).await?,
+            Some(message) = queue.recv() => link.send(&message).await?,
             reply = link.receive() => {
-                unanswered = None;
                 events.send((node, Event::Reply(reply?))).await.ok();
                 *failures = 0;
             }
