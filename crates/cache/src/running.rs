@@ -14,10 +14,8 @@ use crate::Config;
 use crate::lives::Lives;
 
 /// Threads for bursts, snapshots and checkpoints soon go again: a machine may run many caches.
+/// They keep the usual priority, since the cache's own thread needs the allocator's locks too.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
-
-/// They also give way to checks and to renewals, which are short and cannot wait.
-const SPARE_THREAD_NICENESS: i32 = 10;
 
 /// Why a cache has stopped. Its workers refuse from then on.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +62,6 @@ impl RunningCache {
             .enable_all()
             .thread_name("inforce-spare")
             .thread_keep_alive(SPARE_THREAD_LINGERS)
-            .on_thread_start(|| _ = rustix::process::nice(SPARE_THREAD_NICENESS))
             .build()?;
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) = watch::channel(Progress::default());
