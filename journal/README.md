@@ -8,6 +8,7 @@ and trials that preceded the project, and is not in this repository.
 | --- | --- |
 | [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
 | [The length of a lease](lease-length.md) | Why 500 ms? |
+| [Renewing in turn](renewing-in-turn.md) | How can a write wait less than a lease, at no cost to a check? |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
 | [Shared or private](shared-or-private.md) | One cache for a server, or one for each worker? |
