@@ -55,8 +55,8 @@ impl Default for Pacing {
 impl Pacing {
     /// The least time from one range to the next.
     pub(super) fn pause(&self, followers: usize) -> Duration {
-        let picoseconds = self.picoseconds_each.load(Relaxed) * followers as u64;
-        Duration::from_nanos(picoseconds / 1_000).min(LONGEST_PAUSE)
+        let each = self.picoseconds_each.load(Relaxed).max(picoseconds(LEAST_PAUSE_EACH));
+        Duration::from_nanos(each * followers as u64 / 1_000).min(LONGEST_PAUSE)
     }
 
     /// Notes that a follower has `queued` this long for a range.
@@ -69,7 +69,8 @@ impl Pacing {
         let next = if (queued * PAUSE_FACTOR).min(LONGEST_PAUSE) > self.pause(followers) {
             (estimate + step).min(picoseconds(MOST_PAUSE_EACH))
         } else {
-            (estimate - step * (QUANTILE_ONE_IN - 1)).max(picoseconds(LEAST_PAUSE_EACH))
+            // It may sink below the least pause, so that a few slow followers do not lift that.
+            (estimate - step * (QUANTILE_ONE_IN - 1)).max(picoseconds(LEAST_PAUSE_EACH) / 2)
         };
         self.picoseconds_each.store(next, Relaxed);
     }
@@ -132,8 +133,7 @@ mod tests {
     #[test]
     fn frozen_followers_do_not_slow_the_rest() {
         let queued = |nth| if nth < 200 { ms(0) } else { ms(3_000) };
-        let least = LEAST_PAUSE_EACH * 400;
-        assert!(settle(&Pacing::default(), queued).abs_diff(least) < least / 50);
+        assert_eq!(settle(&Pacing::default(), queued), LEAST_PAUSE_EACH * 400);
     }
 
     #[test]
