@@ -10,6 +10,7 @@ mod forward_auth;
 mod health;
 mod routes;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use inforce_cache::{CacheError, Layout, RunningCache};
@@ -31,6 +32,8 @@ pub struct Config {
     pub cache: PathBuf,
     /// The folder for the checkpoint.
     pub data: PathBuf,
+    /// Where to pass a snapshot on to other servers, if at all.
+    pub share: Option<SocketAddr>,
     /// Where to answer over HTTP, if at all.
     pub http: Option<Http>,
 }
@@ -63,11 +66,12 @@ pub enum Error {
 
 /// Runs an agent until `stop` resolves, and then gives up its leases so that it delays no write.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
-    let Config { dialer, nodes, lease, cache: place, data, http } = config;
+    let Config { dialer, nodes, lease, cache: place, data, share, http } = config;
     let port = http.map(Http::open).transpose()?;
     let credentials = dialer.credentials().clone();
     let (layout, data) = (Layout::Shared(place.clone()), Some(data));
-    let cache = RunningCache::start(inforce_cache::Config { dialer, nodes, lease, layout, data })?;
+    let config = inforce_cache::Config { dialer, nodes, lease, layout, data, share };
+    let cache = RunningCache::start(config)?;
     tracing::info!(cache = %place.display(), "the agent has started");
     let serve = async {
         let Some((listener, http)) = port else { return std::future::pending().await };

@@ -1,5 +1,6 @@
 //! What a cache needs to be told.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use inforce_index::Reader;
@@ -18,6 +19,9 @@ pub struct Config {
     pub layout: Layout,
     /// A folder for the checkpoint. Without one, every start downloads a snapshot.
     pub data: Option<PathBuf>,
+    /// Where to pass a snapshot on to caches that load at the same time. Without it, this cache
+    /// neither gives one to them nor takes one from them.
+    pub share: Option<SocketAddr>,
 }
 
 /// Who reads a cache.

@@ -84,7 +84,7 @@ impl Lives {
             tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
             return Ok(state);
         }
-        let state = load::download(&self.config.dialer, nodes, place).await?;
+        let state = load::download(&self.config, nodes).await?;
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)

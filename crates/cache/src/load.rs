@@ -1,23 +1,23 @@
 //! Downloading a snapshot. A cache that is loading holds no lease and delays nobody.
 
+mod relay;
+mod supply;
+
 use std::io;
 use std::path::Path;
-use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{FromFeeder, Head, NodeAddress, ToFeeder};
+use inforce_link::{Acceptor, Dialer, LinkError, Purpose};
+use inforce_protocol::{FromFeeder, Head, NodeAddress};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
+use self::relay::Relay;
+use self::supply::Supply;
 use crate::state::State;
-use crate::{CacheError, backoff};
-
-/// A node sends parts as it writes them, so one that is silent for this long has stalled.
-const STALLED: Duration = Duration::from_secs(5);
+use crate::{CacheError, Config, backoff};
 
 /// Parts that may wait between the socket and the region.
 const PARTS_AHEAD: usize = 16;
@@ -35,16 +35,17 @@ enum Failure {
     Cache(#[from] CacheError),
 }
 
-/// Tries the nodes in turn until one has sent a whole snapshot.
-pub(crate) async fn download(
-    dialer: &Dialer,
-    nodes: &[NodeAddress],
-    place: Option<&Path>,
-) -> Result<State, CacheError> {
+/// Tries the nodes in turn until a whole snapshot has come.
+pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<State, CacheError> {
+    let relay = open_relay(config);
     let mut nodes = nodes.to_vec();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
-        match download_from(dialer, node, place, failures).await {
+        let attempt = async {
+            let supply = ask(&config.dialer, node, relay.as_ref(), failures).await?;
+            load(supply, config.layout.path()).await
+        };
+        match attempt.await {
             Ok(state) => return Ok(state),
             Err(Failure::Cache(error)) => return Err(error),
             Err(error) if failures % LOG_ONE_IN == 0 => {
@@ -56,28 +57,40 @@ pub(crate) async fn download(
     Err(io::Error::new(io::ErrorKind::InvalidInput, "no node's address was given").into())
 }
 
-async fn download_from(
+/// A port that is taken is no reason to go on refusing checks.
+fn open_relay(config: &Config) -> Option<Relay> {
+    let address = config.share?;
+    Relay::open(address, Acceptor::new(config.dialer.credentials().clone()))
+        .inspect_err(|error| tracing::warn!(%address, %error, "cannot share the snapshot"))
+        .ok()
+}
+
+async fn ask(
     dialer: &Dialer,
     node: &NodeAddress,
-    place: Option<&Path>,
+    relay: Option<&Relay>,
     failures: u32,
-) -> Result<State, Failure> {
-    let mut link = backoff::dial(dialer, node, Purpose::Feed, failures).await?;
-    link.send(&ToFeeder::Load).await?;
-    let FromFeeder::Snapshot(head) = next(&mut link).await? else {
+) -> Result<Supply, Failure> {
+    let dial = |purpose| backoff::dial(dialer, node, purpose, failures);
+    let Some(relay) = relay else { return Supply::direct(dial(Purpose::Feed).await?).await };
+    Supply::shared(dial(Purpose::Share).await?, dialer, relay.offer, relay.begin()).await
+}
+
+async fn load(mut supply: Supply, place: Option<&Path>) -> Result<State, Failure> {
+    let FromFeeder::Snapshot(head) = supply.next().await? else {
         return Err(Failure::NoSnapshot);
     };
     let (parts, arriving) = mpsc::channel(PARTS_AHEAD);
     let (received, loaded) =
-        tokio::join!(receive_parts(link, parts), load_parts(place, head, arriving));
+        tokio::join!(receive_parts(supply, parts), load_parts(place, head, arriving));
     // A load that was cut short fails too, but the link's error says why.
     received?;
     Ok(loaded?)
 }
 
-async fn receive_parts(mut link: Link, parts: mpsc::Sender<Bytes>) -> Result<(), Failure> {
+async fn receive_parts(mut supply: Supply, parts: mpsc::Sender<Bytes>) -> Result<(), Failure> {
     loop {
-        let FromFeeder::Part(part) = next(&mut link).await? else {
+        let FromFeeder::Part(part) = supply.next().await? else {
             return Err(Failure::NoSnapshot);
         };
         if part.is_empty() || parts.send(part).await.is_err() {
@@ -98,8 +111,4 @@ async fn load_parts(
         (place.map(Path::to_owned), SyncIoBridge::new(StreamReader::new(parts)));
     let loading = spawn_blocking(move || State::load(place.as_deref(), head, snapshot));
     Ok(loading.await.map_err(|_| CacheError::Panicked)??)
-}
-
-async fn next(link: &mut Link) -> Result<FromFeeder, Failure> {
-    Ok(timeout(STALLED, link.receive()).await.map_err(|_| Failure::NoSnapshot)??)
 }

@@ -34,6 +34,11 @@ impl Frame {
         postcard::from_bytes(&self.0[HEADER_BYTES..]).map_err(LinkError::Malformed)
     }
 
+    /// A hash that no other frame can be made to have.
+    pub fn digest(&self) -> [u8; 32] {
+        blake3::hash(&self.0).into()
+    }
+
     /// The frame's size in bytes, header included.
     pub fn size(&self) -> usize {
         self.0.len()

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use inforce_protocol::sharing::Source;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -22,7 +23,7 @@ enum Verdict {
     Forbidden,
 }
 
-/// Opens links to nodes. Clones are cheap.
+/// Opens links. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Dialer {
     credentials: Credentials,
@@ -48,20 +49,32 @@ impl Dialer {
     /// Connects to `node`, which has proven its name when this returns.
     pub async fn dial(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
         let route = self.routes.iter().find(|route| route.name == node.name).unwrap_or(node);
-        let handshake = Box::pin(self.handshake(route, purpose));
+        let handshake =
+            Box::pin(self.handshake(Identity::Node(node.name), &route.address, purpose));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| LinkError::TimedOut)?
     }
 
-    async fn handshake(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
-        let socket = socket::connect(&node.address).await?;
+    /// Connects to a cache that passes a snapshot on, which has proven its name when this returns.
+    pub async fn dial_source(&self, source: &Source) -> Result<Link, LinkError> {
+        let (peer, address) = (Identity::Cache(source.name), source.address.to_string());
+        let handshake = Box::pin(self.handshake(peer, &address, Purpose::Share));
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| LinkError::TimedOut)?
+    }
+
+    async fn handshake(
+        &self,
+        peer: Identity,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Link, LinkError> {
+        let socket = socket::connect(address).await?;
         socket::tune(&socket)?;
-        let name = ServerName::try_from(Identity::Node(node.name).to_string())
-            .expect("a node's name is a DNS label");
+        let name = ServerName::try_from(peer.to_string()).expect("a name is a DNS label");
         let connector = TlsConnector::from(self.credentials.client_config());
         let stream = connector.with_alpn(vec![purpose.alpn()]).connect(name, socket).await?;
         let (socket, tls) = stream.into_inner();
         let admission = self.credentials.admit(&tls)?;
-        if *admission.peer() != Identity::Node(node.name) {
+        if *admission.peer() != peer {
             // A wildcard certificate satisfies TLS, but proves no name.
             return Err(LinkError::NoIdentity);
         }
@@ -75,7 +88,7 @@ impl Dialer {
     }
 }
 
-/// A node's end of the handshake. Clones are cheap.
+/// The listener's end of the handshake. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Acceptor {
     credentials: Credentials,

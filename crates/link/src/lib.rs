@@ -16,6 +16,7 @@ mod purpose;
 mod receiver;
 mod sender;
 mod socket;
+mod spool;
 
 #[cfg(feature = "authority")]
 pub use authority::{Authority, AuthorityError};
@@ -29,3 +30,4 @@ pub use link::Link;
 pub use purpose::{MAX_FRAME_BYTES, Purpose, WIRE_VERSION};
 pub use receiver::Receiver;
 pub use sender::Sender;
+pub use spool::{Spool, Spooler};

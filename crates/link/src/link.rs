@@ -3,6 +3,7 @@
 //! It drives rustls itself, because a timeout must be able to cancel a send without tearing a frame,
 //! and a frame that is sent to a thousand slow peers must not be encrypted ahead for each.
 
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
@@ -70,6 +71,11 @@ impl Link {
     /// See [`Receiver::receive_frame`].
     pub async fn receive_frame(&mut self) -> Result<Frame, LinkError> {
         self.receiver.receive_frame().await
+    }
+
+    /// Where the other end is.
+    pub fn peer_ip(&self) -> Result<IpAddr, LinkError> {
+        Ok(self.receiver.socket.peer_addr()?.ip().to_canonical())
     }
 
     /// Parts the link, so that sending and receiving need not wait for each other.

@@ -16,6 +16,9 @@ const MAX_CONTROL_FRAME_BYTES: usize = 8 << 20;
 /// A cache only asks and reports, and a node listens to thousands of them.
 const MAX_CACHE_FRAME_BYTES: usize = 16 << 10;
 
+/// Room for a part of a snapshot, or for its head.
+const MAX_SHARED_FRAME_BYTES: usize = 1 << 20;
+
 /// What a link carries. Each has its own connection, so that leases never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {
@@ -33,11 +36,13 @@ pub enum Purpose {
     Audit,
     /// The same volumes, from a backup to a restored node.
     Restock,
+    /// A snapshot that caches pass on to each other, from a node or from a cache.
+    Share,
 }
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Raft,
         Self::Operate,
         Self::Vouch,
@@ -45,6 +50,7 @@ impl Purpose {
         Self::Feed,
         Self::Audit,
         Self::Restock,
+        Self::Share,
     ];
 
     /// Whether `dialer` may open a link for this purpose.
@@ -54,13 +60,14 @@ impl Purpose {
             Self::Operate | Self::Restock => {
                 matches!(dialer, Identity::Node(_) | Identity::Operator(_))
             }
-            Self::Lease | Self::Feed => matches!(dialer, Identity::Cache(_)),
+            Self::Lease | Self::Feed | Self::Share => matches!(dialer, Identity::Cache(_)),
         }
     }
 
     /// The largest frame that `sender` may send.
     pub(crate) fn frame_limit(self, sender: &Identity) -> usize {
         match (self, sender) {
+            (Self::Share, _) => MAX_SHARED_FRAME_BYTES,
             (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
             (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::Restock, _) => {
@@ -85,6 +92,7 @@ impl fmt::Display for Purpose {
             Self::Feed => "feed",
             Self::Audit => "audit",
             Self::Restock => "restock",
+            Self::Share => "share",
         })
     }
 }

@@ -97,12 +97,12 @@ async fn a_cache_may_not_send_a_large_frame() {
 
 #[tokio::test]
 async fn each_role_gets_only_its_own_purposes() {
-    use Purpose::{Audit, Feed, Lease, Operate, Raft, Restock, Vouch};
+    use Purpose::{Audit, Feed, Lease, Operate, Raft, Restock, Share, Vouch};
     let world = World::new();
     let node = world.member(NODE);
     let roles: [(&str, &[Purpose]); 3] = [
         ("b.node.inforce", &[Raft, Operate, Vouch, Audit, Restock]),
-        (CACHE, &[Lease, Feed]),
+        (CACHE, &[Lease, Feed, Share]),
         ("ana.operator.inforce", &[Operate, Restock]),
     ];
     for (name, allowed) in roles {

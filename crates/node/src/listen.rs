@@ -55,7 +55,8 @@ async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), 
             });
         }
         (Purpose::Feed, Identity::Cache(name)) => feed_cache(node, name, link).await?,
-        (Purpose::Lease | Purpose::Feed, identity) => {
+        (Purpose::Share, Identity::Cache(name)) => share_snapshot(node, name, link).await?,
+        (Purpose::Lease | Purpose::Feed | Purpose::Share, identity) => {
             return Err(LinkError::Forbidden { identity, purpose });
         }
     }
@@ -76,6 +77,11 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
         ToFeeder::Applied(_) => {}
     }
     Ok(())
+}
+
+async fn share_snapshot(node: Node, name: CacheName, mut link: Link) -> Result<(), LinkError> {
+    let offer = timeout(FIRST_MESSAGE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+    if node.leases.is_granting() { node.snapshots.share(name, offer, link).await } else { Ok(()) }
 }
 
 fn hand_over<F>(lane: &Handle, mut link: Link, serve: impl FnOnce(Link) -> F + Send + 'static)

@@ -18,6 +18,7 @@ mod name;
 mod position;
 mod reason;
 mod roster;
+pub mod sharing;
 mod time;
 mod token;
 

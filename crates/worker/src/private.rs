@@ -55,6 +55,7 @@ impl PrivateCache {
             lease: config.lease,
             layout: Layout::Private(Box::new(move |region| served.attach(region))),
             data: None,
+            share: None,
         })?;
         Ok(Self { cache, running })
     }

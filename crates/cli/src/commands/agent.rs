@@ -1,5 +1,6 @@
 //! `inforce agent`: one server's cache.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -40,6 +41,10 @@ pub(crate) struct Args {
     /// The longest that this server can delay a write by falling silent.
     #[arg(long, value_name = "TIME", default_value = "500ms", value_parser = lease_length)]
     lease: LeaseLength,
+    /// Share the download with servers that start without a checkpoint at the same time, by
+    /// listening for them at IP:PORT.
+    #[arg(long, value_name = "ADDR")]
+    share: Option<SocketAddr>,
     /// Answer checks at IP:PORT or unix:PATH. Beyond loopback it needs a certificate and a token.
     #[arg(long, value_name = "ADDR")]
     http: Option<Endpoint>,
@@ -55,13 +60,12 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
-    let Args { tls, data, cache, nodes, routes, lease, http, https, http_token_file, search_url } =
-        args;
+    let Args { tls, data, cache, nodes, routes, lease, share, http, https, search_url, .. } = args;
     let (stop, dialer) = (interrupted()?, Dialer::new(Credentials::load(&tls)?, routes));
-    let token = http_token_file.as_deref().map(Secret::load).transpose()?;
+    let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
     if let Some(endpoint) = &http {
         wait_for_port(endpoint).await;
     }
     let http = http.map(|endpoint| Http { endpoint, tls: https.files(), token, search_url });
-    Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, http }, stop).await?)
+    Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, share, http }, stop).await?)
 }

@@ -28,5 +28,6 @@ mod retries;
 mod rights;
 mod roster;
 mod scim;
+mod sharing;
 mod tokens;
 mod up;

@@ -1,32 +1,33 @@
 //! Snapshots for caches that have no state. A wave of them shares one, sent while it is written.
 
 use std::io::{self, BufWriter, Write};
+use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use inforce_link::{Frame, Link, LinkError};
-use inforce_protocol::FromFeeder;
+use inforce_link::{Frame, Link, LinkError, Spool, Spooler};
+use inforce_protocol::sharing::{Digests, Offer, Resume, SHARED_FOR, Tree};
+use inforce_protocol::{CacheName, FromFeeder};
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::PART_BYTES;
 use crate::machine::SharedState;
 
-/// A snapshot is given to later comers for this long. After that they would have too much log to
-/// catch up on.
-const SHARED_FOR: Duration = Duration::from_secs(20);
+/// A cache that loads from another can fall back on this node for so long.
+const STANDING_BY: Duration = Duration::from_secs(60);
 
-/// A cache that takes nothing for this long must not keep a snapshot in memory.
-const STALLED: Duration = Duration::from_secs(10);
+/// Every cache of a wave is sent every digest, so they do not go singly.
+const DIGESTS_A_FRAME: usize = 64;
 
-/// One snapshot, which lives for as long as it is being sent to anyone.
+/// One snapshot, which lives for as long as anyone is loading it.
 struct Snapshot {
     begun: Instant,
-    /// The frames so far. The channel closes after the last.
-    frames: watch::Receiver<Vec<Frame>>,
+    frames: Spool,
+    digests: Spool,
+    sharers: Mutex<Tree>,
 }
 
 /// Makes snapshots when they are asked for.
@@ -43,27 +44,41 @@ impl Snapshots {
     /// Sends a recent snapshot.
     pub(crate) async fn send(&self, mut link: Link) -> Result<(), LinkError> {
         let snapshot = self.recent();
-        let mut frames = snapshot.frames.clone();
-        let mut sent = 0;
-        while let Ok(frame) =
-            frames.wait_for(|all| all.len() > sent).await.map(|all| all[sent].clone())
-        {
-            timeout(STALLED, link.send_frame(&frame)).await.map_err(|_| LinkError::TimedOut)??;
-            sent += 1;
-            // Handshakes share these threads.
-            yield_now().await;
+        snapshot.frames.send(&mut link, 0).await
+    }
+
+    /// Sends a recent snapshot, or says which cache will and what exactly that one must send.
+    pub(crate) async fn share(
+        &self,
+        name: CacheName,
+        offer: Offer,
+        mut link: Link,
+    ) -> Result<(), LinkError> {
+        let address = SocketAddr::new(link.peer_ip()?, offer.port);
+        let snapshot = self.recent();
+        let source = snapshot.sharers.lock().join(name, address);
+        link.send(&source).await?;
+        let mut resume = Resume { frames: 0 };
+        if source.is_some() {
+            snapshot.digests.send(&mut link, 0).await?;
+            resume =
+                timeout(STANDING_BY, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
         }
-        Ok(())
+        snapshot.frames.send(&mut link, resume.frames).await
     }
 
     fn recent(&self) -> Arc<Snapshot> {
         let mut latest = self.latest.lock();
         latest.upgrade().filter(|snapshot| snapshot.begun.elapsed() < SHARED_FOR).unwrap_or_else(
             || {
-                let (sink, frames) = watch::channel(Vec::new());
-                let state = self.state.clone();
-                spawn_blocking(move || write(&state, Parts(sink)));
-                let snapshot = Arc::new(Snapshot { begun: Instant::now(), frames });
+                let (state, parts) = (self.state.clone(), Parts::default());
+                let snapshot = Arc::new(Snapshot {
+                    begun: Instant::now(),
+                    frames: parts.frames.spool(),
+                    digests: parts.digests.spool(),
+                    sharers: Mutex::default(),
+                });
+                spawn_blocking(move || write(&state, parts));
                 *latest = Arc::downgrade(&snapshot);
                 snapshot
             },
@@ -76,20 +91,33 @@ fn write(state: &SharedState, mut parts: Parts) -> io::Result<()> {
     parts.push(&FromFeeder::Snapshot(head))?;
     let mut buffered = BufWriter::with_capacity(PART_BYTES, &mut parts);
     grants.write_cache_snapshot(&mut buffered)?;
-    buffered
-        .into_inner()
-        .map_err(io::IntoInnerError::into_error)?
-        .push(&FromFeeder::Part(Bytes::new()))
+    buffered.into_inner().map_err(io::IntoInnerError::into_error)?.finish()
 }
 
 /// Turns what is written into frames. Writing fails once nobody wants them any more.
-struct Parts(watch::Sender<Vec<Frame>>);
+#[derive(Default)]
+struct Parts {
+    frames: Spooler,
+    digests: Spooler,
+    unsent: Digests,
+}
 
 impl Parts {
     fn push(&mut self, message: &FromFeeder) -> io::Result<()> {
+        if self.unsent.0.len() == DIGESTS_A_FRAME {
+            self.digests.push(&Frame::encode(&std::mem::take(&mut self.unsent)));
+        }
         let frame = Frame::encode(message);
-        self.0.send_modify(|frames| frames.push(frame));
-        if self.0.is_closed() { Err(io::ErrorKind::BrokenPipe.into()) } else { Ok(()) }
+        self.unsent.0.push(frame.digest());
+        self.frames.push(&frame);
+        if self.frames.is_wanted() { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
+        self.push(&FromFeeder::Part(Bytes::new()))?;
+        self.digests.push(&Frame::encode(&self.unsent));
+        self.digests.push(&Frame::encode(&Digests::default()));
+        Ok(())
     }
 }
 

@@ -1,0 +1,64 @@
+//! Frames that are kept, to be sent to many links while more are still being added.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::sync::watch;
+use tokio::task::yield_now;
+use tokio::time::timeout;
+
+use crate::{Frame, Link, LinkError};
+
+/// A peer that takes nothing for this long must not keep the frames in memory.
+const STALLED: Duration = Duration::from_secs(10);
+
+/// Frames are kept in blocks so large that the allocator gives each back to the system.
+const BLOCK_BYTES: usize = 32 << 20;
+
+/// The frames, for as long as anyone holds a clone.
+#[derive(Clone, Debug)]
+pub struct Spool(watch::Receiver<Vec<Frame>>);
+
+/// Adds frames to a spool. Dropping it marks the end.
+#[derive(Debug, Default)]
+pub struct Spooler {
+    frames: watch::Sender<Vec<Frame>>,
+    block: BytesMut,
+}
+
+impl Spool {
+    /// Sends all but the first `skipped` frames, waiting for those that are yet to come.
+    pub async fn send(&self, link: &mut Link, skipped: usize) -> Result<(), LinkError> {
+        let (mut frames, mut next) = (self.0.clone(), skipped);
+        while let Ok(frame) =
+            frames.wait_for(|all| all.len() > next).await.map(|all| all[next].clone())
+        {
+            timeout(STALLED, link.send_frame(&frame)).await.map_err(|_| LinkError::TimedOut)??;
+            next += 1;
+            // Handshakes share these threads.
+            yield_now().await;
+        }
+        Ok(())
+    }
+}
+
+impl Spooler {
+    /// The spool that this fills.
+    pub fn spool(&self) -> Spool {
+        Spool(self.frames.subscribe())
+    }
+
+    /// Whether anyone still holds the spool.
+    pub fn is_wanted(&self) -> bool {
+        !self.frames.is_closed()
+    }
+
+    /// Adds a frame.
+    pub fn push(&mut self, frame: &Frame) {
+        if self.block.capacity() < frame.size() {
+            self.block = BytesMut::with_capacity(BLOCK_BYTES);
+        }
+        self.block.extend_from_slice(&frame.0);
+        self.frames.send_modify(|frames| frames.push(Frame(self.block.split().freeze())));
+    }
+}

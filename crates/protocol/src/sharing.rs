@@ -1,0 +1,78 @@
+//! How caches that load at the same time pass one snapshot on, so that a node sends it only twice.
+//!
+//! A cache opens a share link to a node and sends an [`Offer`]. The node replies with an
+//! `Option<Source>`. Without a source the snapshot follows, as on a feed link. With one, only the
+//! [`Digests`] of its frames follow, and the frames come from the source. A cache that gives up on
+//! its source sends [`Resume`], and gets the rest from the node after the last of the digests.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::CacheName;
+
+/// A snapshot is given to later comers for this long. After that they would have too much log to
+/// catch up on.
+pub const SHARED_FOR: Duration = Duration::from_secs(20);
+
+/// How many copies each sends. With one, the chain would be as long as the wave is large.
+const COPIES: usize = 2;
+
+/// Asks for the whole state, and offers to pass it on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// Where the cache listens. It names no host, so it cannot send others to a third party.
+    pub port: u16,
+}
+
+/// A cache that asked for the same snapshot earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// The name that it must prove.
+    pub name: CacheName,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// How many caches the snapshot passes through, this one included.
+    pub hops: u32,
+}
+
+/// The hashes of the snapshot's next frames. An empty list is the last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Digests(pub Vec<[u8; 32]>);
+
+/// Asks the node for the snapshot after all.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Resume {
+    /// How many of its frames the cache has.
+    pub frames: usize,
+}
+
+/// The caches that share one snapshot, in the order in which they came. The node is the root.
+#[derive(Debug, Default)]
+pub struct Tree(Vec<Source>);
+
+impl Tree {
+    /// Gives a cache the next free place, and says whom it loads from if not the node.
+    pub fn join(&mut self, name: CacheName, address: SocketAddr) -> Option<Source> {
+        let source = (self.0.len() / COPIES).checked_sub(1).map(|place| self.0[place]);
+        self.0.push(Source { name, address, hops: source.map_or(0, |source| source.hops) + 1 });
+        source
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_sends_more_than_two_copies_and_the_tree_stays_shallow() {
+        let (mut tree, name) = (Tree::default(), "web".parse().unwrap());
+        let join = |port| tree.join(name, ([10, 0, 0, 1], port).into());
+        let sources: Vec<_> = (0..1_200).map(join).collect();
+        for source in &sources {
+            assert_eq!(sources.iter().filter(|other| *other == source).count(), COPIES);
+        }
+        assert_eq!(sources.iter().flatten().map(|source| source.hops).max(), Some(9));
+    }
+}
