@@ -11,6 +11,6 @@ COPY --from=build /source/target/release/inforce /usr/local/bin/
 # A new volume takes its owner from this folder.
 RUN install -d -m 700 -o 7400 -g 7400 /var/lib/inforce
 USER 7400:7400
-EXPOSE 7400 7401 7402
+EXPOSE 7400 7401 7402 7403
 ENTRYPOINT ["inforce"]
 CMD ["--help"]

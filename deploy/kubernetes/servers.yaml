@@ -47,6 +47,7 @@ spec:
             - --data=/var/lib/inforce
             - --cache=/run/inforce/cache
             - --node=$(NODES)
+            - --share=0.0.0.0:7403
             - --http=0.0.0.0:7402
             - --http-cert=/etc/inforce/api/cert.pem
             - --http-key=/etc/inforce/api/key.pem
@@ -57,6 +58,7 @@ spec:
                 configMapKeyRef: {name: inforce, key: nodes}
           ports:
             - {name: https, containerPort: 7402}
+            - {name: share, containerPort: 7403}
           readinessProbe:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 2
