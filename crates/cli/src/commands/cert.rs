@@ -18,7 +18,8 @@ use crate::output::{Output, word};
 /// Your own authority works as well. Give each member a folder with ca.pem, cert.pem and key.pem,
 /// and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
 /// NAME.cache.inforce or NAME.operator.inforce, and must allow client authentication; a node's, and
-/// that of an agent that shares, server authentication too. Running members notice changed files within two seconds.
+/// that of an agent that shares, server authentication too. Running members notice changed files
+/// within two seconds.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Make a new certificate authority

@@ -109,8 +109,8 @@ async fn a_server_cannot_slip_another_a_grant_that_was_revoked() {
     stage.cluster.write([reader(7).revoke()]).await;
     forged[0] = stage.begin_wave().await.swap_remove(0);
     let _link = stage.supply_an_agent(&forged).await;
-    assert!(stage.loaded().await.contains("something else than the node's snapshot"));
     assert_eq!(stage.cluster.worker(1).check_patiently(&reader(7)).await, Deny);
+    assert!(stage.loaded().await.contains("something else than the node's snapshot"));
 }
 
 #[tokio::test]
