@@ -14,6 +14,7 @@ and trials that preceded the project, and is not in this repository.
 | [Shared or private](shared-or-private.md) | One cache for a server, or one for each worker? |
 | [Reports](reports.md) | Should a cache report to every node, or only to its feeder? |
 | [Bursts](bursts.md) | How do 20,000 revocations at once get through quickly? |
+| [Sharing snapshots](sharing-snapshots.md) | How do many empty servers load without filling the nodes' links? |
 | [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
 | [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
 

@@ -52,7 +52,30 @@ rides out one loss, and stays the default. It does not meet the bound on refusal
 which is why even the median is a retransmission long. Why it is shorter with 1 s we did not find out; fewer renewals to lose is our guess.
 [fencing.md](fencing.md) tells what was tried for the servers that were fenced out.
 
+## Faults
+
+[The guarantees](../docs/guarantees.md#on-separate-machines) have the verdicts. Five nodes of 4 cores and 14 servers of 2, with packets of 1,500 bytes; waits are in ms.
+Beside the product, every machine exchanged numbered datagrams with the nodes, and appended to a file that it never synced.
+
+| fault | how we know that it fired | what came of it at `c1b6728` |
+| --- | --- | --- |
+| power lost on two nodes | the unsynced file lost lines in all 65 losses on any machine, and all of them in 61 | writes paused for 250 to 500; no other server refused |
+| on a majority, or on all | the same | writes and checks were back within 2 s of the restart |
+| partitions, one-way too | datagrams stopped in just those directions | no server with a majority refused; the others answered within 0.8 s of the healing |
+| 1% lost, 5 to 15 ms of delay, reordering | 5% of datagrams were overtaken | p50/p99 224/774; one server refused for a while |
+| 20% lost between sites, 200 ms apart | 80% arrived | 2,418/7,923; the site with two nodes refused |
+| 20 disk operations a second | a sync took 0.6 to 0.7 s | on one node 20/530, on all 910/1,788; nothing refused |
+| full disks | nodes exited, and said why; agents warned and went on | two nodes: nothing noticed. All five: back 2 s after a restart |
+| clocks two days ahead and ten minutes behind | the logs' times | nothing, also across a power loss and on a server that was cut off |
+| sites 30 ms apart | the datagrams' delay | p50 about 80 with the leader in the larger site, 110 in the smaller |
+| a node replaced by an empty machine | it copied the log | running 0.6 s after its start; the trail's hash agreed |
+
+A pass under power loss means little unless the test can fail. With `fsync` made to do nothing, one power loss on all nodes broke seven rules, `Prefix` and `Export` among them.
+
+**One failure is unexplained**: 43 waits of 750 to 910 ms, behind the first large batch after the round trip had gone from 2 to 30 ms. Our guess was BBR, which these kernels
+use and which remembers the shortest round trip for 10 s. We made the same step three times in each of four runs. The longest waits were 508 (BBR) and 400 (CUBIC) with the leader in the
+larger site, and 345 and 517 in the smaller, so the guess is not borne out. In that second the hosts took up to half a core from a node and from a server, which seems too little.
+
 ## Not done
 
 The run on 300 machines, for want of machines. With 75 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
-Nor were the 60 million grants, or a wave of empty disks, tried on separate machines.

@@ -1,0 +1,46 @@
+# Sharing snapshots
+
+An agent with an empty disk downloads 357 MB. On one machine three of them took 1.3 s, and loopback has no bandwidth to run out of.
+So we tried 96 agents on 16 virtual machines of 4 cores, with 60 million grants and 500 changes a second, and emptied the disks of 24 at once.
+Then again with each of the three nodes held to 1 Gbit/s. All figures are measured; no answer was stale, wrong or unverified.
+
+| a node's link | `--share` | machines | all 96 start | the 24 answer again | writes' p99 meanwhile | a node's busiest second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 Gbit/s | no | first set | 96 s | 26.4, 28.9 s | 2,507, 1,229 ms | at its cap |
+| 1 Gbit/s | **yes** | second | 14 s | 6.5, 5.9, 5.9 s | 186, 180, 179 ms | at its cap |
+| about 10 Gbit/s | no | first | 15 s | 15.5, 7.8, 10.4 s | 108, 146, 90 ms | 1,123 MB |
+| about 10 Gbit/s | no | second | 18 s | 8.0, 5.7, 7.5 s | 225, 156, 110 ms | 1,028 MB |
+| about 10 Gbit/s | **yes** | second | 16 s | 6.9, 5.6, 5.1 s | 55, 58, 69 ms | 407 MB |
+
+The first set ran `c1b6728`, the second the change that became `fe01d8b`. The hosts took up to 3.8 of a node's 8 cores in the fourth row, and 1.7 in the fifth, so
+part of that difference in the p99 may be theirs. Each row is one run, with two or three waves.
+
+The first row is arithmetic: 24 copies through three such links take 23 s. By the same sum, 300 servers would need five minutes, or half a minute at 10 Gbit/s.
+What we had not expected is that the snapshots crowd out the log, so that *every* write waits. With sharing, the 6 s are the time of two copies on one link. The
+14 to 16 s for the whole fleet are the servers' own: six agents load on four cores.
+
+## Options
+
+Only the last was built.
+
+| option | why not, or why |
+| --- | --- |
+| Limit the nodes' rate | Spares the writes, and makes the wave longer still. |
+| Fetch a running server's checkpoint | No node can vouch for those bytes, which differ from cache to cache. After a restore there is no running server either. |
+| A swarm, with parts from many peers | Needs a tracker, and a place for parts that come out of order. The loader wants one stream. |
+| A chain | Each link carries one copy, but the slowest of 100 servers holds up all behind it. |
+| **A binary tree, in the order of arrival** | The node already gives one snapshot to all who come within 20 s. It needs only a list of them. |
+
+The node sends everyone a BLAKE3 hash of each frame, 0.05% of the bytes. The snapshot's own checksums would not do: they guard against accidents. With the
+comparison taken out, the test's agent loads an old snapshot under a new head without complaint.
+
+A cache that doubts its source asks the node for the rest, rather than for another source. So the worst case is the old behaviour, a few seconds later. If all waited equally long,
+one frozen server near the root would send its whole subtree to the node, so patience grows by a second with each hop. That part is reasoned, not measured:
+no source failed in these runs, and the tests have one that lies, hangs up or falls silent, one hop from the node.
+
+## What it costs
+
+A port on every server, which is why it is a flag; a cache's certificate that allows server authentication; and the snapshot in each agent's memory until 20 s after its download.
+The agents used 5 to 6 cores during a wave, against 4 on the same machines without it.
+
+Servers that took over 5 s count as healthy ones that refused, so the benchmark shows up to 935 refusals in 100,000 with sharing, and 9,600 in the first row.
