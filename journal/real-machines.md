@@ -59,9 +59,9 @@ Beside the product, every machine exchanged numbered datagrams with the nodes, a
 
 | fault | how we know that it fired | what came of it at `c1b6728` |
 | --- | --- | --- |
-| power lost on two nodes | the unsynced file lost lines in all 65 losses on any machine, and all of them in 61 | writes paused for 250 to 500; no other server refused |
+| power lost on two nodes | the unsynced file lost lines in all 65 losses that were logged, and every line in 61 | writes paused for 250 to 500; no other server refused |
 | on a majority, or on all | the same | writes and checks were back within 2 s of the restart |
-| partitions, one-way too | datagrams stopped in just those directions | no server with a majority refused; the others answered within 0.8 s of the healing |
+| partitions, one-way too | datagrams stopped in just those directions | no server with a majority refused; the others answered within 0.8 s of the healing, or 3.3 s with the sites 30 ms apart |
 | 1% lost, 5 to 15 ms of delay, reordering | 5% of datagrams were overtaken | p50/p99 224/774; one server refused for a while |
 | 20% lost between sites, 200 ms apart | 80% arrived | 2,418/7,923; the site with two nodes refused |
 | 20 disk operations a second | a sync took 0.6 to 0.7 s | on one node 20/530, on all 910/1,788; nothing refused |

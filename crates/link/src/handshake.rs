@@ -56,8 +56,8 @@ impl Dialer {
 
     /// Connects to a cache that passes a snapshot on, which has proven its name when this returns.
     pub async fn dial_source(&self, source: &Source) -> Result<Link, LinkError> {
-        let (peer, address) = (Identity::Cache(source.name), source.address.to_string());
-        let handshake = Box::pin(self.handshake(peer, &address, Purpose::Share));
+        let peer = Identity::Cache(source.name);
+        let handshake = Box::pin(self.handshake(peer, &source.address, Purpose::Share));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| LinkError::TimedOut)?
     }
 

@@ -5,7 +5,6 @@
 //! [`Digests`] of its frames follow, and the frames come from the source. A cache that gives up on
 //! its source sends [`Resume`], and gets the rest from the node after the last of the digests.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -27,12 +26,12 @@ pub struct Offer {
 }
 
 /// A cache that asked for the same snapshot earlier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// The name that it must prove.
     pub name: CacheName,
-    /// Where it listens.
-    pub address: SocketAddr,
+    /// Where it listens, as `HOST:PORT`.
+    pub address: String,
     /// How many caches the snapshot passes through, this one included.
     pub hops: u32,
 }
@@ -54,9 +53,10 @@ pub struct Tree(Vec<Source>);
 
 impl Tree {
     /// Gives a cache the next free place, and says whom it loads from if not the node.
-    pub fn join(&mut self, name: CacheName, address: SocketAddr) -> Option<Source> {
-        let source = (self.0.len() / COPIES).checked_sub(1).map(|place| self.0[place]);
-        self.0.push(Source { name, address, hops: source.map_or(0, |source| source.hops) + 1 });
+    pub fn join(&mut self, name: CacheName, address: String) -> Option<Source> {
+        let source = (self.0.len() / COPIES).checked_sub(1).map(|place| self.0[place].clone());
+        let hops = source.as_ref().map_or(0, |source| source.hops) + 1;
+        self.0.push(Source { name, address, hops });
         source
     }
 }
@@ -68,7 +68,7 @@ mod tests {
     #[test]
     fn nobody_sends_more_than_two_copies_and_the_tree_stays_shallow() {
         let (mut tree, name) = (Tree::default(), "web".parse().unwrap());
-        let join = |port| tree.join(name, ([10, 0, 0, 1], port).into());
+        let join = |port| tree.join(name, format!("10.0.0.1:{port}"));
         let sources: Vec<_> = (0..1_200).map(join).collect();
         for source in &sources {
             assert_eq!(sources.iter().filter(|other| *other == source).count(), COPIES);

@@ -84,7 +84,7 @@ impl Supply {
         match peer.receive(digest).await {
             Ok(frame) => return Ok(Some(frame)),
             Err(doubt) => {
-                let Source { name, address, .. } = peer.source;
+                let Source { name, address, .. } = &peer.source;
                 tracing::warn!(%name, %address, %doubt, "loading from the node, not this server");
             }
         }

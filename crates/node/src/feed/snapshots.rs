@@ -54,7 +54,7 @@ impl Snapshots {
         offer: Offer,
         mut link: Link,
     ) -> Result<(), LinkError> {
-        let address = SocketAddr::new(link.peer_ip()?, offer.port);
+        let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
         let snapshot = self.recent();
         let source = snapshot.sharers.lock().join(name, address);
         link.send(&source).await?;
