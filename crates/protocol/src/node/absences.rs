@@ -58,14 +58,14 @@ impl Absences {
 
     /// Until when a cache on `server` gets no lease, if it has been there since `present_since`.
     /// So a newcomer serves its predecessors' probation, and a sibling that never failed does not.
+    /// `None` if the server has no absence to live down.
     pub(super) fn probation_ends(
         &self,
         server: CacheName,
         present_since: Moment,
         lease: LeaseLength,
-    ) -> Moment {
-        let servers = self.0.get(&server).map_or(Moment::ZERO, |it| it.probation_ends);
-        servers.min(present_since + longest_probation(lease))
+    ) -> Option<Moment> {
+        Some(self.0.get(&server)?.probation_ends.min(present_since + longest_probation(lease)))
     }
 
     pub(super) fn forget_lived_down(&mut self, now: Moment) {

@@ -42,8 +42,6 @@ pub struct Grantor {
     bequests: BTreeMap<CacheName, Conduct>,
     absences: Absences,
     surveyed_at: Moment,
-    /// When any cache had last been heard of, as of that survey.
-    last_heard: Moment,
     leaseholders: u32,
     vouch: Vouch,
 }
@@ -62,7 +60,6 @@ impl Grantor {
             bequests: BTreeMap::new(),
             absences: Absences::default(),
             surveyed_at: now,
-            last_heard: now,
             leaseholders: 0,
             vouch: Vouch::default(),
         }
@@ -120,7 +117,7 @@ impl Grantor {
         let (Report::Applied(incarnation, _) | Report::Left(incarnation)) = report;
         let record = self.records.entry(incarnation).or_default();
         // A cache that is behind as it leaves has usually died, and its successor speaks for it.
-        if (matches!(report, Report::Left(_)) || record.is_missed(now, self.last_heard))
+        if matches!(report, Report::Left(_))
             && let Some(absence) = record.take_absence(now, &self.pace)
         {
             self.absences.charge(now, absence);
@@ -205,12 +202,11 @@ impl Grantor {
     fn call_the_roll(&mut self, now: Moment) {
         let paused = now.since(std::mem::replace(&mut self.surveyed_at, now)) > STALL;
         self.absences.forget_lived_down(now);
-        self.last_heard = self.records.values().map(Record::heard_at).max().unwrap_or(now);
+        let last_heard = self.records.values().map(Record::heard_at).max().unwrap_or(now);
         for record in self.records.values_mut() {
             if paused || self.leaseholders == 0 {
                 record.excuse_silence();
-            } else if record.is_long_silent(now)
-                && record.is_missed(now, self.last_heard)
+            } else if record.is_missed(now, last_heard)
                 && let Some(absence) = record.take_absence(now, &self.pace)
             {
                 self.absences.charge(now, absence);

@@ -17,9 +17,6 @@ const REMEMBER_SILENT: Duration = Duration::from_secs(600);
 /// A cache is named as delaying writes once one has waited this long for it.
 const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 
-/// A cache that is well is heard this many times in a lease, at least.
-const HEARD_PER_LEASE: u32 = 2;
-
 /// A cache that gets no replies has stopped asking within this fraction of a lease.
 const DEAF_BUT_HEARD_ONE_IN: u32 = 4;
 
@@ -30,12 +27,14 @@ struct Granted {
     expiry: Moment,
 }
 
-/// An incarnation that has been granted a lease or put on probation, and has not left.
+/// An incarnation that has been granted a lease or is on a server with absences, and has not left.
 #[derive(Debug)]
 struct Client {
     name: CacheName,
     length: LeaseLength,
     conduct: Conduct,
+    /// It has had no lease and inherited no debt, so the time that it takes to catch up is free.
+    newcomer: bool,
     /// When it was last on time, unless the silence that followed has been judged or excused.
     kept_up_at: Option<Moment>,
     /// When it appeared, or was last found absent.
@@ -43,8 +42,21 @@ struct Client {
 }
 
 impl Client {
-    fn new(now: Moment, name: CacheName, length: LeaseLength, conduct: Conduct) -> Box<Self> {
-        Box::new(Self { name, length, conduct, kept_up_at: Some(now), present_since: now })
+    fn new(
+        now: Moment,
+        name: CacheName,
+        length: LeaseLength,
+        bequest: Option<Conduct>,
+    ) -> Box<Self> {
+        let (newcomer, conduct) = (bequest.is_none(), bequest.unwrap_or_default());
+        Box::new(Self {
+            name,
+            length,
+            conduct,
+            newcomer,
+            kept_up_at: Some(now),
+            present_since: now,
+        })
     }
 }
 
@@ -117,6 +129,7 @@ impl Record {
     pub(super) fn report(&mut self, now: Moment, mark: Mark, history: &History, pace: &Pace) {
         if let Some(client) = &mut self.client {
             match pace.late_since(now, self.applied, client.length) {
+                Some(_) if client.newcomer => {}
                 Some(since) => client.conduct.charge(now, since, client.length),
                 None => {
                     client.conduct.credit(now);
@@ -132,27 +145,20 @@ impl Record {
         self.heard_at = now;
     }
 
-    /// Whether it has been silent for longer than a cache that is well, while this node could hear:
-    /// it has heard somebody at `last_heard`.
+    /// Whether it has been silent for a whole lease, well into which this node has `last_heard` others.
+    /// Less proves nothing: a cache that renews in turn may pass a node over for most of a lease.
     pub(super) fn is_missed(&self, now: Moment, last_heard: Moment) -> bool {
         self.client.as_ref().is_some_and(|client| {
-            let usual = client.length.get() / HEARD_PER_LEASE;
-            now.since(self.heard_at) > usual && last_heard.since(self.heard_at) > usual / 2
+            let lease = client.length.get();
+            now.since(self.heard_at) >= lease && last_heard.since(self.heard_at) > lease / 2
         })
-    }
-
-    /// Whether it has been silent for a whole lease, after which silence does no more harm.
-    pub(super) fn is_long_silent(&self, now: Moment) -> bool {
-        self.client.as_ref().is_some_and(|it| now.since(self.heard_at) >= it.length.get())
     }
 
     /// Its present silence, if writes have had to wait for it. Each silence is an absence only once.
     pub(super) fn take_absence(&mut self, now: Moment, pace: &Pace) -> Option<Absence> {
         let client = self.client.as_mut()?;
         let lease = client.length;
-        // One that had long been late has been charged for that, and its fault may be long over.
-        let just_before = |&at: &Moment| self.heard_at.since(at) <= lease.get() / HEARD_PER_LEASE;
-        let began = client.kept_up_at.filter(just_before)?;
+        let began = client.kept_up_at?;
         if pace.behind_for(now, self.applied) <= lease.get() / PATIENCE_ONE_IN {
             return None;
         }
@@ -190,11 +196,12 @@ impl Record {
         bequest: impl FnOnce() -> Option<Conduct>,
     ) {
         if self.client.is_none() && !self.left {
-            self.client = bequest().map(|conduct| Client::new(now, name, length, conduct));
+            self.client = bequest().map(|conduct| Client::new(now, name, length, Some(conduct)));
         }
     }
 
-    /// Fences it out for as much of its server's probation as falls to it.
+    /// Fences it out for as much of its server's probation as falls to it. Even if none does,
+    /// it is watched from now on, since it may crash before it has earned a lease.
     pub(super) fn serve_probation(
         &mut self,
         now: Moment,
@@ -203,8 +210,9 @@ impl Record {
         absences: &Absences,
     ) {
         let present_since = self.client.as_ref().map_or(now, |it| it.present_since);
-        let ends = absences.probation_ends(name, present_since, length);
-        if now < ends && !self.left {
+        if let Some(ends) = absences.probation_ends(name, present_since, length)
+            && !self.left
+        {
             self.enrol(now, name, length).conduct.fence_out_until(ends);
         }
     }
@@ -247,7 +255,8 @@ impl Record {
     ) {
         self.leases.retain(|lease| now < lease.expiry);
         self.leases.push(Granted { floor, expiry: now + (length.get() - shortened_by) });
-        self.enrol(now, name, length).length = length;
+        let client = self.enrol(now, name, length);
+        (client.length, client.newcomer) = (length, false);
     }
 
     /// N3: the lowest position that it might still answer from under a lease of this node.
@@ -289,7 +298,7 @@ impl Record {
     }
 
     fn enrol(&mut self, now: Moment, name: CacheName, length: LeaseLength) -> &mut Client {
-        self.client.get_or_insert_with(|| Client::new(now, name, length, Conduct::default()))
+        self.client.get_or_insert_with(|| Client::new(now, name, length, None))
     }
 
     /// Whether it is behind its peers, or, since it may have none yet, behind the log and not

@@ -109,7 +109,7 @@ fn so_does_one_that_is_restarted_at_once_and_leaves_for_its_predecessor() {
 
 #[test]
 fn a_cache_that_flaps_with_long_good_spells_stops_delaying_writes() {
-    for outage in [ms(400), ms(1_000)] {
+    for outage in [ms(550), ms(1_000)] {
         let mut ward = Ward::with([0]);
         for flap in 0..20 {
             let held_up = ward.fail(0, outage, 0) + ward.run(ms(3_000));

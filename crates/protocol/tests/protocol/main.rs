@@ -5,5 +5,6 @@ mod garbage;
 mod races;
 mod recoveries;
 mod stage;
+mod stragglers;
 mod turns;
 mod twins;
