@@ -77,8 +77,24 @@ had recovered, and a volume was lost for good. Nodes now read their volumes at a
 
 At first a backup held only the list of volumes, and the documents said to copy the files with `rsync`. Whoever did not lost
 the history at a restore, and learnt it then. Putting them into the file would make each hourly backup grow by 770 GB a year.
-So they go into a folder beside it that all backups share, and a backup appears only once that is complete. `restore` founds
+So they go into a folder beside it that all backups share. `restore` founds
 the cluster first and sends the volumes afterwards, so that no check waits for years of trail.
+
+We first let a backup appear only once the folder was complete. One lost volume then stopped all backups for good, and an old
+backup undoes more revocations. Now the state is kept first. Each node is asked for a volume, and once more after a read has
+shown that the cluster answers: ordinary retries would spend the whole timeout on each lost volume.
+
+We also took a file's name as proof of its contents. The times here are worked out from the 1.5 s that verifying an hour takes.
+
+| how to check the folder | |
+| --- | --- |
+| Read it all, each time | 3.6 hours for each year of trail, in an hourly job |
+| Compare sizes and times | Misses a disk that rots, which is what years bring |
+| A checksum for each file | Still reads terabytes, and adds a list that can itself be wrong |
+| A random sample | Keeps no state, but has no time by which every file has been read |
+| **What has changed, and a minute's worth of the rest in turn** | One bookmark. Nine days for each year of trail |
+
+The spines come from the API, at about 150 bytes each. The backup's file has them too, but behind the whole ledger.
 
 ## Left open
 

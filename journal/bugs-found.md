@@ -83,3 +83,5 @@ Each test fails without its fix.
 | A node that was cut off told a dismissed administrator, in `whoami`, that they had their rights. | It answers after a barrier. | `a_node_that_is_cut_off_shows_nothing_to_a_token_that_was_revoked_meanwhile` in `crates/cli/tests/cluster/rights.rs` |
 | The console said "Not applied" of a write that had applied, if the browser sent it twice and the right was lost in between. | [A refusal counts only once the request's id has been read.](console.md#a-false-failure-is-the-harder-one) | "as the browser resends" in `crates/console/tests/offboard.test.js` |
 | A damaged word in a region's tables made a worker deny instead of refuse. | [The tables have checksums.](index-layout.md#decisions-within-records) | `random_damage_never_allows_or_denies_wrongly` in `crates/index/tests/index/damage.rs` |
+| **One audit volume that the cluster had lost made every backup fail**, and its good state file was thrown away. | [The state is kept first, then every volume that can be had.](audit-trail.md#in-backups) | `a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else` in `crates/cli/tests/cluster/backups.rs` |
+| A damaged volume in a backup's folder counted as saved, until a restore needed it. | [Downloads and changed files are checked, and the others in turn.](audit-trail.md#in-backups) | `a_saved_volume_that_is_damaged_is_fetched_again_or_else_reported_each_time` in `crates/cli/tests/cluster/backups.rs` |

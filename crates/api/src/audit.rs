@@ -206,6 +206,8 @@ pub struct Verification {
 pub struct Volumes {
     /// Their names, oldest first. A file of a given name never changes.
     pub names: Vec<String>,
+    /// For each name, its place in the chain, by which `inforce backup` checks the file. Opaque.
+    pub spines: Vec<String>,
 }
 
 /// `GET /v1/audit/volume`: one of those files.

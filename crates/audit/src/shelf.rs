@@ -35,7 +35,7 @@ impl Shelf {
         Ok(shelf)
     }
 
-    /// A folder that is only to [`lend`](Self::lend) from. It need not exist, or be writable.
+    /// A backup's folder, left as it is. To [`lend`](Self::lend), it need not exist or be writable.
     pub fn at(dir: &Path) -> Self {
         Self(dir.to_owned())
     }
@@ -124,7 +124,7 @@ impl Shelf {
     }
 
     /// Keeps a bad file as evidence. Its volume now counts as missing, and so gets fetched.
-    fn set_aside(&self, spine: &Spine) {
+    pub fn set_aside(&self, spine: &Spine) {
         let path = self.path(spine);
         let moved = fs::rename(&path, path.with_extension("altered"));
         tracing::error!(?path, ?moved, "an audit volume is damaged or altered: setting it aside");

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use imbl::Vector;
 use inforce_protocol::Position;
@@ -37,6 +38,18 @@ pub struct Spine {
     pub(crate) bytes: u64,
     /// When a later volume says that all of this one was in force.
     pub(crate) in_force_ms: Option<u64>,
+}
+
+impl Spine {
+    /// As the HTTP API lists it.
+    pub fn encode(&self) -> String {
+        BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("a spine holds only numbers"))
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(text: &str) -> Option<Self> {
+        postcard::from_bytes(&BASE64_STANDARD.decode(text).ok()?).ok()
+    }
 }
 
 #[derive(Clone)]

@@ -12,14 +12,14 @@ use tempfile::NamedTempFile;
 pub(crate) async fn save(
     mut export: Export,
     path: &Path,
-    check: impl AsyncFnOnce(&Path) -> Result<()>,
+    check: impl FnOnce(&Path) -> Result<()>,
 ) -> Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
     let folder = std::path::absolute(path)?.with_file_name("");
     let mut draft = NamedTempFile::new_in(&folder).with_context(cannot_write)?;
     copy(&mut export, &mut draft).await?;
     draft.as_file().sync_all()?;
-    check(draft.path()).await?;
+    check(draft.path())?;
     draft.persist(path).with_context(cannot_write)?;
     Ok(File::open(folder)?.sync_all()?)
 }

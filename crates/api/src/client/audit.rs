@@ -42,14 +42,15 @@ impl Client {
         }
     }
 
-    /// The names of the trail's sealed volumes.
+    /// The trail's sealed volumes.
     pub async fn audit_volumes(&self) -> Result<Volumes, Error> {
         self.get("/v1/audit/volumes", &()).await
     }
 
-    /// Starts to download one of them.
-    pub async fn audit_volume(&self, name: String) -> Result<Export, Error> {
-        self.download("/v1/audit/volume", &VolumeQuery { name }).await
+    /// Starts to download one of them from [`only(node)`](Self::only). It asks exactly once, since
+    /// a volume may be lost for good.
+    pub async fn audit_volume_once(&self, node: usize, name: String) -> Result<Export, Error> {
+        self.download_once(node, "/v1/audit/volume", &VolumeQuery { name }).await
     }
 
     /// Deletes the oldest part of the trail on every node.

@@ -5,8 +5,9 @@ use inforce_protocol::Position;
 use reqwest::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
-use super::{Client, Error, send};
+use super::{Client, Error, send, within};
 use crate::{POSITION_HEADER, Problem, ProblemKind, Status};
 
 /// A file that is arriving: the grants, a backup or an audit volume, as of one position.
@@ -39,11 +40,18 @@ impl Client {
         self.download("/v1/backup", &()).await
     }
 
-    pub(super) async fn download(
+    pub(super) async fn download_once(
         &self,
+        node: usize,
         path: &str,
         query: &(impl Serialize + Sync),
     ) -> Result<Export, Error> {
+        let request = self.request(node, Method::GET, path).query(query);
+        let body = within(Instant::now() + self.patience, send(request)).await?;
+        Ok(Export { position: position_of(&body)?, body })
+    }
+
+    async fn download(&self, path: &str, query: &(impl Serialize + Sync)) -> Result<Export, Error> {
         let (position, body) = self.stream(path, query).await?;
         Ok(Export { position, body })
     }
@@ -56,11 +64,7 @@ impl Client {
     ) -> Result<(Position, Response), Error> {
         let body =
             self.retry(|node| send(self.request(node, Method::GET, path).query(query))).await?;
-        let header = body.headers().get(POSITION_HEADER);
-        let position = header.and_then(|value| value.to_str().ok()?.parse().ok());
-        let missing =
-            || Error::Problem(Problem::new(ProblemKind::Internal, "no position was named"));
-        Ok((Position(position.ok_or_else(missing)?), body))
+        Ok((position_of(&body)?, body))
     }
 
     pub(super) async fn get<T: DeserializeOwned>(
@@ -74,4 +78,11 @@ impl Client {
         })
         .await
     }
+}
+
+fn position_of(reply: &Response) -> Result<Position, Error> {
+    let header = reply.headers().get(POSITION_HEADER);
+    let position = header.and_then(|value| value.to_str().ok()?.parse().ok());
+    let missing = || Error::Problem(Problem::new(ProblemKind::Internal, "no position was named"));
+    position.map(Position).ok_or_else(missing)
 }

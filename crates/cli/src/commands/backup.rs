@@ -1,14 +1,20 @@
 //! `inforce backup`: the state and the audit trail, copied from a running cluster.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+mod fetch;
+mod folder;
+
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
+use inforce_audit::Spine;
 use inforce_log::Backup;
 use serde_json::json;
+use tokio::task::spawn_blocking;
 
+use self::fetch::{Missing, fetch_all};
+use self::folder::{Folder, Survey};
 use crate::connection::Connection;
 use crate::download::save;
 use crate::output::{Output, count};
@@ -23,44 +29,87 @@ pub(super) const VOLUMES: &str = "audit-volumes";
 /// tokens' hashes, and the end of the audit trail. The rest of the trail goes into the folder
 /// `audit-volumes` beside it, which later backups add to. Keep the two together, and guard both
 /// like the cluster itself.
+///
+/// If a volume cannot be had, the file and the other volumes are kept, and the exit code is 1.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce backup monday.backup --cluster demo")]
 pub(crate) struct Args {
-    /// It appears only once it is complete and verified.
+    /// It appears only once it is complete and verified, which is before the volumes are saved.
     file: PathBuf,
+    /// Spend this long looking for damage in the volumes that earlier backups saved, going on from
+    /// where the last one stopped. New volumes, and files that have changed, are always checked.
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    check_for: Duration,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub(crate) async fn run(Args { file, connection }: Args, output: Output) -> Result<()> {
-    let (client, folder) = (connection.client()?, file.with_file_name(VOLUMES));
-    let download = client.backup().await?;
-    let (position, mut volumes) = (download.position, 0);
-    save(download, &file, async |draft| {
-        open(draft)?;
-        volumes = save_volumes(&client, &folder).await.context("cannot save the audit trail")?;
-        Ok(())
-    })
-    .await?;
-    let mut text = format!("wrote {} as of position {position}", file.display());
-    if volumes > 0 {
-        text += &format!(", with {} in {}", count(volumes, "audit volume"), folder.display());
-    }
-    output.show(&json!({"file": file, "position": position, "audit_volumes": volumes}), text)
+/// What became of the trail's sealed volumes.
+struct Saved {
+    listed: usize,
+    survey: Survey,
+    missing: Vec<Missing>,
 }
 
-/// Downloads the sealed volumes that `folder` lacks, and says how many the trail has.
-async fn save_volumes(client: &Client, folder: &Path) -> Result<usize> {
-    let names = client.audit_volumes().await?.names;
-    for name in &names {
-        ensure!(!name.contains('/'), "{name:?} is not the name of a file");
-        let path = folder.join(name);
-        if !path.exists() {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-            save(client.audit_volume(name.clone()).await?, &path, async |_| Ok(())).await?;
-        }
+pub(crate) async fn run(Args { file, check_for, connection }: Args, output: Output) -> Result<()> {
+    let (client, folder) = (connection.client()?, Folder(file.with_file_name(VOLUMES)));
+    let download = client.backup().await?;
+    let position = download.position;
+    // First, since no trouble with the trail may cost the state: it has the latest revocations.
+    save(download, &file, |draft| open(draft).map(drop)).await?;
+    let wrote = format!("wrote {} as of position {position}", file.display());
+
+    let saved = save_volumes(&client, &folder, check_for).await.with_context(|| {
+        format!("{wrote}, but could not finish saving the audit trail in {}", folder.0.display())
+    })?;
+    let json = json!({
+        "file": file,
+        "position": position,
+        "audit_volumes": saved.present(),
+        "checked": saved.survey.checked,
+        "damaged": saved.survey.damaged,
+        "missing": saved.missing,
+    });
+    output.show(&json, wrote + &saved.describe(&folder))?;
+    let (file, lost) = (file.display(), count(saved.missing.len(), "audit volume"));
+    ensure!(saved.missing.is_empty(), "{file} can be restored, but its trail lacks {lost}");
+    Ok(())
+}
+
+async fn save_volumes(client: &Client, folder: &Folder, check_for: Duration) -> Result<Saved> {
+    let spines = client.audit_volumes().await?.spines;
+    let spines: Option<Vec<_>> = spines.iter().map(|text| Spine::decode(text)).collect();
+    let spines = spines.context("the list of volumes is in another release's format")?;
+    let (listed, surveyed) = (spines.len(), folder.clone());
+    let survey = spawn_blocking(move || surveyed.survey(&spines, check_for)).await?;
+    let missing = fetch_all(client, folder, &survey.wanted).await?;
+    folder.close(&survey)?;
+    Ok(Saved { listed, survey, missing })
+}
+
+impl Saved {
+    fn present(&self) -> usize {
+        self.listed - self.missing.len()
     }
-    Ok(names.len())
+
+    /// The rest of the sentence that says what was written, and a line for each fault.
+    fn describe(&self, folder: &Folder) -> String {
+        if self.listed == 0 {
+            return String::new();
+        }
+        let (volumes, checked) = (count(self.present(), "audit volume"), self.survey.checked);
+        let mut text = format!(", with {volumes} in {}", folder.0.display());
+        if checked > 0 {
+            text += &format!("\nchecked {} that had been saved before", count(checked, "volume"));
+        }
+        for volume in &self.survey.damaged {
+            text += &format!("\n{volume} was damaged or unreadable, and has been set aside");
+        }
+        for Missing { volume, reasons } in &self.missing {
+            text += &format!("\n{volume} is missing:\n  {}", reasons.join("\n  "));
+        }
+        text
+    }
 }
 
 pub(super) fn open(file: &Path) -> Result<Backup> {

@@ -27,7 +27,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut export = args.connection.client()?.export().await?;
     let Some(path) = args.out else { return copy(&mut export, &mut io::stdout()).await };
     let position = export.position;
-    save(export, &path, async |_| Ok(())).await?;
+    save(export, &path, |_| Ok(())).await?;
     let text = format!("wrote {} as of position {position}", path.display());
     output.show(&json!({"file": path, "position": position}), text)
 }

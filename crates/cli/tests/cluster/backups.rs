@@ -1,15 +1,18 @@
 //! A backup of a live cluster, restored under caches that still run from the old history (H1).
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::os::unix::fs::DirEntryExt;
+use std::fs::{self, File};
+use std::os::unix::fs::{DirEntryExt, FileExt};
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use inforce_protocol::MAX_LEASE;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Inforce, Worker, eventually, reader};
+use crate::harness::{Cluster, Inforce, Worker, eventually, inforce, reader};
 
 const CONFIRMED: &str = "--old-nodes-are-stopped";
 
@@ -171,4 +174,147 @@ async fn audit_volumes_that_are_put_on_one_restored_node_complete_the_trail() {
     }
     eventually("another node has the whole trail", async || has_whole_trail(&cluster, 2).await)
         .await;
+}
+
+/// Seals three volumes on every node, and returns their places in a backup's folder.
+async fn seal_volumes(cluster: &Cluster) -> Vec<PathBuf> {
+    for _ in 0..3 {
+        seal_a_volume(cluster).await;
+    }
+    for node in 0..3 {
+        assert!(has_whole_trail(cluster, node).await);
+    }
+    let names = cluster.client.audit_volumes().await.unwrap().names;
+    names.iter().map(|name| cluster.dir().join("audit-volumes").join(name)).collect()
+}
+
+fn name(volume: &Path) -> &str {
+    volume.file_name().unwrap().to_str().unwrap()
+}
+
+/// The nodes are frozen meanwhile, or one might fetch it again from another.
+fn lose_on_every_node(cluster: &Cluster, volume: &Path) {
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| node.freeze());
+    for node in nodes {
+        fs::remove_file(node.data.join("audit").join(name(volume))).unwrap();
+    }
+    nodes.iter().for_each(|node| node.thaw());
+}
+
+/// Flips a bit as a failing disk would, with no change to the file's size or time.
+fn rot(volume: &Path) {
+    let (bytes, file) = (fs::read(volume).unwrap(), File::options().write(true).open(volume));
+    let (file, middle) = (file.unwrap(), bytes.len() / 2);
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&[bytes[middle] ^ 1], middle as u64).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+fn contents(volumes: &[PathBuf]) -> Vec<blake3::Hash> {
+    volumes.iter().map(|volume| blake3::hash(&fs::read(volume).unwrap())).collect()
+}
+
+#[tokio::test]
+async fn a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else() {
+    let cluster = Cluster::start(0).await;
+    let volumes = seal_volumes(&cluster).await;
+    cluster.write([reader("ana").grant()]).await;
+    lose_on_every_node(&cluster, &volumes[1]);
+    cluster.nodes()[0].kill();
+
+    // Longer than a command may take here, since a loss must not be waited out.
+    let ran = cluster.inforce("backup monday --timeout 10m --json").run().await;
+    ran.ended(1, "lacks 1 audit volume");
+    let report: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert_eq!(report["missing"][0]["volume"], name(&volumes[1]));
+    assert!(volumes.iter().all(|volume| volume.exists() == (*volume != volumes[1])));
+
+    cluster.nodes()[1..].iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
+    let restored = restore(&cluster, 0..3, &format!("monday {CONFIRMED} --json")).run().await;
+    assert_eq!(restored.json()["audit_volumes_missing"], 1);
+    assert!(cluster.export().await.contains(&"ana,read,ward/4".to_owned()));
+}
+
+#[tokio::test]
+async fn a_saved_volume_that_is_damaged_is_fetched_again_or_else_reported_each_time() {
+    let cluster = Cluster::start(0).await;
+    let volumes = seal_volumes(&cluster).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    let whole = contents(&volumes);
+
+    fs::write(&volumes[0], "").unwrap();
+    rot(&volumes[1]);
+    lose_on_every_node(&cluster, &volumes[2]);
+    let said = cluster.inforce("backup tuesday").run().await.succeeded();
+    assert_eq!(contents(&volumes), whole);
+    assert!(said.contains(name(&volumes[1])) && volumes[1].with_extension("altered").exists());
+
+    rot(&volumes[2]);
+    cluster.inforce("backup wednesday").run().await.ended(1, name(&volumes[2]));
+    cluster.inforce("backup thursday --check-for 0s").run().await.ended(1, name(&volumes[2]));
+}
+
+#[tokio::test]
+async fn backups_with_no_time_to_spare_check_a_changed_volume_at_once_and_the_others_in_turn() {
+    let cluster = Cluster::start(0).await;
+    let volumes = seal_volumes(&cluster).await;
+    let backup = async || cluster.inforce("backup hourly --check-for 0s").run().await.succeeded();
+    backup().await;
+    backup().await;
+    let whole = contents(&volumes);
+
+    volumes.iter().for_each(|volume| rot(volume));
+    for mended in 1..=volumes.len() {
+        backup().await;
+        let now = contents(&volumes);
+        assert_eq!(now.iter().filter(|it| whole.contains(it)).count(), mended);
+    }
+
+    volumes.iter().for_each(|volume| fs::write(volume, "").unwrap());
+    backup().await;
+    assert_eq!(contents(&volumes), whole);
+}
+
+/// Returns the URL of a proxy for the node at `url`, which spoils the start of every volume.
+async fn spoiling_proxy(url: &str) -> String {
+    let node = url.strip_prefix("http://").unwrap().to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_node, mut to_node) = TcpStream::connect(&node).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_node).await });
+            let mut bytes = Vec::with_capacity(1 << 20);
+            while from_node.read_buf(&mut bytes).await? > 0 {
+                if let Some(start) = bytes.windows(7).position(|it| it == b"infaudt") {
+                    bytes[start] ^= 1;
+                }
+                to_client.write_all(&bytes).await?;
+                bytes.clear();
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_volume_that_arrives_damaged_is_not_kept_and_another_node_is_asked() {
+    let cluster = Cluster::start(0).await;
+    let volumes = seal_volumes(&cluster).await;
+    let through = async |others: &str| {
+        let proxy = spoiling_proxy(&cluster.nodes()[0].url).await;
+        let backup = inforce(&format!("backup monday --url {proxy}{others}"));
+        backup.env("INFORCE_TOKEN", cluster.token()).within(cluster.dir()).run().await
+    };
+    through("").await.ended(1, "damaged");
+    assert!(!volumes.iter().any(|volume| volume.exists()));
+
+    through(&format!(",{}", cluster.nodes()[1].url)).await.succeeded();
+    let shelf = cluster.nodes()[1].data.join("audit");
+    let originals: Vec<_> = volumes.iter().map(|volume| shelf.join(name(volume))).collect();
+    assert_eq!(contents(&volumes), contents(&originals));
 }

@@ -8,7 +8,7 @@ use inforce_api::{
     Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Problem,
     TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WriteReply,
 };
-use inforce_audit::{ReadError, Reader, Spine};
+use inforce_audit::{ReadError, Reader};
 use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
@@ -76,8 +76,12 @@ pub(super) async fn verify(
 )]
 pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<Volumes>, Problem> {
     let position = api.read(&caller).await?.position();
-    let names = |trail: &Reader| Ok(trail.sealed().iter().map(Spine::file_name).collect());
-    Ok(Json(Volumes { names: api.consult(position, names).await? }))
+    let list = |trail: &Reader| {
+        let sealed = trail.sealed();
+        let (names, spines) = sealed.iter().map(|it| (it.file_name(), it.encode())).unzip();
+        Ok(Volumes { names, spines })
+    };
+    api.consult(position, list).await.map(Json)
 }
 
 /// Download one sealed volume
