@@ -8,7 +8,7 @@ use crate::clock::{Time, ms};
 use crate::judge::{Verdict, require};
 use crate::network::{Cut, Lane};
 use crate::party::{NodeId, Party, ServerId};
-use crate::plan::{Drill, LONGEST_FAULT};
+use crate::plan::{Drill, LONGEST_FAULT, Weather};
 use crate::store::Model;
 use crate::tally::Count;
 
@@ -110,6 +110,8 @@ impl<M: Model> World<M> {
     ) -> Verdict {
         const PERIOD: Duration = ms(3_400);
         const FORGIVEN: usize = 3;
+        // The next write may still be due at the calm pace, and a failure that meets none is not counted.
+        self.run_for(Weather::CALM.write_gap)?;
         for failure in 0..FORGIVEN + 2 {
             fail(self, lease + ms(100));
             let wait = if failure < FORGIVEN { on_slowest_node(lease) } else { Time::ZERO };
