@@ -7,7 +7,7 @@ mod worker;
 use std::rc::Rc;
 use std::time::Duration;
 
-use inforce_protocol::{Incarnation, LeaseLength, Moment, ToFeeder, ToGrantor};
+use inforce_protocol::{Incarnation, LeaseLength, Moment, Position, ToFeeder, ToGrantor};
 use process::{Ending, Process};
 use region::Region;
 use worker::Worker;
@@ -136,6 +136,11 @@ impl Host {
     pub(crate) fn answers_from(&self, now: Time) -> Option<Rc<Entry>> {
         let region = self.regions.last().filter(|region| self.clock.read(now) < region.deadline());
         region.map(|region| region.state())
+    }
+
+    /// How far its current region has got.
+    pub(crate) fn position(&self) -> Position {
+        self.regions.last().map_or(Position::ZERO, |region| region.state().position())
     }
 
     /// Promise 2, for a check that began now in any region, without waiting for a worker to try.

@@ -109,13 +109,19 @@ impl<M: Model> World<M> {
         fail: impl Fn(&mut Self, Duration),
     ) -> Verdict {
         const PERIOD: Duration = ms(3_400);
+        const SETTLING: Duration = ms(200);
         const FORGIVEN: usize = 3;
         // The next write may still be due at the calm pace, and a failure that meets none is not counted.
         self.run_for(Weather::CALM.write_gap)?;
-        for failure in 0..FORGIVEN + 2 {
+        let mut in_a_row = 0;
+        for _ in 0..FORGIVEN + 2 {
             fail(self, lease + ms(100));
-            let wait = if failure < FORGIVEN { on_slowest_node(lease) } else { Time::ZERO };
-            self.watch(culprit, PERIOD, wait + PROMPT)?;
+            let wait = if in_a_row < FORGIVEN { on_slowest_node(lease) } else { Time::ZERO };
+            self.watch(culprit, PERIOD - SETTLING, wait + PROMPT)?;
+            // A probation counts from when a cache last kept up, so a life that never did breaks the run.
+            let behind = self.wait_beyond(self.servers[culprit.0].host.position()) > PROMPT;
+            in_a_row = if behind { 0 } else { in_a_row + 1 };
+            self.watch(culprit, SETTLING, wait + PROMPT)?;
         }
         Ok(())
     }
