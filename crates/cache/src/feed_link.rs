@@ -16,6 +16,10 @@ const QUEUE: usize = 4;
 /// Several times what the largest requests merge into.
 const MAX_DELTA_BYTES: usize = 1 << 30;
 
+/// Room for a long delta is made at once. Growing into it would touch twice the memory, on the thread
+/// that renews leases, and room that is not used costs nothing.
+const LIKELY_DELTA_BYTES: usize = 4 << 20;
+
 /// What comes from the feeder.
 pub(crate) enum Event {
     Range(Range),
@@ -94,6 +98,9 @@ async fn receive_ranges(
                 Event::Range(range)
             }
             FromFeeder::Part(part) if parts.len() < MAX_DELTA_BYTES => {
+                if parts.is_empty() {
+                    parts.reserve(LIKELY_DELTA_BYTES);
+                }
                 parts.extend_from_slice(&part);
                 Event::Stirred
             }

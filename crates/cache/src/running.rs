@@ -14,8 +14,11 @@ use crate::Config;
 use crate::lives::Lives;
 
 /// Threads for bursts, snapshots and checkpoints soon go again: a machine may run many caches.
-/// They keep the usual priority, since the cache's own thread needs the allocator's locks too.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
+
+/// In an agent they also give way to checks and to renewals, which are short and cannot wait. Not so
+/// in another's program, whose allocator may have a lock that they would lose the processor with.
+const SPARE_THREAD_NICENESS: i32 = 5;
 
 /// Why a cache has stopped. Its workers refuse from then on.
 #[derive(Debug, thiserror::Error)]
@@ -58,10 +61,12 @@ pub struct RunningCache {
 impl RunningCache {
     /// Starts a cache, which refuses until it has loaded the state and been given leases.
     pub fn start(config: Config) -> Result<Self, CacheError> {
+        let niceness = if config.layout.path().is_some() { SPARE_THREAD_NICENESS } else { 0 };
         let runtime = Builder::new_current_thread()
             .enable_all()
             .thread_name("inforce-spare")
             .thread_keep_alive(SPARE_THREAD_LINGERS)
+            .on_thread_start(move || _ = rustix::process::nice(niceness))
             .build()?;
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) = watch::channel(Progress::default());

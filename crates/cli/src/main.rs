@@ -23,6 +23,11 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use crate::commands::Command;
 use crate::output::Output;
 
+/// The C library's allocator takes a lock to free what another thread allocated. A spare thread that
+/// lost the processor while holding it kept an agent from renewing its leases.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const AFTER_HELP: &str = "\
 Start here:
   inforce up
