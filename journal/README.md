@@ -10,6 +10,7 @@ and trials that preceded the project, and is not in this repository.
 | [The length of a lease](lease-length.md) | Why 500 ms? |
 | [Renewing in turn](renewing-in-turn.md) | How can a write wait less than a lease, at no cost to a check? |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
+| [Packet loss](packet-loss.md) | Why did 1% of lost packets cost every write 200 ms? |
 | [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
 | [Shared or private](shared-or-private.md) | One cache for a server, or one for each worker? |
 | [Reports](reports.md) | Should a cache report to every node, or only to its feeder? |

@@ -29,7 +29,52 @@ each, when the probation was 3 s).
 A flapping server's first two lapses cannot be foreseen, so the seconds in which ten of them begin to misbehave
 have a p99 of about a lease. The benchmark prints that onset apart from the rest.
 
+## A server that fails again and again
+
+The debt belongs to an incarnation, and two good seconds clear it. So an agent in a crash loop, or one that froze every three seconds,
+cost the writers a lease each time, for ever. We weighed three ways, by reasoning:
+
+- **Keep the whole debt by the server's name.** Eight private caches would add up each other's bad luck with feeders, and be fenced out together.
+- **A longer probation for lateness.** That is what failed below: a healthy cache is late whenever its feeder fails.
+- **Keep only *absences* by name**, which we took. An absence is a whole lease of silence, or a death, while the cache's peers went on. No feeder can cause one.
+
+An absence of a lease takes 16 s to live down, and at most 40 s are owed, so a name takes one small entry for 40 s at most. The first is free, the second earns
+about half the longest probation, and the third all of it. The probation falls on the cache that was absent and on newcomers, and not on a private sibling that has
+been there all along. Caches that die together count once. A node that was paused, or has no leaseholder left, blames nobody.
+
+A server must answer within 5 s of the end of its fault, and finding the nodes again can take three of those. So this probation counts from when the absence *began*,
+and lasts at most 4.75 s less half a lease. **That promise is the limit**: a server that fails less often than about every four seconds cannot be kept out.
+Pauses that are shorter than a lease are left to the debt, so those with good spells of over 2 s still go unpunished.
+
+## A cache that is heard but deaf
+
+It asks for a quarter of a lease after the cut, and those leases never reach it, so a write waited a lease and a quarter. Again by reasoning:
+
+- **A higher floor** for a cache that is behind would refuse checks whenever a feeder froze or a burst was slow.
+- **Letting it withdraw its request** fails on TCP, which sends nothing new while it hears no acknowledgement.
+- **A shorter lease**, which we took: shorter by as long as three quarters of its peers have been ahead of it, and by a quarter at most. Floors stay low, and a
+  burst that slows everybody shortens nothing. A straggler has a fifth of a lease less to spare for a late renewal. If over a quarter of the fleet goes deaf at
+  once, or a cache has no peers, the wait is still a lease and a quarter.
+
+## What it all costs
+
+`inforce bench steady slow storm restart-killed --servers 200 --seconds 8` on ten idle cores, at `ffce481` and at the same with absences, shortened leases and
+[the changes for packet loss](packet-loss.md) taken out. Three runs each, taking turns; the p99 wait in ms. No healthy check was refused, and the processor time was level.
+
+| | steady | slow | storm | restart-killed | a flapping server is back after |
+| --- | --- | --- | --- | --- | --- |
+| without | 12.5, 11.6, 11.2 | 10.4, 12.0, 27.4 | 427, 395, 400 | 268, 241, 238 | 2.0 to 2.1 s |
+| with | 11.9, 11.1, 11.1 | 13.0, 11.0, 10.0 | 389, 415, 403 | 224, 256, 272 | 3.8 to 4.3 s |
+
+A killed wave was back after 0.9 to 1.0 s without, and 1.0 to 2.4 s with, on a fleet that had just been through the other faults. Half a lease of silence was still an absence at that commit.
+
 ## Wrong guesses
+
+**That half a lease of silence is an absence.** A cache that [renews in turn](renewing-in-turn.md) passes a node over for longer than that, and sends no report while it
+applies a burst. A review showed a healthy straggler being fenced out for seconds. None of our benchmarks had.
+
+**That an absent cache misses a later write.** That was our first proof that the fault is not the node's. But an administrator who waits for one write sends no
+other, and the test on real processes, whose writers do wait, counted no crash at all. Now the proof is that other caches were heard meanwhile.
 
 **That a cache's lateness is its own.** `inforce verify` delayed one node's links by 150 ms, and a healthy cache
 that it fed was fenced out for 3 s. The cache could not see the trouble, since data kept arriving, and the
@@ -57,8 +102,8 @@ politely its queue is bounded. So the changes that a node admits at once shrink 
 **That a lossy network shows as most caches being late.** On 20 machines with 1% of packets lost each way, one or
 two healthy servers of 300 were fenced out in each run (0 to 111 refusals in 100,000, with a 500 ms lease). Commit
 `9a242cc` forgave half a lease of each spell whenever most of the fleet had been late lately. Two more runs
-refused 0 to 66 in 100,000, so it did not clearly help, and it was removed. A 1 s lease refused nothing on that
-network, and is the answer for now.
+refused 0 to 66 in 100,000, so it did not clearly help, and it was removed. The causes lay
+[in TCP's timers](packet-loss.md).
 
 ## A restarted agent leaves for its predecessor
 

@@ -34,3 +34,4 @@ TCP waits at least 200 ms before it sends a lost packet again, which a 250 ms le
 
 500 ms: the shortest that refused nothing in every run on a clean network. 250 ms has no slack, for a lost packet or for a busy processor.
 A network that loses packets wants `--lease 1s`, and pays for it in a storm.
+Since then [lost packets are resent early](packet-loss.md), and on a new kernel 500 ms is enough there too.

@@ -55,3 +55,4 @@ A cache that is heard but hears nothing can collect one lease after the cut, sin
 request outstanding. A write can then wait a lease and a quarter, and never more than 2 s. Raising the
 floor for such a cache would close that gap, but a node cannot tell it from a healthy cache that is
 still receiving a burst, and that one would have to refuse. We chose the nurse.
+Later we closed most of it by [shortening the lease instead](fencing.md#a-cache-that-is-heard-but-deaf).

@@ -86,5 +86,5 @@ been cut from 3 s to 2 s for another reason, and the seed passes with it. The mi
 - A cache judges its feeder by lease replies that are in before the next round. If every round trip takes more
   than a quarter of a lease it judges nothing, and keeps a dead feed link until TCP gives up on it.
 - A cache that reloads may take its snapshot from a node that lags, and then has to reload again.
-- Conduct passes to a successor on the same server, but a dead cache is not charged for its silence, so that
-  one restart never costs a probation. An agent that crashes again and again costs a write up to a lease each time.
+- An agent that crashes less often than about every four seconds, or never catches up in between,
+  [cannot be kept out](fencing.md#a-server-that-fails-again-and-again), and costs a write up to a lease each time.
