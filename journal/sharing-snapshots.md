@@ -34,13 +34,23 @@ Only the last was built.
 The node sends everyone a BLAKE3 hash of each frame, 0.05% of the bytes. The snapshot's own checksums would not do: they guard against accidents. With the
 comparison taken out, the test's agent loads an old snapshot under a new head without complaint.
 
-A cache that doubts its source asks the node for the rest, rather than for another source. So the worst case is the old behaviour, a few seconds later. If all waited equally long,
+A cache that doubts its source asks the node for the rest, rather than for another source. So the worst case is the old behaviour, 45 s later. If all waited equally long,
 one frozen server near the root would send its whole subtree to the node, so patience grows by a second with each hop. That part is reasoned, not measured:
 no source failed in these runs, and the tests have one that lies, hangs up or falls silent, one hop from the node.
 
+## What a review found
+
+The first version, which is the one measured, guarded the state's integrity and little else. All four are mended.
+
+- **A revoked server could read every permission** from any agent that was downloading, since revocation lists go only to nodes. It now needs a ticket that a node passes on.
+- **A slow source could keep a load from ever finishing**, by outlasting the node's patience and then being chosen again. A source now has 45 s in all and one place in the tree,
+  and after a failed attempt the agent asks only a node.
+- A slow reader could keep a snapshot in an agent's memory for hours.
+- A cache could send a node frames of 1 MiB rather than 16 KiB.
+
 ## What it costs
 
-A port on every server, which is why it is a flag; a cache's certificate that allows server authentication; and the snapshot in each agent's memory until 20 s after its download.
+A port on every server, which is why it is a flag; a cache's certificate that allows server authentication; and the snapshot in each agent's memory for 20 s after its download, or 65 s at worst.
 The agents used 5 to 6 cores during a wave, against 4 on the same machines without it.
 
 Servers that took over 5 s count as healthy ones that refused, so the benchmark shows up to 935 refusals in 100,000 with sharing, and 9,600 in the first row.

@@ -37,13 +37,16 @@ enum Failure {
 
 /// Tries the nodes in turn until a whole snapshot has come.
 pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<State, CacheError> {
-    let relay = open_relay(config);
+    let mut relay = open_relay(config);
     let mut nodes = nodes.to_vec();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
         let attempt = async {
             let supply = ask(&config.dialer, node, relay.as_ref(), failures).await?;
-            load(supply, config.layout.path()).await
+            let loaded = load(supply, config.layout.path()).await;
+            // If another server has spoilt this attempt, it must not get to spoil the next.
+            relay = None;
+            loaded
         };
         match attempt.await {
             Ok(state) => return Ok(state),
@@ -73,7 +76,9 @@ async fn ask(
 ) -> Result<Supply, Failure> {
     let dial = |purpose| backoff::dial(dialer, node, purpose, failures);
     let Some(relay) = relay else { return Supply::direct(dial(Purpose::Feed).await?).await };
-    Supply::shared(dial(Purpose::Share).await?, dialer, relay.offer, relay.begin()).await
+    let link = dial(Purpose::Share).await?;
+    let (offer, kept) = relay.begin();
+    Supply::shared(link, dialer, offer, kept).await
 }
 
 async fn load(mut supply: Supply, place: Option<&Path>) -> Result<State, Failure> {

@@ -33,10 +33,11 @@ impl Link {
         purpose: Purpose,
         admission: Admission,
     ) -> Result<Self, LinkError> {
+        let accepted = matches!(tls, Connection::Server(_));
         let session = Arc::new(Mutex::new(tls));
         let (read, write) = socket.into_split();
-        let outgoing = purpose.frame_limit(admission.host());
-        let incoming = purpose.frame_limit(admission.peer());
+        let outgoing = purpose.frame_limit(admission.host(), accepted);
+        let incoming = purpose.frame_limit(admission.peer(), !accepted);
         Ok(Self {
             sender: Sender::new(write, session.clone(), outgoing, admission.clone()),
             receiver: Receiver::new(read, session, incoming, admission)?,

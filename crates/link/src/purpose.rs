@@ -64,11 +64,11 @@ impl Purpose {
         }
     }
 
-    /// The largest frame that `sender` may send.
-    pub(crate) fn frame_limit(self, sender: &Identity) -> usize {
+    /// The largest frame that `sender` may send, on a link that it has `accepted` or else dialed.
+    pub(crate) fn frame_limit(self, sender: &Identity, accepted: bool) -> usize {
         match (self, sender) {
-            (Self::Share, _) => MAX_SHARED_FRAME_BYTES,
-            (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
+            (Self::Share, _) if accepted => MAX_SHARED_FRAME_BYTES,
+            (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
             (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::Restock, _) => {
                 MAX_CONTROL_FRAME_BYTES

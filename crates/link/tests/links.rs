@@ -91,8 +91,12 @@ async fn cancelled_calls_lose_nothing() {
 
 #[tokio::test]
 async fn a_cache_may_not_send_a_large_frame() {
-    let (mut cache, _node) = feed(&World::new()).await;
-    assert!(matches!(cache.send(&"x".repeat(1 << 20)).await, Err(LinkError::TooLarge { .. })));
+    let world = World::new();
+    let (cache, node) = (world.member(CACHE), world.member(NODE));
+    for purpose in [Purpose::Feed, Purpose::Share] {
+        let mut link = connect(&cache, &node, purpose).await.0.unwrap();
+        assert!(matches!(link.send(&"x".repeat(32 << 10)).await, Err(LinkError::TooLarge { .. })));
+    }
 }
 
 #[tokio::test]

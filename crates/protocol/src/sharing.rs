@@ -2,8 +2,9 @@
 //!
 //! A cache opens a share link to a node and sends an [`Offer`]. The node replies with an
 //! `Option<Source>`. Without a source the snapshot follows, as on a feed link. With one, only the
-//! [`Digests`] of its frames follow, and the frames come from the source. A cache that gives up on
-//! its source sends [`Resume`], and gets the rest from the node after the last of the digests.
+//! [`Digests`] of its frames follow, and the frames come from the source, on being shown its
+//! [`Ticket`]. A cache that gives up on its source sends [`Resume`], and gets the rest from the node
+//! after the last of the digests.
 
 use std::time::Duration;
 
@@ -15,14 +16,24 @@ use crate::CacheName;
 /// catch up on.
 pub const SHARED_FOR: Duration = Duration::from_secs(20);
 
+/// The longest that a cache takes frames from another, and so the most that a bad one can cost it.
+pub const PASSED_ON_WITHIN: Duration = Duration::from_secs(45);
+
 /// How many copies each sends. With one, the chain would be as long as the wave is large.
 const COPIES: usize = 2;
+
+/// A source's secret for one snapshot, which only a node gives out. A certificate is not enough,
+/// because only the nodes are sure to know which have been revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(pub [u8; 16]);
 
 /// Asks for the whole state, and offers to pass it on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Offer {
     /// Where the cache listens. It names no host, so it cannot send others to a third party.
     pub port: u16,
+    /// What those who are sent there must show.
+    pub ticket: Ticket,
 }
 
 /// A cache that asked for the same snapshot earlier.
@@ -32,6 +43,8 @@ pub struct Source {
     pub name: CacheName,
     /// Where it listens, as `HOST:PORT`.
     pub address: String,
+    /// What it must be shown.
+    pub ticket: Ticket,
     /// How many caches the snapshot passes through, this one included.
     pub hops: u32,
 }
@@ -52,11 +65,14 @@ pub struct Resume {
 pub struct Tree(Vec<Source>);
 
 impl Tree {
-    /// Gives a cache the next free place, and says whom it loads from if not the node.
-    pub fn join(&mut self, name: CacheName, address: String) -> Option<Source> {
+    /// Gives a cache the next free place, and says whom it loads from if not the node. A server
+    /// gets only one place, or it could make itself the source of all others.
+    pub fn join(&mut self, name: CacheName, address: String, ticket: Ticket) -> Option<Source> {
         let source = (self.0.len() / COPIES).checked_sub(1).map(|place| self.0[place].clone());
         let hops = source.as_ref().map_or(0, |source| source.hops) + 1;
-        self.0.push(Source { name, address, hops });
+        if self.0.iter().all(|placed| placed.name != name) {
+            self.0.push(Source { name, address, ticket, hops });
+        }
         source
     }
 }
@@ -65,11 +81,20 @@ impl Tree {
 mod tests {
     use super::*;
 
+    fn sources(servers: impl IntoIterator<Item = usize>) -> Vec<Option<Source>> {
+        let mut tree = Tree::default();
+        let name = |server| format!("web-{server}").parse().unwrap();
+        servers.into_iter().map(|it| tree.join(name(it), String::new(), Ticket([0; 16]))).collect()
+    }
+
+    #[test]
+    fn asking_again_and_again_wins_no_further_place() {
+        assert_eq!(sources([0; 50].into_iter().chain(1..20))[50..], sources(0..20)[1..]);
+    }
+
     #[test]
     fn nobody_sends_more_than_two_copies_and_the_tree_stays_shallow() {
-        let (mut tree, name) = (Tree::default(), "web".parse().unwrap());
-        let join = |port| tree.join(name, format!("10.0.0.1:{port}"));
-        let sources: Vec<_> = (0..1_200).map(join).collect();
+        let sources = sources(0..1_200);
         for source in &sources {
             assert_eq!(sources.iter().filter(|other| *other == source).count(), COPIES);
         }

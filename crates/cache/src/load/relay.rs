@@ -5,38 +5,44 @@
 use std::io;
 use std::net::SocketAddr;
 
-use inforce_link::{Acceptor, LinkError, Purpose, Spool, Spooler};
-use inforce_protocol::sharing::{Offer, SHARED_FOR};
+use inforce_link::{Acceptor, Frame, HANDSHAKE_TIMEOUT, LinkError, Purpose, Spool, Spooler};
+use inforce_protocol::sharing::{Offer, PASSED_ON_WITHIN, SHARED_FOR, Ticket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// A node sends two caches here. The rest is room for those that were sent by an earlier attempt.
 const MAX_LINKS: usize = 8;
 
 /// An open port. Once this is dropped, it stays open for as long as a node may send anyone there.
 pub(super) struct Relay {
-    pub(super) offer: Offer,
-    latest: watch::Sender<Spool>,
+    port: u16,
+    latest: watch::Sender<Option<Offered>>,
+}
+
+#[derive(Clone)]
+struct Offered {
+    ticket: Ticket,
+    spool: Spool,
 }
 
 impl Relay {
     pub(super) fn open(address: SocketAddr, acceptor: Acceptor) -> io::Result<Self> {
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
-        let offer = Offer { port: listener.local_addr()?.port() };
-        let (latest, spools) = watch::channel(Spooler::default().spool());
-        spawn_blocking(move || runtime()?.block_on(serve(listener, acceptor, spools)));
-        Ok(Self { offer, latest })
+        let port = listener.local_addr()?.port();
+        let (latest, offers) = watch::channel(None);
+        spawn_blocking(move || runtime()?.block_on(serve(listener, acceptor, offers)));
+        Ok(Self { port, latest })
     }
 
-    /// Whoever comes from now on is sent what is added to this.
-    pub(super) fn begin(&self) -> Spooler {
-        let spooler = Spooler::default();
-        self.latest.send_replace(spooler.spool());
-        spooler
+    /// Whoever comes with this offer's ticket is sent what is added to the spooler.
+    pub(super) fn begin(&self) -> (Offer, Spooler) {
+        let (ticket, spooler) = (Ticket(rand::random()), Spooler::default());
+        self.latest.send_replace(Some(Offered { ticket, spool: spooler.spool() }));
+        (Offer { port: self.port, ticket }, spooler)
     }
 }
 
@@ -47,17 +53,19 @@ fn runtime() -> io::Result<Runtime> {
 async fn serve(
     listener: std::net::TcpListener,
     acceptor: Acceptor,
-    spools: watch::Receiver<Spool>,
+    offers: watch::Receiver<Option<Offered>>,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
-    let mut closing = std::pin::pin!(closing_time(spools.clone()));
+    let mut closing = std::pin::pin!(closing_time(offers.clone()));
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
             () = &mut closing => break,
             Some(_) = links.join_next() => {}
             Ok((socket, _)) = listener.accept(), if links.len() < MAX_LINKS => {
-                links.spawn(pass_on(acceptor.clone(), socket, spools.borrow().clone()));
+                if let Some(offered) = offers.borrow().clone() {
+                    links.spawn(timeout(PASSED_ON_WITHIN, pass_on(acceptor.clone(), socket, offered)));
+                }
             }
         }
     }
@@ -66,15 +74,19 @@ async fn serve(
     Ok(())
 }
 
-async fn closing_time(mut spools: watch::Receiver<Spool>) {
-    while spools.changed().await.is_ok() {}
+async fn closing_time(mut offers: watch::Receiver<Option<Offered>>) {
+    while offers.changed().await.is_ok() {}
     sleep(SHARED_FOR).await;
 }
 
-/// Only a cache may open a share link, and a cache may read all of this from any node.
-async fn pass_on(acceptor: Acceptor, socket: TcpStream, spool: Spool) -> Result<(), LinkError> {
-    match acceptor.accept(socket).await? {
-        (_, Purpose::Share, mut link) => spool.send(&mut link, 0).await,
-        (identity, purpose, _) => Err(LinkError::Forbidden { identity, purpose }),
+async fn pass_on(acceptor: Acceptor, socket: TcpStream, offered: Offered) -> Result<(), LinkError> {
+    let (identity, purpose, mut link) = acceptor.accept(socket).await?;
+    let shown = timeout(HANDSHAKE_TIMEOUT, link.receive_frame()).await;
+    // By their hashes, so that the time this takes says nothing about the ticket.
+    let has_ticket = shown.map_err(|_| LinkError::TimedOut)??.digest()
+        == Frame::encode(&offered.ticket).digest();
+    if purpose != Purpose::Share || !has_ticket {
+        return Err(LinkError::Forbidden { identity, purpose });
     }
+    offered.spool.send(&mut link, 0).await
 }

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use inforce_link::{Dialer, Frame, Link, LinkError, Spooler};
-use inforce_protocol::sharing::{Digests, Offer, Resume, Source};
+use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, Source};
 use inforce_protocol::{FromFeeder, ToFeeder};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Failure;
 
@@ -110,18 +110,21 @@ struct Peer {
     link: Option<Link>,
     /// How much of its patience this cache has used up.
     waited: Duration,
+    given_up_at: Instant,
 }
 
 impl Peer {
     fn new(source: Source, dialer: Dialer) -> Self {
-        Self { source, dialer, link: None, waited: Duration::ZERO }
+        let given_up_at = Instant::now() + PASSED_ON_WITHIN;
+        Self { source, dialer, link: None, waited: Duration::ZERO, given_up_at }
     }
 
     /// The next frame, if it has this digest and comes in time.
     async fn receive(&mut self, digest: [u8; 32]) -> Result<Frame, Doubt> {
         let patience = (PATIENCE_A_HOP * (self.source.hops + 1)).saturating_sub(self.waited);
         let began = Instant::now();
-        let frame = timeout(patience, self.receive_any()).await.map_err(|_| Doubt::Slow)??;
+        let deadline = self.given_up_at.min(began + patience);
+        let frame = timeout_at(deadline, self.receive_any()).await.map_err(|_| Doubt::Slow)??;
         self.waited = (self.waited + began.elapsed()).saturating_sub(PATIENCE_A_FRAME);
         if frame.digest() == digest { Ok(frame) } else { Err(Doubt::Different) }
     }
@@ -129,7 +132,11 @@ impl Peer {
     async fn receive_any(&mut self) -> Result<Frame, LinkError> {
         let link = match &mut self.link {
             Some(link) => link,
-            unopened => unopened.insert(self.dialer.dial_source(&self.source).await?),
+            unopened => {
+                let mut link = self.dialer.dial_source(&self.source).await?;
+                link.send(&self.source.ticket).await?;
+                unopened.insert(link)
+            }
         };
         link.receive_frame().await
     }

@@ -1,9 +1,11 @@
 //! Agents that pass a snapshot on to each other, and what a bad one among them cannot do.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use inforce_link::{Acceptor, Credentials, Dialer, Frame, Link, Purpose};
 use inforce_protocol::FromFeeder;
-use inforce_protocol::sharing::{Offer, Source};
+use inforce_protocol::sharing::{Offer, Source, Ticket};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
@@ -13,15 +15,17 @@ use crate::harness::{Cluster, PATIENCE, reader};
 /// Enough for a snapshot of several parts.
 const READERS: usize = 30_000;
 
+const TICKET: Ticket = Ticket([7; 16]);
+
 const GAVE_UP: &str = "loading from the node";
 
-/// A cluster of one node, and a server that the test plays.
+/// A cluster of one node, an agent that is yet to start, and servers that the test plays.
 struct Stage {
     cluster: Cluster,
-    dialer: Dialer,
+    /// Where all of those listen.
     listener: TcpListener,
-    /// While one of these waits, the node keeps to its snapshot.
-    waiting: Vec<Link>,
+    /// A link to the node, which keeps to its snapshot while this waits, and its source.
+    waiting: Option<(Link, Source)>,
 }
 
 impl Stage {
@@ -31,17 +35,21 @@ impl Stage {
         })
         .await;
         cluster.write((0..READERS).map(|number| reader(number).grant())).await;
-        let played = cluster.plan_server(&cluster.config().server).unwrap();
-        let dialer = Dialer::new(Credentials::load(&played.tls).unwrap(), Vec::new());
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        Self { cluster, dialer, listener, waiting: Vec::new() }
+        cluster.plan_server(&cluster.config().server).unwrap();
+        Self { cluster, listener: TcpListener::bind("127.0.0.1:0").await.unwrap(), waiting: None }
+    }
+
+    fn new_server(&self) -> Dialer {
+        let server = self.cluster.plan_server(&self.cluster.config().server).unwrap();
+        Dialer::new(Credentials::load(&server.tls).unwrap(), Vec::new())
     }
 
     /// Takes the next place in the node's tree.
     async fn join(&self) -> (Link, Option<Source>) {
         let node = &self.cluster.nodes()[0].address;
-        let mut link = self.dialer.dial(node, Purpose::Share).await.unwrap();
-        link.send(&Offer { port: self.listener.local_addr().unwrap().port() }).await.unwrap();
+        let mut link = self.new_server().dial(node, Purpose::Share).await.unwrap();
+        let port = self.listener.local_addr().unwrap().port();
+        link.send(&Offer { port, ticket: TICKET }).await.unwrap();
         let source = link.receive().await.unwrap();
         (link, source)
     }
@@ -53,19 +61,22 @@ impl Stage {
             places.sort_by_key(|(_, source)| source.is_some());
             let frames = snapshot(&mut places[0].0).await;
             // Otherwise the node had finished with one snapshot before all three had asked.
-            if let Some((link, Some(_))) = places.pop() {
-                self.waiting.push(link);
+            if let Some((link, Some(source))) = places.pop() {
+                self.waiting = Some((link, source));
                 return frames;
             }
         }
     }
 
-    /// Starts an agent, and returns once it has come here and been sent `frames`.
-    async fn supply_an_agent(&self, frames: &[Frame]) -> Link {
-        self.cluster.plan_server(&self.cluster.config().server).unwrap().start().unwrap();
+    /// Starts the agent, and returns once it has come here and been sent `frames`.
+    async fn supply_the_agent(&self, frames: &[Frame]) -> Link {
+        let name = self.waiting.as_ref().unwrap().1.name;
+        let source = self.cluster.servers().into_iter().find(|it| it.name == name.as_str());
+        let acceptor = Acceptor::new(Credentials::load(&source.unwrap().tls).unwrap());
+        self.cluster.server(0).start().unwrap();
         let (socket, _) = timeout(PATIENCE, self.listener.accept()).await.unwrap().unwrap();
-        let acceptor = Acceptor::new(self.dialer.credentials().clone());
         let (_, _, mut link) = acceptor.accept(socket).await.unwrap();
+        assert_eq!(link.receive::<Ticket>().await.unwrap(), TICKET);
         // An agent may hang up on a liar.
         link.send_frames(frames).await.ok();
         link
@@ -73,8 +84,8 @@ impl Stage {
 
     /// Waits until the agent answers, and returns its log.
     async fn loaded(&self) -> String {
-        assert_eq!(self.cluster.worker(1).check_patiently(&reader(READERS - 1)).await, Allow);
-        std::fs::read_to_string(self.cluster.server(1).log()).unwrap()
+        assert_eq!(self.cluster.worker(0).check_patiently(&reader(READERS - 1)).await, Allow);
+        std::fs::read_to_string(self.cluster.server(0).log()).unwrap()
     }
 }
 
@@ -87,19 +98,26 @@ async fn snapshot(link: &mut Link) -> Vec<Frame> {
 }
 
 #[tokio::test]
-async fn an_agent_loads_from_another_server_and_passes_the_snapshot_on() {
+async fn an_agent_loads_from_another_server_and_passes_the_snapshot_to_those_whom_the_node_sends() {
     let mut stage = Stage::new().await;
     let frames = stage.begin_wave().await;
-    let _link = stage.supply_an_agent(&frames).await;
+    let _link = stage.supply_the_agent(&frames).await;
     assert!(!stage.loaded().await.contains(GAVE_UP));
 
     let agent = loop {
         let source = stage.join().await.1.expect("the node keeps to its snapshot");
-        if source.name.as_str() == stage.cluster.server(1).name {
+        if source.name.as_str() == stage.cluster.server(0).name {
             break source;
         }
     };
-    assert!(snapshot(&mut stage.dialer.dial_source(&agent).await.unwrap()).await == frames);
+    let mut sent = stage.new_server().dial_source(&agent).await.unwrap();
+    sent.send(&agent.ticket).await.unwrap();
+    assert!(snapshot(&mut sent).await == frames);
+
+    // As a server would whose certificate only the nodes know to be revoked.
+    let mut uninvited = stage.new_server().dial_source(&agent).await.unwrap();
+    uninvited.send(&TICKET).await.unwrap();
+    assert!(uninvited.receive_frame().await.is_err());
 }
 
 #[tokio::test]
@@ -108,8 +126,8 @@ async fn a_server_cannot_slip_another_a_grant_that_was_revoked() {
     let mut forged = snapshot(&mut stage.join().await.0).await;
     stage.cluster.write([reader(7).revoke()]).await;
     forged[0] = stage.begin_wave().await.swap_remove(0);
-    let _link = stage.supply_an_agent(&forged).await;
-    assert_eq!(stage.cluster.worker(1).check_patiently(&reader(7)).await, Deny);
+    let _link = stage.supply_the_agent(&forged).await;
+    assert_eq!(stage.cluster.worker(0).check_patiently(&reader(7)).await, Deny);
     assert!(stage.loaded().await.contains("something else than the node's snapshot"));
 }
 
@@ -119,9 +137,26 @@ async fn the_node_sends_the_rest_when_a_server_hangs_up_or_falls_silent() {
         let mut stage = Stage::new().await;
         let frames = stage.begin_wave().await;
         assert!(frames.len() > 3, "the snapshot must have several parts");
-        let link = stage.supply_an_agent(&frames[..2]).await;
+        let link = stage.supply_the_agent(&frames[..2]).await;
         let _kept_open = (!hangs_up).then_some(link);
         let log = stage.loaded().await;
         assert!(log.contains(GAVE_UP) && !log.contains("no snapshot yet"), "{log}");
     }
+}
+
+#[tokio::test]
+async fn after_a_spoilt_attempt_an_agent_asks_only_the_node() {
+    let mut stage = Stage::new().await;
+    let frames = stage.begin_wave().await;
+    let link = stage.supply_the_agent(&frames[..2]).await;
+    let agent = stage.cluster.server(0);
+    agent.freeze();
+    drop(link);
+    stage.cluster.nodes()[0].restart().unwrap();
+    stage.cluster.write([reader("ana").grant()]).await;
+    // Asking to share again would bring it back here.
+    stage.begin_wave().await;
+    agent.thaw();
+    assert!(stage.loaded().await.contains("no snapshot yet"));
+    assert!(timeout(Duration::ZERO, stage.listener.accept()).await.is_err());
 }

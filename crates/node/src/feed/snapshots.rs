@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inforce_link::{Frame, Link, LinkError, Spool, Spooler};
-use inforce_protocol::sharing::{Digests, Offer, Resume, SHARED_FOR, Tree};
+use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, SHARED_FOR, Tree};
 use inforce_protocol::{CacheName, FromFeeder};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -17,7 +17,7 @@ use super::PART_BYTES;
 use crate::machine::SharedState;
 
 /// A cache that loads from another can fall back on this node for so long.
-const STANDING_BY: Duration = Duration::from_secs(60);
+const STANDING_BY: Duration = PASSED_ON_WITHIN.saturating_add(Duration::from_secs(15));
 
 /// Every cache of a wave is sent every digest, so they do not go singly.
 const DIGESTS_A_FRAME: usize = 64;
@@ -56,7 +56,7 @@ impl Snapshots {
     ) -> Result<(), LinkError> {
         let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
         let snapshot = self.recent();
-        let source = snapshot.sharers.lock().join(name, address);
+        let source = snapshot.sharers.lock().join(name, address, offer.ticket);
         link.send(&source).await?;
         let mut resume = Resume { frames: 0 };
         if source.is_some() {
