@@ -81,6 +81,7 @@ Each test fails without its fix.
 | An agent in a crash loop, or one that flapped with good spells of over 2 s, was never fenced out. | [Absences follow the server's name.](fencing.md#a-server-that-fails-again-and-again) | `crates/protocol/tests/protocol/absences.rs`; `an_agent_that_keeps_crashing_is_fenced_out_until_it_stops` in `crates/cli/tests/cluster/agents.rs` |
 | That fix at first fenced out a healthy cache that was slow to apply bursts. A review found it. | Only a whole lease of silence is an absence. | `crates/protocol/tests/protocol/stragglers.rs` |
 | A cache that was heard but deaf delayed a write by a lease and a quarter. | [Its leases count from when it fell behind.](fencing.md#a-cache-that-is-heard-but-deaf) | `a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease` in `crates/protocol/tests/protocol/recoveries.rs` |
+| That fix allowed for a quarter of a lease, but a round on a slow clock is longer. Four seeds in a million found it. | It allows for two sevenths. | `so_does_one_whose_clock_is_slow`, in the same file |
 | With 1% of packets lost, a change of feeder could take a second, and healthy servers refused. | [A second connection races the first.](packet-loss.md) | `a_lost_syn_is_not_waited_a_second_for` in `crates/link/src/socket.rs` |
 | **A deactivated person was let back in**, by a SCIM `active: true` that had lain in a paused node. | [The log turns down a request that would reopen what was closed since it arrived.](scim-on-the-model.md#a-request-that-is-held-up) | `an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactivation` in `crates/cli/tests/cluster/scim.rs` |
 | **A restore lost the audit history**, unless its volumes had been copied by hand. | [`backup` and `restore` carry them.](audit-trail.md#in-backups) | `a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_volumes` in `crates/cli/tests/cluster/backups.rs` |

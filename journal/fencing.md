@@ -52,8 +52,8 @@ It asks for a quarter of a lease after the cut, and those leases never reach it,
 
 - **A higher floor** for a cache that is behind would refuse checks whenever a feeder froze or a burst was slow.
 - **Letting it withdraw its request** fails on TCP, which sends nothing new while it hears no acknowledgement.
-- **A shorter lease**, which we took: shorter by as long as three quarters of its peers have been ahead of it, and by a quarter at most. Floors stay low, and a
-  burst that slows everybody shortens nothing. A straggler has a fifth of a lease less to spare for a late renewal. If over a quarter of the fleet goes deaf at
+- **A shorter lease**, which we took: shorter by as long as three quarters of its peers have been ahead of it, and by two sevenths at most, which is a round on the slowest clock. Floors stay low, and a
+  burst that slows everybody shortens nothing. A straggler has a quarter of a lease less to spare for a late renewal. If over a quarter of the fleet goes deaf at
   once, or a cache has no peers, the wait is still a lease and a quarter.
 
 ## What it all costs

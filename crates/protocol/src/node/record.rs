@@ -17,8 +17,9 @@ const REMEMBER_SILENT: Duration = Duration::from_secs(600);
 /// A cache is named as delaying writes once one has waited this long for it.
 const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 
-/// A cache that gets no replies has stopped asking within this fraction of a lease.
-const DEAF_BUT_HEARD_ONE_IN: u32 = 4;
+/// A cache that gets no replies has stopped asking within this many sevenths of a lease: a round, on
+/// a clock that is as slow as C2 allows.
+const DEAF_BUT_HEARD_SEVENTHS: u32 = 2;
 
 /// N1: a lease as its grantor records it.
 #[derive(Clone, Copy, Debug)]
@@ -241,7 +242,7 @@ impl Record {
     /// A cache that has gone deaf is still heard for a moment, and is granted leases that never reach
     /// it. So that a write waits for one lease and no more, these count from when it fell behind.
     pub(super) fn shortening(&self, now: Moment, length: LeaseLength, pace: &Pace) -> Duration {
-        pace.behind_for(now, self.applied).min(length.get() / DEAF_BUT_HEARD_ONE_IN)
+        pace.behind_for(now, self.applied).min(length.get() * DEAF_BUT_HEARD_SEVENTHS / 7)
     }
 
     /// N1: a renewal is recorded beside the unexpired leases, which may have lower floors.

@@ -101,6 +101,21 @@ fn a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease() {
     assert_eq!(stage.in_force(), position);
 }
 
+/// A round on a clock that runs 11% slow is more than a quarter of a lease.
+#[test]
+fn so_does_one_whose_clock_is_slow() {
+    let mut stage = Stage::new();
+    stage.renew();
+    let position = stage.commit();
+    set_the_pace(&mut stage, position.0 as usize);
+    let round = ROUND * 100 / 89;
+    stage.wait(round);
+    stage.tell_cache(Follower::tick);
+    assert!(stage.grant().iter().filter(|(_, reply)| reply.floor.is_ok()).count() >= 2);
+    stage.wait(LEASE - round);
+    assert_eq!(stage.in_force(), position);
+}
+
 /// A healthy cache on another server has applied `position`.
 fn set_the_pace(stage: &mut Stage, position: usize) {
     let request = request(1, stage.log[position].history.mark(), LeaseLength::DEFAULT);

@@ -99,6 +99,7 @@ fn compare_vouches(steps: Vec<Step>) {
                 let reply = grantor.request(now, server("ward"), request);
                 if let Ok(floor) = reply.floor {
                     assert_eq!(floor.position.0, twin.floor(now, length));
+                    assert!(reply.shortened_by <= length.get() * 2 / 7);
                     twin.leases.push((
                         cache,
                         floor.position.0,
