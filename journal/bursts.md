@@ -17,7 +17,7 @@ A cache must apply a change within 2 s of the nodes, or refuse (N2). On its own 
 revocations take 12 ms. But 1,200 caches on one machine need 14 processor-seconds for it, from the few cores that
 checks and leases leave, and in the first full-size run of that burst 20% of checks were refused.
 
-**A wrong guess: that the cost was fresh memory.** Decoding and sorting were 70% of the profile, and they filled 5 MB
+**A right guess, given up too soon: that the cost was fresh memory.** Decoding and sorting were 70% of the profile, and they filled 5 MB
 that each cache had to fault in. Commit `5482211` checks the delta first and then decodes it 2,048 changes at a time. Alone
 it took 12.0 ms against 11.7 (medians of seven), since the second pass spends what the memory saves, and in the fleet
 2.4 to 2.6 s against 2.1 to 2.7. It was removed. Reading varints without branches was worse than with them: 14.3 ms.
@@ -26,3 +26,36 @@ it took 12.0 ms against 11.7 (medians of seven), since the second pass spends wh
 the usual pace and using over 4 of the 12 cores, while the last ones applied the burst on 2. Those ranges were
 useless, since no later write can be in force before the burst is. A feeder now sends at most four a second until
 then. A burst of 20,000 fell from 350 to 410 ms to 210 to 230, and the burst of 200,000, at 2.3 s, stopped causing refusals there.
+
+## The same at full size
+
+The trial above had 450 agents, which took their memory from pages that the machine had just used. A profile of 1,200 (`c1b6728`, 32 cores, Intel Xeon) had 3,084 of
+the spare threads' 6,300 or so samples in the kernel, clearing new pages, and another 1,100 in sorting. So the windows are back, with a decoder that keeps its place in
+registers, and sections that are merged record by record. Alone it takes as long as the first decoder did, 9 to 10 ms. On the whole fleet (AMD EPYC, three alternating runs, in ms):
+
+| | decoded whole (`c1b6728`) | in windows (`4a1e129`) |
+| --- | --- | --- |
+| 20,000 revocations | 287, 292, 396 | 216, 216, 221 |
+| 200,000 | 1,999, 2,166, 3,484 | 1,841, 2,012, 3,012 |
+| refused in 100,000, during those | 1.2, 1.9, 21,000 | 12, 13, 11,800 |
+
+The last figure of each cell is from a run from which the host withheld 187 and 53 processor-seconds. **The lesson: measure a cost that grows with the fleet on the whole fleet.**
+
+## Refusals that were not the burst's
+
+We had put every refusal down to the 2 s limit. But they also came in runs whose longest wait was 1.6 s, and the workers' log said that leases had run out.
+Each agent then noted how late its renewals were, and how long it had queued for a processor. Some were 570 ms late and had not queued at all: they were asleep on the lock of
+the C library's allocator. A spare thread had lost the processor while it held that lock, and at nice 10 among forty others it was long in getting it back.
+
+| refused in 100,000, burst of 200,000 | 400 agents, 10 cores | 850 agents, 20 cores | 1,200 agents, 32 cores † |
+| --- | --- | --- | --- |
+| nice 10, the C library's allocator | 0, 0, 2.4, 10, 12, 16, 27 | | |
+| nice 0, the same (`8a9a2e6`) | 0, 0, 0 | 343 ‡ | 2,987, 3,952, 11,594 |
+| nice 10, mimalloc (`fcea3b8`) | 0, 0, 0 | 0, 53, 152 | 1.8, 4,304, 17,197 |
+| **nice 5, mimalloc** | | 0, 0.7, 1.5 | [the current figures](../docs/performance.md) |
+
+† The host withheld 110 to 918 processor-seconds from each of these runs, so they say little. ‡ With mimalloc.
+
+The usual priority was the simplest cure and looked as good on the small fleet, so we took it. On larger ones renewals queued behind the spare threads instead, and a check's p99 from when it was due
+doubled. mimalloc frees another thread's memory without a lock, and costs an agent 2 MB. Nice 5 rather than 10 rests on these few runs only. What lateness remains is queueing:
+the thread that renews also decrypts the burst, which takes it 3 to 6 ms, and a thousand do so at once. A private cache keeps the usual priority, since its allocator is its host's.

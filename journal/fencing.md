@@ -93,7 +93,7 @@ of the pace, so a long outage passed for a good spell. Only a report that is on 
 taken. With 112 of 450 agents restarted at once on 12 cores, each replaying its backlog, the nodes' lease
 threads got a fair share, which was too little: 6.6% of healthy checks were refused and the p99 wait was 1,678 ms.
 Three changes together brought that to no refusal and 80 ms (one run each): a cache joins the ranges that are
-waiting into one, so that catching up happens on a spare thread; spare threads run at nice 10; and a node asks
+waiting into one, so that catching up happens on a spare thread; spare threads run at nice 10 ([now 5](bursts.md#refusals-that-were-not-the-bursts)); and a node asks
 for nice -10, which it gets only if it is allowed to. We did not measure the three apart.
 
 **That a bound on memory is back-pressure enough.** A cache that falls 2 s behind must refuse (N2), however

@@ -68,3 +68,8 @@ cap did harm wherever cores are few. It is 500 µs again:
 | 150 agents on 4 cores | 18/33 | 21/37 |
 | the same at 5,000 changes a second | 80/204 | 64/161 |
 | 1,800 private caches on 6 cores, 2 s lease | 2,160/4,413, and 39% refused | 234/388, none refused |
+
+## Starting high was a tail of its own
+
+The estimate started at the longest pause, 250 ms, and did not move until each link had reported eight times. A profile showed a new fleet nearly idle for its first 1.25 s of writes, and that
+run's p99 was 231 ms where the one before, already warm, had 33. The estimate is now kept by the follower and starts at 100 µs each, which is 40 ms for the whole fleet and still 250 for 9,600 private caches.
