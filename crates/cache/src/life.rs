@@ -7,15 +7,16 @@ use bytes::Bytes;
 use inforce_index::{Gate, Writer, boottime};
 use inforce_protocol::cache::{Effect, Follower, Reload};
 use inforce_protocol::{Membership, NodeAddress, NodeName, Position, ToFeeder, Withheld};
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::checkpoint::Checkpoints;
 use crate::feed_link::{self, FeedLink};
 use crate::lease_links::{self, LeaseLinks};
-use crate::lives::Lives;
 use crate::state::State;
-use crate::{CacheError, backoff};
+use crate::{CacheError, Config, Progress, backoff};
 
 /// A delta up to this size takes a millisecond or two, and is applied on the spot. A longer one
 /// goes to another thread, so that renewals do not wait for it.
@@ -25,7 +26,9 @@ type Applying = JoinHandle<Result<Writer, inforce_index::WriteError>>;
 
 /// One incarnation at work.
 pub(crate) struct Life<'a> {
-    lives: &'a Lives,
+    config: &'a Config,
+    stop: &'a CancellationToken,
+    progress: &'a watch::Sender<Progress>,
     checkpoints: &'a mut Checkpoints,
     follower: Follower,
     gate: Gate,
@@ -42,15 +45,23 @@ pub(crate) struct Life<'a> {
 }
 
 impl<'a> Life<'a> {
-    pub(crate) fn new(lives: &'a Lives, state: State, checkpoints: &'a mut Checkpoints) -> Self {
+    pub(crate) fn new(
+        config: &'a Config,
+        stop: &'a CancellationToken,
+        progress: &'a watch::Sender<Progress>,
+        state: State,
+        checkpoints: &'a mut Checkpoints,
+    ) -> Self {
         Self {
-            lives,
+            config,
+            stop,
+            progress,
             checkpoints,
-            follower: Follower::new(boottime(), state.incarnation, lives.config.lease, state.head),
+            follower: Follower::new(boottime(), state.incarnation, config.lease, state.head),
             gate: state.writer.gate(),
             writer: Some(state.writer),
             applying: None,
-            leases: LeaseLinks::new(lives.config.dialer.clone()),
+            leases: LeaseLinks::new(config.dialer.clone()),
             linked: None,
             feed: None,
             feed_failures: 0,
@@ -73,7 +84,7 @@ impl<'a> Life<'a> {
     }
 
     async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
-        let mut stop = std::pin::pin!(self.lives.stop.cancelled());
+        let mut stop = std::pin::pin!(self.stop.cancelled());
         let mut turn = std::pin::pin!(sleep(std::time::Duration::ZERO));
         while self.reload.is_none() {
             self.link_to_members(known);
@@ -99,7 +110,7 @@ impl<'a> Life<'a> {
         }
         let is_member =
             |node: &&NodeAddress| membership.nodes.iter().any(|it| it.name == node.name);
-        let others = self.lives.config.nodes.iter().filter(|node| !is_member(node));
+        let others = self.config.nodes.iter().filter(|node| !is_member(node));
         *known = membership.nodes.iter().chain(others).cloned().collect();
         self.linked = Some(Arc::clone(membership));
         for dropped in self.leases.keep(known) {
@@ -113,7 +124,7 @@ impl<'a> Life<'a> {
         if let Some(writer) = &self.writer {
             self.checkpoints.write_if_due(self.follower.head(), writer);
         }
-        self.lives.progress.send_modify(|progress| {
+        self.progress.send_modify(|progress| {
             progress.position = self.follower.head().history.position();
             progress.feed_bytes += std::mem::take(&mut self.bytes_this_turn);
             progress.feeder = self.follower.feeder();
@@ -197,7 +208,7 @@ impl<'a> Life<'a> {
     }
 
     fn follow(&mut self, node: NodeName, first: ToFeeder) {
-        let dialer = self.lives.config.dialer.clone();
+        let dialer = self.config.dialer.clone();
         let address = self.leases.address_of(node).cloned();
         self.feed = address.map(|node| FeedLink::open(dialer, node, first, self.feed_failures));
     }

@@ -42,8 +42,8 @@ impl Lives {
                 Layout::Shared(_) => state.writer.install()?,
                 Layout::Private(attach) => attach(state.writer.reader()),
             }
-            let Some(reload) = Life::new(&self, state, &mut checkpoints).run(&mut known).await?
-            else {
+            let life = Life::new(&self.config, &self.stop, &self.progress, state, &mut checkpoints);
+            let Some(reload) = life.run(&mut known).await? else {
                 return Ok(());
             };
             tracing::warn!("loading the state again: {reload}");
