@@ -38,6 +38,22 @@ When a change came into force is known only afterwards, and differs between node
 double the log. Instead each request carries the last position that its node saw come into force, and
 when. That enters the chain with the next record.
 
+That was not enough for a cluster that is mostly idle. Reads take positions too, and each moved the node's
+sighting on, so a lone revocation got the time of the last read before the next request. Until then each node
+filled the gap from its memory. An independent check saw a write of 3 ms recorded for good as 1.1 s, and
+another entry read as 10 s late, differently on each node. At night that could be hours.
+
+| option | |
+| --- | --- |
+| Let only the trail's own entries move a sighting | Tight, but only in memory until the next request: a restart loses it, and nodes differ |
+| Follow each write with an entry | Doubles the log under load |
+| Follow a lone write with a record of its own | Every reader of the trail would have to skip it |
+| **The first, and after 200 ms of quiet the leader logs its sighting alone** | One small log entry for each pause in the writes, and none under load |
+
+That entry makes no record, so it calls for no other. Its time waits in the open volume's spine, which
+snapshots hold already, and the next record takes it into the chain. Nodes no longer answer from memory, so the
+time is absent for a moment rather than changing later. Expiries now carry a sighting as requests do.
+
 ## Measured
 
 All on a shared machine with a load of 45 to 110 on 32 cores.

@@ -16,7 +16,7 @@ pub struct AuditEntry {
     /// When the leader put it there, by the leader's clock.
     #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
-    /// A time when a node had seen it in force. It is absent until one has.
+    /// When a node had seen it in force. It is absent until the log says so, and then never changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub in_force_by: Option<Timestamp>,

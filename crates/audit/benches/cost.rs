@@ -79,10 +79,8 @@ fn write_an_hour(scribe: &Scribe) -> Outcome<(Ledger, Grant)> {
             unix_ms: unix_ms - behind,
         };
         let deed = Deed::Write(request.encode().into(), ledger.take_effects());
-        scribe.record(
-            vec![Event { position, unix_ms, in_force, outcome: AuditOutcome::Applied, deed }],
-            position,
-        );
+        let event = Event { position, unix_ms, in_force, outcome: AuditOutcome::Applied, deed };
+        scribe.record(vec![event.into()], position);
     }
     Ok((ledger, rarest.1))
 }

@@ -18,7 +18,7 @@ mod trail;
 mod volume;
 
 pub use reader::{ReadError, Reader};
-pub use record::{Deed, Event, Sighting};
+pub use record::{Deed, Event, News, Sighting};
 pub use scribe::{Archive, Scribe};
 pub use shelf::Shelf;
 pub use trail::Trail;

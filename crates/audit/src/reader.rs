@@ -8,7 +8,6 @@ use inforce_ledger::TooComplex;
 use inforce_protocol::Position;
 
 use crate::filter::Probe;
-use crate::record::Sighting;
 use crate::volume::{Spine, Volume};
 use crate::{Shelf, Trail};
 
@@ -19,7 +18,6 @@ pub(crate) const TIME_PER_REPLY: Duration = Duration::from_secs(1);
 pub struct Reader {
     pub(crate) trail: Trail,
     shelf: Shelf,
-    pub(crate) in_force: Sighting,
 }
 
 /// Why a question has no answer. An answer never leaves out what could not be read.
@@ -57,13 +55,12 @@ impl From<ReadError> for Problem {
 
 impl Reader {
     pub(crate) fn new(trail: Trail, shelf: Shelf) -> Self {
-        Self { trail, shelf, in_force: Sighting::default() }
+        Self { trail, shelf }
     }
 
-    /// Adds what this node has last seen come into force, which no record may have told yet.
-    #[must_use]
-    pub fn knowing(self, in_force: Sighting) -> Self {
-        Self { in_force, ..self }
+    /// See [`Trail::unsighted`].
+    pub fn unsighted(&self) -> Option<Position> {
+        self.trail.unsighted()
     }
 
     /// Everything up to here has been recorded.

@@ -12,13 +12,22 @@ use serde::{Deserialize, Serialize};
 /// A node saw `position` come into force at `unix_ms`.
 ///
 /// That happens after a request's record is made, and at another time on each node. So a node
-/// passes it into the log with the next request, and it enters the chain in that one's record.
+/// passes it into the log with the next request, or alone if none comes, and it enters the chain in
+/// the next record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {
     /// The position.
     pub position: Position,
     /// The node's wall clock.
     pub unix_ms: u64,
+}
+
+/// What one entry of the log has for the trail.
+pub enum News {
+    /// It becomes a record.
+    Event(Box<Event>),
+    /// It came alone, and makes no record.
+    Sighting(Sighting),
 }
 
 /// Something that happened at one position.
@@ -67,9 +76,24 @@ pub(crate) struct Record<'a> {
     pub(crate) implied: Vec<(Fact<&'a str>, bool)>,
 }
 
-impl Event {
+impl From<Event> for News {
+    fn from(event: Event) -> Self {
+        Self::Event(Box::new(event))
+    }
+}
+
+impl News {
     /// Roughly the memory that it holds while it waits to be written.
     pub(crate) fn weight(&self) -> usize {
+        match self {
+            Self::Event(event) => event.weight(),
+            Self::Sighting(_) => size_of::<Self>(),
+        }
+    }
+}
+
+impl Event {
+    fn weight(&self) -> usize {
         size_of::<Self>()
             + match &self.deed {
                 Deed::Write(request, effects) => request.len() + effects.bytes(),

@@ -11,7 +11,7 @@ use inforce_protocol::Position;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-use crate::record::Event;
+use crate::record::News;
 use crate::{Reader, Shelf, Trail};
 
 /// Past this, writes wait for the trail's disk rather than fill the memory.
@@ -32,14 +32,14 @@ pub struct Archive {
 }
 
 enum Job {
-    Record { events: Vec<Event>, through: Position, weight: usize },
+    Record { news: Vec<News>, through: Position, weight: usize },
     Copy(mpsc::Sender<Trail>),
     Replace(Box<Trail>),
 }
 
 #[derive(Default)]
 struct Backlog {
-    /// The weight of the events that wait, or why the scribe has stopped.
+    /// The weight of the news that waits, or why the scribe has stopped.
     state: Mutex<(usize, Option<String>)>,
     lighter: Condvar,
 }
@@ -60,9 +60,9 @@ impl Scribe {
         Ok((Self { jobs, backlog: Arc::clone(&archive.backlog) }, archive))
     }
 
-    /// Hands over all the events up to position `through`.
-    pub fn record(&self, events: Vec<Event>, through: Position) {
-        let weight = size_of::<Job>() + events.iter().map(Event::weight).sum::<usize>();
+    /// Hands over all the news up to position `through`.
+    pub fn record(&self, news: Vec<News>, through: Position) {
+        let weight = size_of::<Job>() + news.iter().map(News::weight).sum::<usize>();
         let mut state = self.backlog.state.lock();
         let full = |(waiting, failure): &mut (usize, Option<_>)| {
             *waiting > MAX_BACKLOG_BYTES && failure.is_none()
@@ -70,7 +70,7 @@ impl Scribe {
         self.backlog.lighter.wait_while(&mut state, full);
         state.0 += weight;
         drop(state);
-        self.send(Job::Record { events, through, weight });
+        self.send(Job::Record { news, through, weight });
     }
 
     /// The trail as of now, for a snapshot. The function waits until its volumes are durable.
@@ -101,8 +101,13 @@ fn work(
     let mut trail = Trail::default();
     for job in queue {
         match job {
-            Job::Record { events, through, weight } => {
-                events.into_iter().try_for_each(|event| trail.record(&event, shelf))?;
+            Job::Record { news, through, weight } => {
+                for news in news {
+                    match news {
+                        News::Event(event) => trail.record(*event, shelf)?,
+                        News::Sighting(sighting) => trail.sight(sighting),
+                    }
+                }
                 trail.position = through;
                 backlog.state.lock().0 -= weight;
                 backlog.lighter.notify_all();

@@ -74,8 +74,7 @@ impl Reader {
                 continue;
             }
             let Some(mut entry) = entry::matching(linked, query) else { continue };
-            let seen_here = (self.in_force.position >= position).then_some(self.in_force.unix_ms);
-            entry.in_force_by = volume.in_force_ms(position).or(seen_here).map(inforce_api::time);
+            entry.in_force_by = volume.in_force_ms(position).map(inforce_api::time);
             page.changes += entry.changes.len() + entry.effects.as_ref().map_or(0, Vec::len);
             page.entries.push(entry);
             if page.entries.len() == query.limit.get() || page.changes >= CHANGES_PER_PAGE {

@@ -57,12 +57,22 @@ impl Trail {
         Ok(Self { position, sealed, open })
     }
 
+    /// The position of the last record, unless the trail says already when that was in force.
+    pub fn unsighted(&self) -> Option<Position> {
+        let Spine { last, in_force_ms, .. } = self.open.spine;
+        (in_force_ms.is_none() && last.position > Position::ZERO).then_some(last.position)
+    }
+
     /// The last record that has been trimmed away.
     pub(crate) fn trimmed(&self) -> ChainLink {
         self.sealed.front().unwrap_or(&self.open.spine).after
     }
 
-    pub(crate) fn record(&mut self, event: &Event, shelf: &Shelf) -> io::Result<()> {
+    pub(crate) fn record(&mut self, mut event: Event, shelf: &Shelf) -> io::Result<()> {
+        // A sighting that came alone covers every record so far, and was logged before this one's.
+        if let Some(unix_ms) = self.open.spine.in_force_ms.take() {
+            event.in_force = Sighting { position: self.open.spine.last.position, unix_ms };
+        }
         if let (Deed::Act(act), AuditOutcome::Applied) = (&event.deed, event.outcome)
             && let Administration::Trim { before } = act.deed
         {
@@ -77,6 +87,15 @@ impl Trail {
             self.seal(shelf)?;
         }
         Ok(())
+    }
+
+    /// Keeps a sighting that came alone until the next record can take it into the chain. If a
+    /// record has overtaken it, a later sighting will cover both.
+    pub(crate) fn sight(&mut self, sighting: Sighting) {
+        if self.unsighted().is_some_and(|last| last <= sighting.position) {
+            self.open.spine.in_force_ms = Some(sighting.unix_ms);
+            self.note(sighting);
+        }
     }
 
     /// The file is durable before the list names it, so no snapshot drops the log too early.

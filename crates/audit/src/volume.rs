@@ -36,7 +36,7 @@ pub struct Spine {
     pub(crate) latest_ms: u64,
     /// The size of its records, uncompressed.
     pub(crate) bytes: u64,
-    /// When a later volume says that all of this one was in force.
+    /// When all of it was in force, by a sighting that came after its last record.
     pub(crate) in_force_ms: Option<u64>,
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use inforce_api::{
     Administration, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest, time,
 };
-use inforce_audit::{Archive, Deed, Event, ReadError, Reader, Scribe, Sighting, Trail};
+use inforce_audit::{Archive, Deed, Event, News, ReadError, Reader, Scribe, Sighting, Trail};
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
@@ -97,7 +97,7 @@ impl World {
             outcome: AuditOutcome::Applied,
             deed,
         };
-        self.scribe.record(vec![event], position);
+        self.scribe.record(vec![event.into()], position);
     }
 
     fn snapshot(&self) -> Vec<u8> {
@@ -155,6 +155,32 @@ fn trimming_costs_only_the_answers_before_it() {
     let too_early =
         trail.explain_at(&checks().next().unwrap(), time(22 * STEP_MS), &world.ledger.pin());
     assert!(matches!(too_early, Err(ReadError::Trimmed(_))));
+}
+
+#[test]
+fn a_sighting_that_comes_alone_makes_no_entry_and_its_time_stands() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut world = World::live(3, dir.path());
+    let sight = |seen, unix_ms, at| {
+        let sighting = Sighting { position: Position(seen), unix_ms };
+        world.scribe.record(vec![News::Sighting(sighting)], Position(at));
+    };
+    let entries = |world: &World| world.trail().search(&AuditQuery::default()).unwrap().entries;
+    let seen_ms = STEPS * STEP_MS + 7;
+
+    sight(STEPS - 1, seen_ms - 1, STEPS + 1);
+    assert_eq!(entries(&world)[0].in_force_by, None);
+    sight(STEPS, seen_ms, STEPS + 2);
+    sight(STEPS, seen_ms + 1, STEPS + 3);
+    let sighted = entries(&world);
+    assert_eq!((sighted.len() as u64, sighted[0].in_force_by), (STEPS, Some(time(seen_ms))));
+
+    world.scribe.replace(Trail::read(&world.snapshot()[..]).unwrap());
+    assert_eq!(world.trail().unsighted(), None);
+    let nothing = Deed::Expiry(world.ledger.take_effects());
+    world.record(STEPS + 4, nothing);
+    assert_eq!(entries(&world)[1..], sighted);
+    assert_eq!(world.trail().unsighted(), Some(Position(STEPS + 4)));
 }
 
 #[test]

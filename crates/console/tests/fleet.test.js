@@ -30,8 +30,10 @@ test("it says when what it shows is out of date", async ({ page }) => {
 
 test("watching adds nothing to the log", async ({ page, cluster }) => {
   const { position } = await cluster.write([]);
+  // The next entry tells the audit trail when that write was in force.
+  await expect.poll(async () => (await cluster.api("status")).committed).toBe(position + 1);
   for (let polls = 0; polls < 2; polls++) await page.waitForResponse("**/v1/status");
-  expect((await cluster.write([])).position).toBe(position + 1);
+  expect((await cluster.write([])).position).toBe(position + 2);
 });
 
 // Only the list of caches is made up: a test machine cannot spare 1,200 processes.

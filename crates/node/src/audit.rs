@@ -1,21 +1,22 @@
 //! The node's part in the audit trail: noting when positions come into force, and mending its shelf.
 
 mod lending;
+mod sightings;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use inforce_api::{Timestamp, unix_ms};
-use inforce_audit::{Archive, Sighting, Spine};
+use inforce_audit::{Archive, Spine};
 use inforce_link::{Dialer, Purpose};
 use inforce_protocol::Position;
-use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::lending::lend;
 pub use self::lending::restock;
+pub(crate) use self::sightings::Lookout;
 use crate::Node;
 
 /// The shelf is looked over this often, or less if that would take a hundredth of the time.
@@ -29,36 +30,18 @@ const RESTS_PER_INSPECTION: u32 = 9;
 /// The trail as this node has it.
 pub(crate) struct Audit {
     pub(crate) archive: Archive,
-    /// The last position that this node saw come into force, and when.
-    pub(crate) sighting: Mutex<Sighting>,
+    pub(crate) lookout: Arc<Lookout>,
     /// The volumes that it should have and does not.
     pub(crate) missing: AtomicU64,
 }
 
 impl Audit {
     pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, sighting: Mutex::default(), missing: AtomicU64::new(0) }
+        Self { archive, lookout: Arc::default(), missing: AtomicU64::new(0) }
     }
 }
 
 impl Node {
-    /// What this node has seen come into force, which is at least what it has told any client.
-    pub(crate) fn sighting(&self) -> Sighting {
-        let position = *self.in_force().borrow();
-        let mut sighting = self.audit.sighting.lock();
-        if sighting.position < position {
-            *sighting = Sighting { position, unix_ms: unix_ms(Timestamp::now()) };
-        }
-        *sighting
-    }
-
-    pub(crate) async fn note_sightings(self) {
-        let mut in_force = self.in_force();
-        while in_force.changed().await.is_ok() {
-            self.sighting();
-        }
-    }
-
     /// Looks for damage, newest volume first, once the trail has `caught_up`. Damage that nobody
     /// noticed would leave a volume with fewer good copies at each later loss of a disk.
     pub(crate) async fn inspect_shelf(self, caught_up: Position) {

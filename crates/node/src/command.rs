@@ -17,7 +17,7 @@ pub(crate) enum Command {
         /// For the audit trail.
         sighting: Sighting,
     },
-    /// Revokes the grants that have expired by the leader's clock.
+    /// Revokes the grants that have expired by the leader's clock. A [`Sighting`] may follow this.
     Expire,
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
@@ -25,6 +25,8 @@ pub(crate) enum Command {
     Act(Box<Act>, Sighting),
     /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
     Provision(Box<Provision>),
+    /// Tells the audit trail when its last entry was in force, as no request has come to do that.
+    Sight(Sighting),
 }
 
 /// Who sent an [`inforce_scim::Operation`], as the log holds it.

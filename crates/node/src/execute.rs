@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inforce_api::AuditOutcome;
-use inforce_audit::{Deed, Event, Sighting};
+use inforce_audit::{Deed, Event, News};
 use inforce_index::Delta;
 use inforce_ledger::{Outcome, Request};
 use inforce_protocol::Position;
@@ -24,7 +24,7 @@ impl State {
         command: &Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let Consequences { delta, events } = consequences;
+        let Consequences { delta, news } = consequences;
         let (decoded, rest) =
             postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
         let (outcome, deed, in_force) = match decoded {
@@ -50,7 +50,7 @@ impl State {
                 (
                     Ok(Outcome::Applied),
                     Deed::Expiry(self.ledger.take_effects()),
-                    Sighting::default(),
+                    postcard::from_bytes(rest).unwrap_or_default(),
                 )
             }
             Command::Provision(provision) => {
@@ -62,14 +62,14 @@ impl State {
                 self.rosters.settle(change);
                 return Ok(Bytes::new());
             }
+            Command::Sight(sighting) => {
+                news.push(News::Sighting(sighting));
+                return Ok(Bytes::new());
+            }
         };
-        events.extend(audited(&outcome).map(|outcome| Event {
-            position,
-            unix_ms,
-            in_force,
-            outcome,
-            deed,
-        }));
+        if let Some(outcome) = audited(&outcome) {
+            news.push(Event { position, unix_ms, in_force, outcome, deed }.into());
+        }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
 
@@ -102,7 +102,7 @@ fn outcome_of(done: Done) -> Outcome {
     }
 }
 
-/// How the trail records an outcome. It has the first attempt of a repeated request already.
+/// How the trail records an outcome. It has a repeated request that applied already.
 fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
     match outcome {
         Ok(Outcome::Applied) => Some(AuditOutcome::Applied),

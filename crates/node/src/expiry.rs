@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use inforce_ledger::Ledger;
 use tokio::time::sleep;
 
@@ -43,11 +44,16 @@ impl Node {
         loop {
             if self.next_expiry.overdue().is_some()
                 && self.log.status().leader == Some(self.name)
-                && let Err(error) = self.log.propose(Command::Expire.encode()).await
+                && let Err(error) = self.log.propose(self.expiry()).await
             {
                 tracing::warn!(%error, "cannot revoke the grants that have expired");
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    fn expiry(&self) -> Bytes {
+        let command = postcard::to_stdvec(&(Command::Expire, self.sighting()));
+        command.expect("commands suit postcard").into()
     }
 }

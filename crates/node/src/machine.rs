@@ -4,7 +4,7 @@ use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_audit::{Event, Scribe, Trail};
+use inforce_audit::{News, Scribe, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin};
 use inforce_log::{Body, Committed, Founding, WriteSnapshot};
@@ -14,6 +14,7 @@ use inforce_scim::Directory;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::audit::Lookout;
 use crate::expiry::NextExpiry;
 use crate::feed::Cutter;
 use crate::leases::Leases;
@@ -33,7 +34,16 @@ pub(crate) struct Consequences {
     /// For the caches.
     pub(crate) delta: Delta,
     /// For the audit trail.
-    pub(crate) events: Vec<Event>,
+    pub(crate) news: Vec<News>,
+}
+
+impl Consequences {
+    fn last_event(&self) -> Option<Position> {
+        self.news.iter().rev().find_map(|news| match news {
+            News::Event(event) => Some(event.position),
+            News::Sighting(_) => None,
+        })
+    }
 }
 
 /// The register at the last position applied, where requests need not wait for the state to read it.
@@ -50,6 +60,7 @@ pub(crate) struct Machine {
     pub(crate) next_expiry: NextExpiry,
     pub(crate) register: SharedRegister,
     pub(crate) scribe: Scribe,
+    pub(crate) lookout: Arc<Lookout>,
 }
 
 impl inforce_log::Machine for Machine {
@@ -64,11 +75,12 @@ impl inforce_log::Machine for Machine {
         let position = state.ledger.position();
         // First, so that a change of rights counts here by the time that it is in force here.
         self.register.send_replace((position, state.register.clone()));
+        self.lookout.expect(consequences.last_event());
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
         self.cutter.add(state.head.clone(), consequences.delta);
         drop(state);
-        self.scribe.record(consequences.events, position);
+        self.scribe.record(consequences.news, position);
         Ok(replies)
     }
 
@@ -103,6 +115,7 @@ impl inforce_log::Machine for Machine {
             state.begin_anew(founding);
         }
         self.register.send_replace((state.ledger.position(), state.register.clone()));
+        self.lookout.expect(trail.unsighted());
         self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);

@@ -122,6 +122,7 @@ impl Node {
             cutter,
             register: register.clone(),
             scribe,
+            lookout: audit.lookout.clone(),
         };
         let log = Log::start(
             inforce_log::Config { data, dialer: dialer.clone(), seeds: peers, snapshot_every },
@@ -149,6 +150,7 @@ impl Node {
         tokio::spawn(node.clone().settle_roster_changes());
         tokio::spawn(node.clone().expire_grants());
         tokio::spawn(node.clone().note_sightings());
+        tokio::spawn(node.clone().log_last_sightings());
         tokio::spawn(node.clone().keep_vigil());
         tokio::spawn(node.clone().mend_shelf(dialer));
         Ok(node)

@@ -24,7 +24,7 @@ impl State {
         (position, unix_ms): (Position, u64),
         Provision { actor, id, sighting, arrived }: &Provision,
         operation: &Operation,
-        Consequences { delta, events }: &mut Consequences,
+        Consequences { delta, news }: &mut Consequences,
     ) -> io::Result<Bytes> {
         let judged = self.register.admit(actor, Need::Provision, unix_ms);
         let turn = Turn { arrived: *arrived, position, unix_ms };
@@ -56,7 +56,7 @@ impl State {
             self.ledger.pass(position);
         }
         let deed = Deed::Write(request.encode().into(), self.ledger.take_effects());
-        events.push(Event { position, unix_ms, in_force: *sighting, outcome, deed });
+        news.push(Event { position, unix_ms, in_force: *sighting, outcome, deed }.into());
         encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use inforce_api::{AuditQuery, ProblemKind, Timestamp, WriteRequest};
+use inforce_api::{AuditEntry, AuditQuery, ProblemKind, Timestamp, WriteRequest};
 use inforce_fleet::Node;
 use inforce_protocol::Position;
 use serde_json::{Value, json};
@@ -38,6 +38,17 @@ impl Cluster {
         }
     }
 
+    /// A node's whole trail, newest first, once it says when the last entry was in force.
+    async fn last_sighted(&self, node: usize) -> Vec<AuditEntry> {
+        let (client, all) = (self.client.only(node), AuditQuery::default());
+        let trail = async || client.audit(&all).await.unwrap().entries;
+        eventually("the last entry has both times", async || {
+            trail().await[0].in_force_by.is_some()
+        })
+        .await;
+        trail().await
+    }
+
     async fn verified(&self) -> bool {
         self.inforce("audit verify").run().await.code == Some(0)
     }
@@ -69,6 +80,7 @@ async fn an_entry_says_who_when_why_and_what_really_changed() {
     let reply = offboard().run().await.json();
     offboard().run().await.succeeded();
 
+    cluster.last_sighted(0).await;
     let [entry] = cluster.audit("--actor maria").await.try_into().unwrap();
     assert_eq!(
         [&entry["position"], &entry["id"], &entry["reason"]],
@@ -97,6 +109,33 @@ async fn an_entry_says_who_when_why_and_what_really_changed() {
         assert_eq!(cluster.audit(&flags).await.len(), entries, "{flags}");
     }
     cluster.inforce("audit").run().await.ended(0, "removed membership ana nurses");
+}
+
+#[tokio::test]
+async fn a_lone_revocation_keeps_the_time_when_it_came_into_force() {
+    let cluster = Cluster::start(1).await;
+    let committed = async || cluster.client.only(0).status().await.unwrap().committed;
+    let revoked = cluster.write([reader("ana").revoke()]).await.position;
+    eventually("the log has a sighting", async || committed().await > revoked).await;
+    let logged_by = moment().await;
+
+    // Time enough for several more, if a sighting called for another.
+    sleep(Duration::from_secs(1)).await;
+    let idle = committed().await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(committed().await, idle);
+
+    // No node may need its memory, and neither reads nor the next request may move the time.
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    let entry = cluster.last_sighted(0).await.remove(0);
+    assert_eq!(entry.position, revoked);
+    assert!((entry.time..logged_by).contains(&entry.in_force_by.unwrap()), "{entry:?}");
+    cluster.write([reader("bo").revoke()]).await;
+    for node in 0..3 {
+        assert_eq!(cluster.last_sighted(node).await[1], entry);
+    }
+    assert!(cluster.verified().await);
 }
 
 #[tokio::test]

@@ -132,8 +132,7 @@ pub(super) async fn trim(
 impl Api {
     /// The trail, once it has been written up to `position`.
     pub(super) async fn trail(&self, position: Position) -> Result<Reader, Problem> {
-        let trail = self.node.audit.archive.through(position).await.map_err(unavailable)?;
-        Ok(trail.knowing(self.node.sighting()))
+        self.node.audit.archive.through(position).await.map_err(unavailable)
     }
 
     async fn consult<T: Send + 'static>(
