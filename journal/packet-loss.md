@@ -60,6 +60,8 @@ In the second row the same few servers refused again and again. The benchmark re
 still waited 200 ms; the sysctl covers them too. So **250 ms holds at 1% loss, and halves the storm's wait, if every hop resends early**. One ordinary proxy on the
 path, or an old kernel, is enough to spoil it.
 
+All this needs processor time. One run on twelve cores with a load of 250 to 490 refused 328 to 13,730 with 500 ms leases; on such cores even a run without loss refused over 700.
+
 ## The price
 
 None that we could measure on a clean network: [fencing.md](fencing.md#what-it-all-costs) has the runs. When the forwarder itself was starved of processor time, 3% of

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::{
-    Author, History, Incarnation, LeaseLength, MAX_LEASE, Moment, Position, Report,
+    Author, History, Incarnation, LeaseLength, MAX_LEASE, Mark, Moment, Position, Report,
 };
 
 use crate::stage::{LEASE, request, server};
@@ -116,6 +116,38 @@ fn a_cache_that_flaps_with_long_good_spells_stops_delaying_writes() {
             assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
         }
     }
+}
+
+/// These are no absences, so only the incarnation's debt can keep it out.
+#[test]
+fn a_cache_with_short_pauses_and_short_good_spells_stops_delaying_writes() {
+    for spell in [ms(1_000), ms(1_900)] {
+        let mut ward = Ward::with([0]);
+        for flap in 0..20 {
+            let held_up = ward.fail(0, ms(400), 0) + ward.run(spell);
+            assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
+        }
+    }
+}
+
+/// Its probation counts from its first request, so its successor is let in early, but only once.
+#[test]
+fn a_life_that_never_catches_up_interrupts_a_probation_but_clears_no_record() {
+    let mut ward = Ward::with([0]);
+    for life in 0..3 {
+        ward.fail(life, ms(1_000), life + 1);
+        ward.run(ms(3_000));
+    }
+    ward.running.remove(&3);
+    ward.run(ms(1_000));
+    let stuck = request(4, Mark::default(), LeaseLength::DEFAULT);
+    assert!(ward.node.request(ward.now, server("ward"), stuck).floor.is_err());
+    ward.fail(4, ms(4_000), 5);
+    ward.run(ms(3_000));
+    assert!(ward.running[&5]);
+
+    ward.fail(5, ms(1_000), 6);
+    assert!((ward.run(ms(3_000)) + ward.fail(6, ms(1_000), 7)).is_zero());
 }
 
 #[test]

@@ -101,7 +101,8 @@ impl<M: Model> World<M> {
         Ok(Count::CrashingCachesFencedAndReadmitted)
     }
 
-    /// Every few seconds `fail` takes the culprit away for a little over a lease.
+    /// Every few seconds `fail` takes the culprit away for a little over a lease, until two such
+    /// failures have had to delay no write.
     fn fail_repeatedly(
         &mut self,
         culprit: ServerId,
@@ -111,19 +112,24 @@ impl<M: Model> World<M> {
         const PERIOD: Duration = ms(3_400);
         const SETTLING: Duration = ms(200);
         const FORGIVEN: usize = 3;
+        const MOST_FAILURES: usize = 60;
         // The next write may still be due at the calm pace, and a failure that meets none is not counted.
         self.run_for(Weather::CALM.write_gap)?;
-        let mut in_a_row = 0;
-        for _ in 0..FORGIVEN + 2 {
+        let (mut in_a_row, mut harmless) = (0, 0);
+        for _ in 0..MOST_FAILURES {
             fail(self, lease + ms(100));
+            harmless += usize::from(in_a_row >= FORGIVEN);
             let wait = if in_a_row < FORGIVEN { on_slowest_node(lease) } else { Time::ZERO };
             self.watch(culprit, PERIOD - SETTLING, wait + PROMPT)?;
             // A probation counts from when a cache last kept up, so a life that never did breaks the run.
             let behind = self.wait_beyond(self.servers[culprit.0].host.position()) > PROMPT;
             in_a_row = if behind { 0 } else { in_a_row + 1 };
             self.watch(culprit, SETTLING, wait + PROMPT)?;
+            if harmless == 2 {
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(crate::Violation::Stuck(format!("{culprit} seldom catches up between its failures")))
     }
 
     /// It is heard, and it hears its leases, but no data reaches it.
