@@ -50,6 +50,7 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | With the leader frozen for 3 s, one run in four had writes waiting until it thawed, although another led after 0.6 s. A follower answered "unknown", the client failed over to the frozen node, and requests queued for it learned of its silence only a hundred at a time. | When one request finds a node silent, the client moves them all. A node proposes a write once more to the new leader before it says "unknown". | `writes_that_queue_for_a_frozen_node_all_move_on` in `crates/http/tests/client.rs` |
+| In a burst of 200,000, healthy agents lost their leases while waiting for the allocator's lock, which a thread of low priority held. | [An allocator that needs no lock for it.](bursts.md#refusals-that-were-not-the-bursts) | None that is sure to fail: it takes hundreds of agents and ill luck. `inforce bench burst-large` showed it in five runs of seven. |
 
 ## By the test of another release's disk
 
@@ -71,12 +72,6 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | A cache was given a lease before it could be called stuck, and was then renewed although it could use none of them: writes waited 976 ms under a 500 ms lease. Why it was stuck is a guess from reading the code: the pause before dialing a feeder had grown to about the time after which a quiet feeder is given up. | A cache that can use none of its leases is judged as a newcomer is. A node that answers is dialed with hardly a pause. | `a_cache_that_never_reaches_its_first_floor_delays_writes_for_about_one_lease` |
-
-## By the benchmark
-
-| what went wrong | the fix | test |
-| --- | --- | --- |
-| In a burst of 200,000, healthy agents lost their leases while waiting for the allocator's lock, which a thread of low priority held. | [An allocator that needs no lock for it.](bursts.md#refusals-that-were-not-the-bursts) | None that is sure to fail: it takes hundreds of agents and ill luck. `inforce bench burst-large` showed it in five runs of seven. |
 
 ## By reading what the documents admitted
 
