@@ -2,10 +2,12 @@
 
 use std::convert::Infallible;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use inforce_link::{Dialer, LinkError, Purpose, Receiver, Sender};
 use inforce_protocol::{FromFeeder, NodeAddress, NodeName, Range, ToFeeder};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::backoff;
@@ -16,8 +18,8 @@ const QUEUE: usize = 4;
 /// Several times what the largest requests merge into.
 const MAX_DELTA_BYTES: usize = 1 << 30;
 
-/// Room for a long delta is made at once. Growing into it would touch twice the memory, on the thread
-/// that renews leases, and room that is not used costs nothing.
+/// Room for a long delta is made at once. Growing into it would touch twice the memory, and room
+/// that is not used costs nothing.
 const LIKELY_DELTA_BYTES: usize = 4 << 20;
 
 /// What comes from the feeder.
@@ -83,32 +85,55 @@ async fn receive_ranges(
     node: NodeName,
     events: mpsc::Sender<Event>,
 ) -> Result<Infallible, LinkError> {
-    let mut parts = BytesMut::new();
     let mut unread = None;
     loop {
         let message =
             if let Some(message) = unread.take() { message } else { link.receive().await? };
         let event = match message {
             FromFeeder::Range(mut range) => {
-                if !parts.is_empty() {
-                    parts.extend_from_slice(&range.delta);
-                    range.delta = std::mem::take(&mut parts).freeze();
-                }
                 unread = join_buffered(&mut range, &mut link)?;
                 Event::Range(range)
             }
-            FromFeeder::Part(part) if parts.len() < MAX_DELTA_BYTES => {
-                if parts.is_empty() {
-                    parts.reserve(LIKELY_DELTA_BYTES);
-                }
-                parts.extend_from_slice(&part);
-                Event::Stirred
+            FromFeeder::Part(first) => {
+                // Decrypting megabytes would use up the share of the processor that renewals need.
+                let range;
+                let receiving = receive_long_range(link, first, events.clone());
+                let spare = spawn_blocking(|| Handle::current().block_on(receiving));
+                (link, range) = spare.await.map_err(|_| LinkError::Closed)??;
+                Event::Range(range)
             }
             FromFeeder::Compacted => Event::Compacted(node),
-            FromFeeder::Part(_) | FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
+            FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
         };
         events.send(event).await.map_err(|_| LinkError::Closed)?;
     }
+}
+
+/// Receives the rest of a range that comes in parts, unless the cache gives up on the link first.
+async fn receive_long_range(
+    mut link: Receiver,
+    first: Bytes,
+    events: mpsc::Sender<Event>,
+) -> Result<(Receiver, Range), LinkError> {
+    let mut delta = BytesMut::with_capacity(LIKELY_DELTA_BYTES);
+    delta.extend_from_slice(&first);
+    while delta.len() < MAX_DELTA_BYTES {
+        events.try_send(Event::Stirred).ok();
+        let message = tokio::select! {
+            message = link.receive() => message?,
+            () = events.closed() => break,
+        };
+        match message {
+            FromFeeder::Part(part) => delta.extend_from_slice(&part),
+            FromFeeder::Range(mut range) => {
+                delta.extend_from_slice(&range.delta);
+                range.delta = delta.freeze();
+                return Ok((link, range));
+            }
+            _ => break,
+        }
+    }
+    Err(LinkError::Closed)
 }
 
 /// Joins to `range` those that have already arrived behind it. Returns the message that ended the run.

@@ -18,7 +18,7 @@ const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
 
 /// In an agent they also give way to checks and to renewals, which are short and cannot wait. Not so
 /// in another's program, whose allocator may have a lock that they would lose the processor with.
-const SPARE_THREAD_NICENESS: i32 = 5;
+const SPARE_THREAD_NICENESS: i32 = 7;
 
 /// Why a cache has stopped. Its workers refuse from then on.
 #[derive(Debug, thiserror::Error)]
