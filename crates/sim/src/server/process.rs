@@ -206,7 +206,10 @@ impl<I: Index> Process<I> {
                 self.inbox.clear();
                 self.tell_feeder(env, host, first);
             }
-            Effect::Report(report) => self.tell_feeder(env, host, report),
+            Effect::Report(report) => {
+                self.check_roster(env, host)?;
+                self.tell_feeder(env, host, report);
+            }
             Effect::Reload(why) => {
                 env.tally.count(match why {
                     Reload::Compacted => Count::ReloadsAfterCompaction,
@@ -229,6 +232,19 @@ impl<I: Index> Process<I> {
             state.position()
         );
         self.region.set_deadline(deadline);
+        Ok(())
+    }
+
+    /// R2: by the time of a report, the deadline rests on the roster of the state that it reports.
+    fn check_roster(&self, env: &Env, host: &Host) -> Verdict {
+        let (until, state) = (host.clock.reaches(self.region.deadline()), self.region.state());
+        require!(
+            until <= env.now || env.judge.backs(self.region.incarnation, &state, until),
+            Unproven,
+            "{} reports {} with a deadline that rests on an earlier roster",
+            host.id,
+            state.position()
+        );
         Ok(())
     }
 
