@@ -47,11 +47,9 @@ impl FeedLink {
             let Err(error) = async {
                 let mut link = backoff::dial(&dialer, &node, Purpose::Feed, failures).await?;
                 link.send(&first).await?;
-                let (sender, receiver) = link.split();
-                tokio::select! {
-                    ended = send_reports(sender, reports) => ended,
-                    ended = receive_ranges(receiver, node.name, arrived) => ended,
-                }
+                let (sender, link) = link.split();
+                carry(Reports { link: sender, reports }, Ranges { link, node: node.name, arrived })
+                    .await
             }
             .await;
             tracing::debug!(%node, %error, "lost the feeder");
@@ -69,71 +67,100 @@ impl FeedLink {
     }
 }
 
-async fn send_reports(
-    mut link: Sender,
-    mut reports: watch::Receiver<ToFeeder>,
-) -> Result<Infallible, LinkError> {
-    while reports.changed().await.is_ok() {
-        let report = *reports.borrow_and_update();
-        link.send(&report).await?;
-    }
-    Err(LinkError::Closed)
-}
-
-async fn receive_ranges(
-    mut link: Receiver,
-    node: NodeName,
-    events: mpsc::Sender<Event>,
-) -> Result<Infallible, LinkError> {
-    let mut unread = None;
+/// Decrypting a long range would use up the share of the processor that renewals need, so a spare
+/// thread has the link meanwhile: both halves, since they share a lock.
+async fn carry(mut reports: Reports, mut ranges: Ranges) -> Result<Infallible, LinkError> {
     loop {
-        let message =
-            if let Some(message) = unread.take() { message } else { link.receive().await? };
-        let event = match message {
-            FromFeeder::Range(mut range) => {
-                unread = join_buffered(&mut range, &mut link)?;
-                Event::Range(range)
-            }
-            FromFeeder::Part(first) => {
-                // Decrypting megabytes would use up the share of the processor that renewals need.
-                let range;
-                let receiving = receive_long_range(link, first, events.clone());
-                let spare = spawn_blocking(|| Handle::current().block_on(receiving));
-                (link, range) = spare.await.map_err(|_| LinkError::Closed)??;
-                Event::Range(range)
-            }
-            FromFeeder::Compacted => Event::Compacted(node),
-            FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
-        };
-        events.send(event).await.map_err(|_| LinkError::Closed)?;
+        let first_part = reports.send_during(ranges.receive_short()).await?;
+        let spare = spawn_blocking(move || {
+            let receiving = reports.send_during(ranges.receive_long(first_part));
+            Handle::current().block_on(receiving).map(|()| (reports, ranges))
+        });
+        (reports, ranges) = spare.await.map_err(|_| LinkError::Closed)??;
     }
 }
 
-/// Receives the rest of a range that comes in parts, unless the cache gives up on the link first.
-async fn receive_long_range(
-    mut link: Receiver,
-    first: Bytes,
-    events: mpsc::Sender<Event>,
-) -> Result<(Receiver, Range), LinkError> {
-    let mut delta = BytesMut::with_capacity(LIKELY_DELTA_BYTES);
-    delta.extend_from_slice(&first);
-    while delta.len() < MAX_DELTA_BYTES {
-        events.try_send(Event::Stirred).ok();
-        let message = tokio::select! {
-            message = link.receive() => message?,
-            () = events.closed() => break,
-        };
-        match message {
-            FromFeeder::Part(part) => delta.extend_from_slice(&part),
-            FromFeeder::Range(mut range) => {
-                delta.extend_from_slice(&range.delta);
-                range.delta = delta.freeze();
-                return Ok((link, range));
+/// The half of the link that goes to the feeder.
+struct Reports {
+    link: Sender,
+    reports: watch::Receiver<ToFeeder>,
+}
+
+impl Reports {
+    /// Sends reports until `work` is done, or the cache gives up on the link.
+    async fn send_during<T>(
+        &mut self,
+        work: impl Future<Output = Result<T, LinkError>>,
+    ) -> Result<T, LinkError> {
+        let sending = async {
+            while self.reports.changed().await.is_ok() {
+                let report = *self.reports.borrow_and_update();
+                self.link.send(&report).await?;
             }
-            _ => break,
+            Err(LinkError::Closed)
+        };
+        tokio::select! {
+            ended = sending => ended,
+            done = work => done,
         }
     }
-    Err(LinkError::Closed)
+}
+
+/// The half of the link that comes from the feeder.
+struct Ranges {
+    link: Receiver,
+    node: NodeName,
+    arrived: mpsc::Sender<Event>,
+}
+
+impl Ranges {
+    /// Passes ranges on until a long one begins, and returns its first part.
+    async fn receive_short(&mut self) -> Result<Bytes, LinkError> {
+        let mut unread = None;
+        loop {
+            let message = if let Some(message) = unread.take() {
+                message
+            } else {
+                self.link.receive().await?
+            };
+            match message {
+                FromFeeder::Range(mut range) => {
+                    unread = join_buffered(&mut range, &mut self.link)?;
+                    self.pass_on(Event::Range(range)).await?;
+                }
+                FromFeeder::Part(first) => {
+                    return self.pass_on(Event::Stirred).await.map(|()| first);
+                }
+                FromFeeder::Compacted => self.pass_on(Event::Compacted(self.node)).await?,
+                FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
+            }
+        }
+    }
+
+    /// Receives the rest of a range that comes in parts, and passes it on.
+    async fn receive_long(&mut self, first: Bytes) -> Result<(), LinkError> {
+        let mut delta = BytesMut::with_capacity(LIKELY_DELTA_BYTES);
+        delta.extend_from_slice(&first);
+        loop {
+            match self.link.receive().await? {
+                FromFeeder::Part(part) if delta.len() < MAX_DELTA_BYTES => {
+                    delta.extend_from_slice(&part);
+                    self.arrived.try_send(Event::Stirred).ok();
+                }
+                FromFeeder::Range(range) => {
+                    delta.extend_from_slice(&range.delta);
+                    return self
+                        .pass_on(Event::Range(Range { delta: delta.freeze(), ..range }))
+                        .await;
+                }
+                _ => return Err(LinkError::Closed),
+            }
+        }
+    }
+
+    async fn pass_on(&self, event: Event) -> Result<(), LinkError> {
+        self.arrived.send(event).await.map_err(|_| LinkError::Closed)
+    }
 }
 
 /// Joins to `range` those that have already arrived behind it. Returns the message that ended the run.
