@@ -115,15 +115,16 @@ impl<M: Model> World<M> {
         const MOST_FAILURES: usize = 60;
         // The next write may still be due at the calm pace, and a failure that meets none is not counted.
         self.run_for(Weather::CALM.write_gap)?;
-        let (mut in_a_row, mut harmless) = (0, 0);
+        let (mut forgiven, mut harmless, mut behind) = (FORGIVEN, 0, false);
         for _ in 0..MOST_FAILURES {
             fail(self, lease + ms(100));
-            harmless += usize::from(in_a_row >= FORGIVEN);
-            let wait = if in_a_row < FORGIVEN { on_slowest_node(lease) } else { Time::ZERO };
+            harmless += usize::from(forgiven == 0);
+            let wait = if forgiven > 0 { on_slowest_node(lease) } else { Time::ZERO };
+            // A probation counts from when a cache last kept up, so a life that never did may let
+            // its successor in, once.
+            forgiven = if behind { forgiven.max(1) } else { forgiven.saturating_sub(1) };
             self.watch(culprit, PERIOD - SETTLING, wait + PROMPT)?;
-            // A probation counts from when a cache last kept up, so a life that never did breaks the run.
-            let behind = self.wait_beyond(self.servers[culprit.0].host.position()) > PROMPT;
-            in_a_row = if behind { 0 } else { in_a_row + 1 };
+            behind = self.wait_beyond(self.servers[culprit.0].host.position()) > PROMPT;
             self.watch(culprit, SETTLING, wait + PROMPT)?;
             if harmless == 2 {
                 return Ok(());
