@@ -52,10 +52,20 @@ the C library's allocator. A spare thread had lost the processor while it held t
 | nice 10, the C library's allocator | 0, 0, 2.4, 10, 12, 16, 27 | | |
 | nice 0, the same (`8a9a2e6`) | 0, 0, 0 | 343 ‡ | 2,987, 3,952, 11,594 |
 | nice 10, mimalloc (`fcea3b8`) | 0, 0, 0 | 0, 53, 152 | 1.8, 4,304, 17,197 |
-| **nice 5, mimalloc** | | 0, 0.7, 1.5 | [the current figures](../docs/performance.md) |
+| nice 5, mimalloc (`a7982c0`) | | 0, 0.7, 1.5 | 16, 91, 4,748 |
 
-† The host withheld 110 to 918 processor-seconds from each of these runs, so they say little. ‡ With mimalloc.
+† Except in the last row, the host withheld 110 to 918 processor-seconds from each run, so they say little. ‡ With mimalloc.
 
 The usual priority was the simplest cure and looked as good on the small fleet, so we took it. On larger ones renewals queued behind the spare threads instead, and a check's p99 from when it was due
-doubled. mimalloc frees another thread's memory without a lock, and costs an agent 2 MB. Nice 5 rather than 10 rests on these few runs only. What lateness remains is queueing:
-the thread that renews also decrypts the burst, which takes it 3 to 6 ms, and a thousand do so at once. A private cache keeps the usual priority, since its allocator is its host's.
+doubled. mimalloc frees another thread's memory without a lock, and costs an agent 2 MB. A private cache keeps the usual priority, since its allocator is its host's.
+
+**A wrong guess: that this was all.** The whole fleet went on refusing. Its renewals were now late from queueing: the thread that renews also decrypted the burst, which took it 3 to 6 ms,
+and a thousand did so at once. So a spare thread now has the feed link while a long range arrives. Refusals are too rare to tune by, so we counted late renewals instead, with 680 agents on 14 cores, twice each:
+
+| the burst is received by | renewals over 60 ms late | longest wait, ms | check p99 from when it was due, ms |
+| --- | --- | --- | --- |
+| the thread that renews (spare threads at nice 5) | 280, 248 | 1,209, 1,218 | 55, 59 |
+| a spare thread at nice 5 | 117, 92 | 1,443, 1,614 | 22, 16 |
+| a spare thread at nice 10 | 4, 3 | 1,888, 1,602 | 9, 9 |
+
+The more the burst gives way, the longer it takes, and at about 1,800 ms caches must refuse in any case. We took nice 7, between the last two rows; [its figures](../docs/performance.md) are the current ones.

@@ -49,7 +49,7 @@ pauses of 400 ms, and had a test for it; we gave that up with the wrong guess be
 was silent towards *every* node, for example by passing lease requests on as it does reports.
 
 A life that never catches up has only its first request to count from, so its successor may be leased and delay a write once more. The simulation's crash drill
-found that; we did not mend it, and the drill now goes on until it has seen three lives in a row catch up.
+found that; we did not mend it, since a crash is not told from a reload, after which promise 18 owes the server an answer. The drill excuses that one failure.
 
 ## A cache that is heard but deaf
 
@@ -98,7 +98,7 @@ of the pace, so a long outage passed for a good spell. Only a report that is on 
 taken. With 112 of 450 agents restarted at once on 12 cores, each replaying its backlog, the nodes' lease
 threads got a fair share, which was too little: 6.6% of healthy checks were refused and the p99 wait was 1,678 ms.
 Three changes together brought that to no refusal and 80 ms (one run each): a cache joins the ranges that are
-waiting into one, so that catching up happens on a spare thread; spare threads run at nice 10 ([now 5](bursts.md#refusals-that-were-not-the-bursts)); and a node asks
+waiting into one, so that catching up happens on a spare thread; spare threads run at nice 10 ([now 7](bursts.md#refusals-that-were-not-the-bursts)); and a node asks
 for nice -10, which it gets only if it is allowed to. We did not measure the three apart.
 
 **That a bound on memory is back-pressure enough.** A cache that falls 2 s behind must refuse (N2), however
