@@ -52,6 +52,15 @@ rides out one loss, and stays the default. It does not meet the bound on refusal
 which is why even the median is a retransmission long. Why it is shorter with 1 s we did not find out; fewer renewals to lose is our guess.
 [fencing.md](fencing.md) tells what was tried for the servers that were fenced out.
 
+## Again, with renewals in turn and early resending
+
+1,200 agents and 9,600 workers on twelve machines; [performance.md](../docs/performance.md#on-separate-machines) has the tables. On a clean network the storm's p99 fell
+from 455-486 to 412-429, in every pair. The steady p99 still misses 100 ms, and its change is within the noise: the host of one server took half its cores, and a
+write waits for the slowest of all. The agents used 13.5 to 14.7 cores, where they had used 11.1 to 12.2.
+
+With 1% lost, the median fell from 451 to 118, and 500 ms no longer refuses. Even 250 ms kept within the bound, at 0.3 in 100,000, where it had refused 380 to 633. But it refused
+some checks on the clean network too, which 500 ms never did, and it needs a new kernel. So the default stays.
+
 ## Faults
 
 [The guarantees](../docs/guarantees.md#on-separate-machines) have the verdicts. Five nodes of 4 cores and 14 servers of 2, with packets of 1,500 bytes; waits are in ms.
@@ -78,4 +87,4 @@ larger site, and 345 and 517 in the smaller, so the guess is not borne out. In t
 
 ## Not done
 
-The run on 300 machines, for want of machines. With 75 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
+The run on 300 machines, for want of machines. We asked three times, and for 154 and 79 after that; no more than 20 were ever offered. With 75 or 100 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
