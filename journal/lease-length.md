@@ -33,5 +33,5 @@ TCP waits at least 200 ms before it sends a lost packet again, which a 250 ms le
 ## The choice
 
 500 ms: the shortest that refused nothing in every run on a clean network. 250 ms has no slack, for a lost packet or for a busy processor.
-Since links [resend early](packet-loss.md) it has refused nothing with 1% of packets lost either. Nor has 250 ms, but only with that on every hop, which a default cannot count on.
-Since then [lost packets are resent early](packet-loss.md), and on a new kernel 500 ms is enough there too.
+Since links [resend early](packet-loss.md) it has refused nothing with 1% of packets lost either. On one machine nor has 250 ms, given that on every hop, which a default cannot count on.
+With the whole fleet on separate machines, 250 ms refused 0.2 to 0.9 in 100,000, loss or no loss.

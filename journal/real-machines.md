@@ -81,9 +81,13 @@ Beside the product, every machine exchanged numbered datagrams with the nodes, a
 
 A pass under power loss means little unless the test can fail. With `fsync` made to do nothing, one power loss on all nodes broke seven rules, `Prefix` and `Export` among them.
 
-**One failure is unexplained**: 43 waits of 750 to 910 ms, behind the first large batch after the round trip had gone from 2 to 30 ms. Our guess was BBR, which these kernels
+The run of `7925cac` had five nodes and ten servers, all of 8 cores, and packets of up to 60,000 bytes. With 1% lost its waits were 198/314, and no server refused. Servers that had been
+cut off with their site answered 2.6 s after the healing. No agent had to give up on the server that it was loading from, so this run says nothing of that path.
+
+**One failure is unexplained**: 43 waits of 750 to 875 ms, behind the first large batch after the round trip had gone from 2 to 30 ms. Our guess was BBR, which these kernels
 use and which remembers the shortest round trip for 10 s. We made the same step three times in each of four runs. The longest waits were 508 (BBR) and 400 (CUBIC) with the leader in the
 larger site, and 345 and 517 in the smaller, so the guess is not borne out. In that second the hosts took up to half a core from a node and from a server, which seems too little.
+The same step in the run of `7925cac` cost 237 at most.
 
 ## Not done
 
