@@ -57,7 +57,7 @@ the C library's allocator. A spare thread had lost the processor while it held t
 † Except in the last row, the host withheld 110 to 918 processor-seconds from each run, so they say little. ‡ With mimalloc.
 
 The usual priority was the simplest cure and looked as good on the small fleet, so we took it. On larger ones renewals queued behind the spare threads instead, and a check's p99 from when it was due
-doubled. mimalloc frees another thread's memory without a lock, and costs an agent 2 MB. A private cache keeps the usual priority, since its allocator is its host's.
+doubled. mimalloc frees another thread's memory without a lock, and costs a process 1.5 to 2 MB, which the benchmark's 9,600 workers pay too. A private cache keeps the usual priority, since its allocator is its host's.
 
 **A wrong guess: that this was all.** The whole fleet went on refusing. Its renewals were now late from queueing: the thread that renews also decrypted the burst, which took it 3 to 6 ms,
 and a thousand did so at once. So a spare thread now has the feed link while a long range arrives. Refusals are too rare to tune by, so we counted late renewals instead, with 680 agents on 14 cores, twice each:
