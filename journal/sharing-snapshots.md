@@ -2,22 +2,24 @@
 
 An agent with an empty disk downloads 357 MB. On one machine three of them took 1.3 s, and loopback has no bandwidth to run out of.
 So we tried 96 agents on 16 virtual machines of 4 cores, with 60 million grants and 500 changes a second, and emptied the disks of 24 at once.
-Then again with each of the three nodes held to 1 Gbit/s. All figures are measured; no answer was stale, wrong or unverified.
+Then again with each of the three nodes held to 1 Gbit/s. All figures are measured; no answer was stale or wrong.
 
 | a node's link | `--share` | machines | all 96 start | the 24 answer again | writes' p99 meanwhile | a node's busiest second |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 Gbit/s | no | first set | 96 s | 26.4, 28.9 s | 2,507, 1,229 ms | at its cap |
 | 1 Gbit/s | **yes** | second | 14 s | 6.5, 5.9, 5.9 s | 186, 180, 179 ms | at its cap |
+| 1 Gbit/s | **yes** | third | 20 s | 5.8, 5.7, 6.1 s | 194, 163, 173 ms | at its cap |
 | about 10 Gbit/s | no | first | 15 s | 15.5, 7.8, 10.4 s | 108, 146, 90 ms | 1,123 MB |
 | about 10 Gbit/s | no | second | 18 s | 8.0, 5.7, 7.5 s | 225, 156, 110 ms | 1,028 MB |
 | about 10 Gbit/s | **yes** | second | 16 s | 6.9, 5.6, 5.1 s | 55, 58, 69 ms | 407 MB |
 
-The first set ran `c1b6728`, the second the change that became `fe01d8b`. The hosts took up to 3.8 of a node's 8 cores in the fourth row, and 1.7 in the fifth, so
+The first set ran `c1b6728`, the second the change that became `fe01d8b`, and the third, twelve machines of 8 cores, `7925cac`. The hosts took up to 3.8 of a node's 8 cores in the fifth row, and 1.7 in the sixth, so
 part of that difference in the p99 may be theirs. Each row is one run, with two or three waves.
+On the third set 233,740 of 9.6 million answers went **unverified**: the benchmark waited a minute for the truth at a position that none of its own writes had reached.
 
 The first row is arithmetic: 24 copies through three such links take 23 s. By the same sum, 300 servers would need five minutes, or half a minute at 10 Gbit/s.
 What we had not expected is that the snapshots crowd out the log, so that *every* write waits. With sharing, the 6 s are the time of two copies on one link. The
-14 to 16 s for the whole fleet are the servers' own: six agents load on four cores.
+14 to 20 s for the whole fleet are the servers' own: six agents load on four cores.
 
 ## Options
 
@@ -40,7 +42,7 @@ no source failed in these runs, and the tests have one that lies, hangs up or fa
 
 ## What a review found
 
-The first version, which is the one measured, guarded the state's integrity and little else. All four are mended.
+The first version guarded the state's integrity and little else. All four are mended.
 
 - **A revoked server could read every permission** from any agent that was downloading, since revocation lists go only to nodes. It now needs a ticket that a node passes on.
 - **A slow source could keep a load from ever finishing**, by outlasting the node's patience and then being chosen again. A source now has 45 s in all and one place in the tree,
