@@ -16,6 +16,7 @@ Then again with each of the three nodes held to 1 Gbit/s. All figures are measur
 The first set ran `c1b6728`, the second the change that became `fe01d8b`, and the third, twelve machines of 8 cores, `7925cac`. The hosts took up to 3.8 of a node's 8 cores in the fifth row, and 1.7 in the sixth, so
 part of that difference in the p99 may be theirs. Each row is one run, with two or three waves.
 On the third set 233,740 of 9.6 million answers went **unverified**: the benchmark waited a minute for the truth at a position that none of its own writes had reached.
+The leader had logged an entry after the last of them. The benchmark is mended, but the run was not repeated.
 
 The first row is arithmetic: 24 copies through three such links take 23 s. By the same sum, 300 servers would need five minutes, or half a minute at 10 Gbit/s.
 What we had not expected is that the snapshots crowd out the log, so that *every* write waits. With sharing, the 6 s are the time of two copies on one link. The

@@ -134,15 +134,16 @@ impl Servers {
         let blows = self.aim(&scenario.faults(&self.size), nodes.first().copied());
         ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
         let (begin, began) = (Instant::now(), clock::now());
-        let (mut checks, meter) = thread::scope(|scope| {
+        let (mut checks, answered, meter) = thread::scope(|scope| {
             let meter = scope.spawn(|| Meter::start(&self.cast(nodes)));
             let faults = scope.spawn(|| self.inject(&blows, begin));
             let checks = record(&self.board.tallies, cues, begin)?;
+            let answered = self.answered();
             faults.join().expect("injecting does not panic")?;
-            anyhow::Ok((checks, meter.join().expect("metering does not panic")))
+            anyhow::Ok((checks, answered, meter.join().expect("metering does not panic")))
         })?;
         checks.usage = meter.read(&self.cast(nodes));
-        let unjudged = self.await_verdicts();
+        let unjudged = self.await_verdicts(&answered);
         self.answering_since(clock::now())?;
         self.calm_down();
         checks.recovery = self.recovery(&blows, began);
@@ -151,14 +152,19 @@ impl Servers {
         Ok(checks)
     }
 
-    /// Waits until the answers so far have been judged, and returns how many were not.
-    fn await_verdicts(&self) -> u64 {
+    /// How many answers each worker has had. Ask as a scenario ends: soon after, the leader logs
+    /// an entry of its own, and answers from there cannot be judged before the next write.
+    fn answered(&self) -> Vec<u64> {
+        self.board.tallies.all().map(|tally| tally.count(Count::Answered)).collect()
+    }
+
+    /// Waits until that many answers have been judged, and returns how many were not.
+    fn await_verdicts(&self, answered: &[u64]) -> u64 {
         let tallies = &self.board.tallies;
-        let answered: Vec<_> = tallies.all().map(|tally| tally.count(Count::Answered)).collect();
         let left = |(tally, answered): (Tally<'_>, &u64)| {
             answered.saturating_sub(tally.count(Count::Judged))
         };
-        let unjudged = || tallies.all().zip(&answered).map(left).sum::<u64>();
+        let unjudged = || tallies.all().zip(answered).map(left).sum::<u64>();
         poll(VERDICT_PATIENCE, || unjudged() == 0);
         unjudged()
     }
