@@ -6,22 +6,26 @@ tuning at the fleet's full size. Later versions are measured against it, with it
     git worktree add ../baseline d77fe92 && (cd ../baseline && cargo build --release)
     target/release/inforce bench steady storm burst --binary ../baseline/target/release/inforce
 
+The baseline's status has no `reaches_majority`, so the driver waits in vain for its nodes unless it is built with `#[serde(default)]` on that
+field, in `crates/api/src/status.rs`. The figures below are from `a7982c0`'s driver with that one change.
+
 ## Its figures
 
-At full size, on a 32-core virtual machine (AMD EPYC) that ran nothing else, three runs taking turns with `3b72960`. The host was busy during
-the first. Waits are p50/p99 in ms; [performance.md](../docs/performance.md) has every scenario. So that one collapse could not hide the
-rows after it, the baseline got a new fleet after the restart waves, which the later version did not. It finished every scenario, with no stale or wrong answer.
+At full size, on a 32-core virtual machine (AMD EPYC) that ran nothing else, three runs taking turns with `a7982c0`. The host was busy during
+the last. Waits are p50/p99 in ms; [performance.md](../docs/performance.md) has every scenario. It finished them all, with no stale or wrong answer.
 
 | | run 1 | run 2 | run 3 |
 | --- | --- | --- | --- |
-| processor-seconds that the host withheld, in about 205 s | 486 | 10 | 12 |
-| steady | 250/525 | 61/115 | 70/178 |
-| storm | 232/528 | 100/504 | 79/479 |
-| a clean restart wave | 480/1,463 | 79/731 | 76/734 |
-| healthy checks refused in it, of 13 million | 720,658 | 126 | 12,653 |
-| 5,000 changes a second | 145/247 | 128/215 | 148/260 |
-| the slower of two bursts of 20,000 | 435 | 384 | 364 |
+| processor-seconds that the host withheld, in about 240 s | 20 | 51 | 199 |
+| steady | 78/149 | 87/299 | 70/118 |
+| storm | 80/479 | 126/538 | 183/799 |
+| a clean restart wave | 79/775 | 121/1,066 | 362/970 |
+| healthy checks refused in it, of 13 million | 26,419 | 232,043 | 209,867 |
+| 5,000 changes a second | 116/199 | 132/252 | 120/207 |
+| the slower of two bursts of 20,000 | 451 | 392 | 363 |
 
-It ran the machine at the edge: its agents used 13 cores in the steady state, against 9 later. The storm's p99 has barely
-moved since, because the lease decides it. What improved is the median, and what happens when something else needs the processors.
-Overload's throughput did not improve, and a check's delay from when it was due, within a burst, got worse: 13 ms then, 21 ms now.
+It ran the machine at the edge: its agents used 13 cores in the steady state, against 10 later. The storm's p99 has moved
+little since, because the lease decides it. What improved is the median, and what happens when something else needs the processors.
+
+Some things got worse. Under overload the baseline takes twice as many changes a second, though other writes then wait six times as long. Its agents need 3.6 GiB in all,
+against 6.4. A check's delay from when it was due, within a burst, was 13 ms and is 16. And with 9,600 private caches, where both collapse, it mostly [does better](shared-or-private.md#the-collapse-at-full-size).

@@ -25,9 +25,36 @@ Waits are p50/p99 in ms. No healthy check was refused, and no answer was stale o
 | steady, cores: nodes + servers | 5.4 + 9.0 | 7.5 + 14.0 | 7.7 + 13.9 |
 | steady, the servers' memory | 6.9 GiB | 9.6 GiB | 9.5 GiB |
 
+## The collapse at full size
+
 With 9,600 private caches this machine collapsed (one run, from which the host withheld 66 processor-seconds). The workers took 27 cores and the nodes got 3.
-Steady waits were 16,352/18,260 ms, 6.7 of 8.3 million checks were refused, and none of the rest was stale or wrong. The next scenario had not finished when we
-stopped the run at 100 s. We did not profile it, nor find how much of the wait came before the commit and how much after.
+Steady waits were 16,352/18,260 ms, 6.7 of 8.3 million checks were refused, and none of the rest was stale or wrong.
+
+We suspected that the caches were starving the nodes, which on machines of their own they could not. So we tried 7,600 private caches on 20 cores, which is 27% over
+the full size's load on each core. Each row is one fleet that played two scenarios; the worse is the first, while regions still grew.
+
+| | steady p99, ms | refused |
+| --- | --- | --- |
+| the nodes at nice -10 | 6,010 and 11,445 | 27 to 61% |
+| the nodes at nice -20 | 536 and 3,730 | 0 to 0.9% |
+| only the lease and feed threads raised, inside the product | 622 and 717 | |
+
+The last cured it too, but raised the shared shape's p99 from between 23 and 26 ms to between 32 and 61 in three alternating runs, so it was not kept. Instead the benchmark
+raises the nodes' priority above 1,200 caches, for the baseline too. What that gains is no gain of the product's.
+
+**We expected this to end the collapse at full size, and it did not.** With the priority raised by nine steps, in three runs each, in turn:
+
+| | baseline | `a7982c0` |
+| --- | --- | --- |
+| steady p99, s | 15.2, 19.0, 4.8 | 27.4, 5.9, 14.2 |
+| healthy checks refused in it | 84%, 52%, 18% | 69%, 20%, 20% |
+| cores in it: nodes + workers | 1.4 + 29, 3.8 + 27, 6.1 + 20 | 5.9 + 22, 5.4 + 20, 5.6 + 20 |
+| the workers' memory, GiB | 23 to 24 | 39 |
+| storm p99, s | 5.3, 4.0, 5.0 | 10.4, 19.0, 15.0 |
+| processor-seconds that the host withheld, with the deep run that followed | 43, 23, 17 | 143, 52, 122 |
+
+The nodes now get twice the cores that they had, so starving them is not the whole cause. We did not profile these runs, and do not know why the later version does
+worse in the storm and the restart wave; the host was busier in its runs. [performance.md](../docs/performance.md#private-caches) has every scenario.
 
 ## The choice
 
