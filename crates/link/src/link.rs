@@ -6,12 +6,14 @@
 use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::Connection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::credentials::Admission;
 use crate::{Frame, LinkError, Purpose, Receiver, Sender};
@@ -62,6 +64,14 @@ impl Link {
     /// See [`Receiver::receive`].
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, LinkError> {
         self.receiver.receive().await
+    }
+
+    /// The same, but fails with [`LinkError::TimedOut`] once it has waited for `limit`.
+    pub async fn receive_within<T: DeserializeOwned>(
+        &mut self,
+        limit: Duration,
+    ) -> Result<T, LinkError> {
+        timeout(limit, self.receive()).await.map_err(|_| LinkError::TimedOut)?
     }
 
     /// See [`Receiver::receive_buffered`].

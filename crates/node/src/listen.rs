@@ -7,7 +7,7 @@ use inforce_link::{Acceptor, Identity, Link, LinkError, Purpose};
 use inforce_protocol::{CacheName, ToFeeder};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{Node, audit, feed, leases};
 
@@ -64,7 +64,7 @@ async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), 
 }
 
 async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), LinkError> {
-    let first = timeout(FIRST_MESSAGE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+    let first = link.receive_within(FIRST_MESSAGE).await?;
     match first {
         // Until then the node may be far behind, and the cache is better off with another.
         _ if !node.leases.is_granting() => {}
@@ -80,7 +80,7 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
 }
 
 async fn share_snapshot(node: Node, name: CacheName, mut link: Link) -> Result<(), LinkError> {
-    let offer = timeout(FIRST_MESSAGE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+    let offer = link.receive_within(FIRST_MESSAGE).await?;
     if node.leases.is_granting() { node.snapshots.share(name, offer, link).await } else { Ok(()) }
 }
 

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use inforce_audit::{Shelf, Spine};
 use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{NodeAddress, Position};
-use tokio::time::timeout;
 
 use super::blocking;
 use crate::Node;
@@ -37,10 +36,7 @@ pub async fn restock(
 
 /// Sends each volume that is asked for, or no bytes for one that `shelf` lacks too.
 pub(crate) async fn lend(link: &mut Link, shelf: &Shelf) -> Result<(), LinkError> {
-    let too_slow = |_| LinkError::TimedOut;
-    while let Some::<Spine>(spine) =
-        timeout(LOADING_PATIENCE, link.receive()).await.map_err(too_slow)??
-    {
+    while let Some::<Spine>(spine) = link.receive_within(LOADING_PATIENCE).await? {
         let shelf = shelf.clone();
         let file = Bytes::from(blocking(move || shelf.lend(&spine)).await.unwrap_or_default());
         for chunk in file.chunks(CHUNK_BYTES) {
@@ -83,8 +79,7 @@ impl Node {
 async fn receive_file(link: &mut Link) -> Result<Vec<u8>, LinkError> {
     let mut file = Vec::new();
     loop {
-        let chunk: Bytes =
-            timeout(CHUNK_PATIENCE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+        let chunk: Bytes = link.receive_within(CHUNK_PATIENCE).await?;
         if chunk.is_empty() {
             return Ok(file);
         }

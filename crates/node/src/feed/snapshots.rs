@@ -11,7 +11,6 @@ use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, SHARED
 use inforce_protocol::{CacheName, FromFeeder};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use super::PART_BYTES;
 use crate::machine::SharedState;
@@ -61,8 +60,7 @@ impl Snapshots {
         let mut resume = Resume { frames: 0 };
         if source.is_some() {
             snapshot.digests.send(&mut link, 0).await?;
-            resume =
-                timeout(STANDING_BY, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+            resume = link.receive_within(STANDING_BY).await?;
         }
         snapshot.frames.send(&mut link, resume.frames).await
     }

@@ -168,8 +168,7 @@ async fn hear(
     let dialing = timeout(2 * SILENCE, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Bulletin { gossip, service } =
-            timeout(SILENCE, link.receive()).await.map_err(|_| LinkError::TimedOut)??;
+        let Bulletin { gossip, service } = link.receive_within(SILENCE).await?;
         if !gossip.reports.is_empty() {
             leases.update(|grantor, now| {
                 gossip.reports.iter().for_each(|&report| grantor.report(now, report))
