@@ -49,15 +49,21 @@ impl Dialer {
     /// Connects to `node`, which has proven its name when this returns.
     pub async fn dial(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
         let route = self.routes.iter().find(|route| route.name == node.name).unwrap_or(node);
-        let handshake =
-            Box::pin(self.handshake(Identity::Node(node.name), &route.address, purpose));
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| LinkError::TimedOut)?
+        self.open(Identity::Node(node.name), &route.address, purpose).await
     }
 
     /// Connects to a cache that passes a snapshot on, which has proven its name when this returns.
     pub async fn dial_source(&self, source: &Source) -> Result<Link, LinkError> {
-        let peer = Identity::Cache(source.name);
-        let handshake = Box::pin(self.handshake(peer, &source.address, Purpose::Share));
+        self.open(Identity::Cache(source.name), &source.address, Purpose::Share).await
+    }
+
+    async fn open(
+        &self,
+        peer: Identity,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Link, LinkError> {
+        let handshake = Box::pin(self.handshake(peer, address, purpose));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| LinkError::TimedOut)?
     }
 
