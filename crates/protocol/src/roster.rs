@@ -20,7 +20,7 @@ impl Roster {
     pub fn reached_by_majority<T: Copy + Ord + Default>(&self, of: impl Fn(&NodeName) -> T) -> T {
         let mut values: Vec<T> = self.0.iter().map(of).collect();
         values.sort_unstable_by(|a, b| b.cmp(a));
-        values.get(values.len() / 2).copied().unwrap_or_default()
+        values.get(self.majority() - 1).copied().unwrap_or_default()
     }
 }
 
