@@ -44,12 +44,27 @@ been there all along. Caches that die together count once. A node that was pause
 
 A server must answer within 5 s of the end of its fault, and finding the nodes again can take three of those. So this probation counts from when the absence *began*,
 and lasts at most 4.75 s less half a lease. **That promise is the limit**: a server that fails less often than about every four seconds cannot be kept out.
-Pauses that are shorter than a lease are left to the debt, so those with good spells of over 2 s still go unpunished. **That is an open gap.** The first version kept out
-pauses of 400 ms, and had a test for it; we gave that up with the wrong guess below, and the test now uses 550 ms. To close it, a node must know that a cache
-was silent towards *every* node, for example by passing lease requests on as it does reports.
 
-A life that never catches up has only its first request to count from, so its successor may be leased and delay a write once more. The simulation's crash drill
-found that; we did not mend it, since a crash is not told from a reload, after which promise 18 owes the server an answer. The drill excuses that one failure.
+## What only the cache knows
+
+That left two gaps, and for a while we loosened two tests around them. A pause shorter than a lease was no absence, so a server that froze for 400 ms every three seconds set the p99
+for ever. And a life that crashed before it had caught up had only its first request to count from, so its successor was let in. Both come from a node guessing at what it cannot see.
+For the pauses we weighed, by reasoning:
+
+- **A lower threshold of silence.** A healthy cache passes a node over for up to half a lease, so three quarters is the least that is safe. That only moves the gap.
+- **Passing lease requests on between nodes**, so that each hears of a cache at every turn. Then a node that is itself deafened for 200 ms blames caches, and
+  a server with a bad name pays for one such mistake with seconds of refusals.
+- **Asking the cache**, which we took. It is ready to ask some node at every turn, however many of the others have failed, so a gap of three eighths of a lease can only be its own
+  pause or cut. Each request tells the last such gap. A node counts it as an absence of that length if the cache was late across its middle, so a pause that meets no write, or that
+  the whole fleet shares, costs nothing. Members do not lie, and one that did would only be fenced out later.
+
+The request also says how old the cache's *process* is. A new process on a server with a bad name is taken to follow an absence, whatever the node saw of the last. A reload, after which
+promise 18 owes the server an answer, happens in an old process and earns nothing.
+
+Our first version said only "I have just been paused for so long". Reading it again, we saw that a cache which came back from a long cut, and whose feeder then failed, would be charged for
+the same cut twice, with a probation that ran past its five seconds. So a pause now carries its age.
+
+Both tests are strict again, as they were at `3aaeffb`. In the scripted case, pauses of 400 ms every 3 s delay no write after the fourth, and pauses of 200 ms none after the tenth.
 
 ## A cache that is heard but deaf
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_index::{Gate, Writer, boottime};
 use inforce_protocol::cache::{Effect, Follower, Reload};
-use inforce_protocol::{Membership, NodeAddress, NodeName, Position, ToFeeder, Withheld};
+use inforce_protocol::{Membership, Moment, NodeAddress, NodeName, Position, ToFeeder, Withheld};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
@@ -49,6 +49,7 @@ impl<'a> Life<'a> {
         config: &'a Config,
         stop: &'a CancellationToken,
         progress: &'a watch::Sender<Progress>,
+        process_started: Moment,
         state: State,
         checkpoints: &'a mut Checkpoints,
     ) -> Self {
@@ -57,7 +58,13 @@ impl<'a> Life<'a> {
             stop,
             progress,
             checkpoints,
-            follower: Follower::new(boottime(), state.incarnation, config.lease, state.head),
+            follower: Follower::new(
+                boottime(),
+                process_started,
+                state.incarnation,
+                config.lease,
+                state.head,
+            ),
             gate: state.writer.gate(),
             writer: Some(state.writer),
             applying: None,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_index::WriteError;
+use inforce_index::{WriteError, boottime};
 use inforce_protocol::NodeAddress;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -30,6 +30,7 @@ impl Lives {
     /// Runs until told to stop.
     pub(crate) async fn run(self) -> Result<(), CacheError> {
         let _tell_owner = self.stop.drop_guard_ref();
+        let started = boottime();
         if let Some(path) = self.config.layout.path() {
             self.leave_for_predecessor(path).await?;
         }
@@ -42,7 +43,14 @@ impl Lives {
                 Layout::Shared(_) => state.writer.install()?,
                 Layout::Private(attach) => attach(state.writer.reader()),
             }
-            let life = Life::new(&self.config, &self.stop, &self.progress, state, &mut checkpoints);
+            let life = Life::new(
+                &self.config,
+                &self.stop,
+                &self.progress,
+                started,
+                state,
+                &mut checkpoints,
+            );
             let Some(reload) = life.run(&mut known).await? else {
                 return Ok(());
             };

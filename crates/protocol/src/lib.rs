@@ -26,8 +26,8 @@ pub use address::{BadAddress, NodeAddress};
 pub use head::{Head, Membership, Range};
 pub use history::{Author, History, Mark, Misfit, Span};
 pub use message::{
-    Census, FromFeeder, Gossip, LeaseReply, LeaseRequest, Report, RequestId, ToFeeder, ToGrantor,
-    Vouch, Withheld,
+    Census, Condition, FromFeeder, Gossip, LeaseReply, LeaseRequest, Pause, Report, RequestId,
+    ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, Incarnation, NodeName};
 pub use position::Position;

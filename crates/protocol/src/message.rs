@@ -33,6 +33,26 @@ pub struct LeaseRequest {
     pub length: LeaseLength,
     /// What its workers can see.
     pub applied: Mark,
+    /// How it has been.
+    pub condition: Condition,
+}
+
+/// A cache's account of its own failures. It decides only who is fenced out, never what is safe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Since its process started, which may have been before this incarnation did.
+    pub running_for: Duration,
+    /// The last time that this incarnation was paused, or cut off from every node.
+    pub pause: Option<Pause>,
+}
+
+/// A spell in which a cache could ask no node for a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pause {
+    /// Since it began.
+    pub age: Duration,
+    /// From its beginning to its end.
+    pub lasted: Duration,
 }
 
 /// A node's answer to a [`LeaseRequest`].

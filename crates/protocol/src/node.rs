@@ -5,6 +5,7 @@ mod collector;
 mod conduct;
 mod grantor;
 mod pace;
+mod presence;
 mod record;
 mod timeline;
 mod window;

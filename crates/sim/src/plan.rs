@@ -81,6 +81,7 @@ pub(crate) enum Drill {
     SlowCache,
     FlappingCache,
     SeldomFlappingCache,
+    BrieflyPausingCache,
     CrashingCache,
     DeafCache,
     LaggingFeeder,

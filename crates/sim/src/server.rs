@@ -7,7 +7,7 @@ mod worker;
 use std::rc::Rc;
 use std::time::Duration;
 
-use inforce_protocol::{Incarnation, LeaseLength, Moment, Position, ToFeeder, ToGrantor};
+use inforce_protocol::{Incarnation, LeaseLength, Moment, ToFeeder, ToGrantor};
 use process::{Ending, Process};
 use region::Region;
 use worker::Worker;
@@ -34,6 +34,8 @@ pub(crate) struct Host {
     /// Until the first time, each range takes the second to apply.
     pub(crate) slow: (Time, Duration),
     life: Life,
+    /// When the present process started.
+    started: Moment,
     /// Workers may go on reading a region after its writer has died. The last is the current one.
     regions: Vec<Rc<Region>>,
     checkpoints: Vec<Snapshot>,
@@ -60,6 +62,7 @@ impl<M: Model> Server<M> {
             paused_until: Time::ZERO,
             slow: Default::default(),
             life: Life::default(),
+            started: Moment::ZERO,
             regions: Vec::new(),
             checkpoints: Vec::new(),
         };
@@ -106,6 +109,7 @@ impl<M: Model> Server<M> {
 
     /// Starts from any of its checkpoints, however old, or from none.
     fn start(&mut self, env: &mut Env) -> Verdict {
+        self.host.started = self.host.clock.read(env.now);
         if env.dice.chance(0.5) {
             self.host.leave_for_predecessor(env);
         }
@@ -136,11 +140,6 @@ impl Host {
     pub(crate) fn answers_from(&self, now: Time) -> Option<Rc<Entry>> {
         let region = self.regions.last().filter(|region| self.clock.read(now) < region.deadline());
         region.map(|region| region.state())
-    }
-
-    /// How far its current region has got.
-    pub(crate) fn position(&self) -> Position {
-        self.regions.last().map_or(Position::ZERO, |region| region.state().position())
     }
 
     /// Promise 2, for a check that began now in any region, without waiting for a worker to try.

@@ -53,6 +53,7 @@ pub(crate) enum Count {
     SlowCachesFencedAndReadmitted,
     FlappingCachesFencedAndReadmitted,
     SeldomFlappingCachesFencedAndReadmitted,
+    BrieflyPausingCachesFencedAndReadmitted,
     CrashingCachesFencedAndReadmitted,
     DeafCachesFencedAndReadmitted,
     LaggingFeedersLeft,

@@ -81,6 +81,34 @@ async fn an_agent_that_keeps_crashing_is_fenced_out_until_it_stops() {
     cluster.under_load(crashes).await;
 }
 
+/// No node finds it silent for a lease, and each good spell clears its debt.
+#[tokio::test]
+async fn an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops() {
+    const PAUSE: Duration = Duration::from_millis(750);
+    const SPELL: Duration = Duration::from_millis(2_200);
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.server.lease) = (3, Duration::from_secs(1).try_into().unwrap());
+    })
+    .await;
+    let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
+    let pauses = async |_: &_| {
+        for pause in 0..7 {
+            server.freeze();
+            sleep(PAUSE).await;
+            server.thaw();
+            sleep(SPELL).await;
+            match pause {
+                0 => assert_eq!(worker.check(&ana).await, Deny, "one pause is forgiven"),
+                1..5 => {}
+                _ => assert_eq!(worker.check(&ana).await, Refused, "after pause {pause}"),
+            }
+        }
+        sleep(Duration::from_secs(5) - SPELL).await;
+        assert_eq!(worker.check(&ana).await, Deny, "five seconds after its last pause");
+    };
+    cluster.under_load(pauses).await;
+}
+
 #[tokio::test]
 async fn a_second_agent_does_not_disturb_the_first() {
     let cluster =

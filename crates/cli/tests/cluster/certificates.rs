@@ -8,7 +8,8 @@ use futures_util::future::join_all;
 use inforce_index::Reader;
 use inforce_link::{Credentials, Dialer, LinkError, NodeAddress, Purpose};
 use inforce_protocol::{
-    Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId, ToFeeder, ToGrantor,
+    Condition, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId, ToFeeder,
+    ToGrantor,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -46,7 +47,8 @@ async fn lie_about(
     let mut applied = Mark::default();
     for id in (0..2).map(RequestId) {
         let length = Duration::from_millis(20).try_into().unwrap();
-        let request = LeaseRequest { incarnation: victim, id, length, applied };
+        let condition = Condition::default();
+        let request = LeaseRequest { incarnation: victim, id, length, applied, condition };
         lease.send(&ToGrantor::Request(request)).await?;
         applied = lease.receive::<LeaseReply>().await?.latest;
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::attendance::Attendance;
 use super::effect::{Effect, Reload};
 use super::feeders::{Feeders, Progress};
 use super::leases::Leases;
@@ -31,6 +32,7 @@ pub struct Follower {
     nodes: BTreeMap<NodeName, Leases>,
     last_request: RequestId,
     turns: Turns,
+    attendance: Attendance,
     feeders: Feeders,
     /// The nodes that have said so since the cache last advanced.
     compacted: BTreeSet<NodeName>,
@@ -42,7 +44,13 @@ pub struct Follower {
 
 impl Follower {
     /// An incarnation whose region has published the state that `head` describes, and no deadline.
-    pub fn new(now: Moment, incarnation: Incarnation, length: LeaseLength, head: Head) -> Self {
+    pub fn new(
+        now: Moment,
+        process_started: Moment,
+        incarnation: Incarnation,
+        length: LeaseLength,
+        head: Head,
+    ) -> Self {
         Self {
             incarnation,
             length,
@@ -56,6 +64,7 @@ impl Follower {
             applying: None,
             last_request: RequestId::default(),
             turns: Turns::new(now, length),
+            attendance: Attendance::new(process_started, length),
             feeders: Feeders::new(incarnation),
             compacted: BTreeSet::new(),
             deadline: Moment::ZERO,
@@ -232,13 +241,17 @@ impl Follower {
     }
 
     fn ask_for_leases(&mut self, now: Moment) {
+        if self.nodes.values().any(Leases::is_ready) {
+            self.attendance.present(now);
+        }
+        let condition = self.attendance.condition(now);
         let (incarnation, length, applied) =
             (self.incarnation, self.length, self.head.history.mark());
         for (&node, leases) in &mut self.nodes {
             let id = RequestId(self.last_request.0 + 1);
             if !self.left && leases.ask_if_due(now, id) {
                 self.last_request = id;
-                let request = LeaseRequest { incarnation, id, length, applied };
+                let request = LeaseRequest { incarnation, id, length, applied, condition };
                 self.effects.push_back(Effect::Tell(node, ToGrantor::Request(request)));
             }
         }

@@ -47,9 +47,14 @@ impl Leases {
         self.renewal_due = true;
     }
 
+    /// Whether the node could be asked now.
+    pub(super) fn is_ready(&self) -> bool {
+        self.connected && self.asked.is_none()
+    }
+
     /// Notes that request `id` is about to be sent, if one should be. `now` precedes the sending.
     pub(super) fn ask_if_due(&mut self, now: Moment, id: RequestId) -> bool {
-        let ask = self.connected && self.renewal_due && self.asked.is_none();
+        let ask = self.is_ready() && self.renewal_due;
         if ask {
             self.asked = Some(Asked { id, at: now });
             self.renewal_due = false;

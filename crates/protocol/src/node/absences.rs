@@ -1,4 +1,4 @@
-//! Keeping out a server whose caches crash or fall silent again and again.
+//! Keeping out a server whose caches crash, pause or fall silent again and again.
 //!
 //! A restart wipes out an incarnation's conduct, and two good seconds its debt, since lateness may
 //! be a feeder's fault. Silence is the cache's own, so it is held against the proven name of its
@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{CacheName, LeaseLength, Moment};
+use crate::{CacheName, LeaseLength, LeaseRequest, Moment};
 
 /// How long it takes to live down an absence of a whole lease. One such absence costs nothing.
 const ONE_ABSENCE: Duration = Duration::from_secs(16);
@@ -24,6 +24,8 @@ pub(super) struct Absence {
     pub(super) server: CacheName,
     /// When the cache was last seen to keep up.
     pub(super) began: Moment,
+    /// How long it can have delayed a write.
+    pub(super) harm: Duration,
     pub(super) lease: LeaseLength,
 }
 
@@ -39,16 +41,15 @@ struct Reputation {
 }
 
 impl Absences {
-    /// Charges a server for an absence that has lasted until `now`.
-    pub(super) fn charge(&mut self, now: Moment, Absence { server, began, lease }: Absence) {
+    /// Charges a server for an absence that has lasted until `now`, or has just ended.
+    pub(super) fn charge(&mut self, now: Moment, Absence { server, began, harm, lease }: Absence) {
         let it = self.0.entry(server).or_default();
         // Private caches that fall silent together delay the same writes, and so count once.
-        let harm = now.since(began.max(it.charged_at)).min(lease.get());
+        let harm = now.since(began.max(it.charged_at)).min(harm);
         let added = ONE_ABSENCE.mul_f64(harm.div_duration_f64(lease.get()));
         let owed = (it.lived_down_at.since(now) + added).min(MOST_OWED);
-        let severity = owed.saturating_sub(ONE_ABSENCE).div_duration_f64(MOST_OWED - ONE_ABSENCE);
         // From its beginning, because a node cannot tell how long the way back from a fault took.
-        let probation_ends = began + longest_probation(lease).mul_f64(severity);
+        let probation_ends = began + probation(owed, lease);
         *it = Reputation {
             charged_at: now,
             lived_down_at: now + owed,
@@ -61,11 +62,18 @@ impl Absences {
     /// `None` if the server has no absence to live down.
     pub(super) fn probation_ends(
         &self,
-        server: CacheName,
+        now: Moment,
         present_since: Moment,
-        lease: LeaseLength,
+        server: CacheName,
+        request: &LeaseRequest,
     ) -> Option<Moment> {
-        Some(self.0.get(&server)?.probation_ends.min(present_since + longest_probation(lease)))
+        let (it, lease) = (self.0.get(&server)?, request.length);
+        let inherited = it.probation_ends.min(present_since + probation(MOST_OWED, lease));
+        // The last process may have died unseen, or long after it last kept up. So a new one is
+        // taken to follow an absence of a lease, whatever this node saw.
+        let started = now - request.condition.running_for;
+        let own = started + probation(it.lived_down_at.since(now), lease) - lease.get();
+        Some(inherited.max(own))
     }
 
     pub(super) fn forget_lived_down(&mut self, now: Moment) {
@@ -73,9 +81,11 @@ impl Absences {
     }
 }
 
-/// A cache may be heard for a quarter of a lease into its fault, and take as long to ask again.
-fn longest_probation(lease: LeaseLength) -> Duration {
-    BACK_WITHIN - lease.get() / 2
+/// How long after the beginning of an absence a server that then `owed` this much is kept out.
+fn probation(owed: Duration, lease: LeaseLength) -> Duration {
+    // A cache may be heard for a quarter of a lease into its fault, and take as long to ask again.
+    let longest = BACK_WITHIN - lease.get() / 2;
+    longest.mul_f64(owed.saturating_sub(ONE_ABSENCE).div_duration_f64(MOST_OWED - ONE_ABSENCE))
 }
 
 #[cfg(test)]
@@ -89,7 +99,7 @@ mod tests {
         for _ in 0..1_000 {
             let began = now;
             now = now + lease.get();
-            absences.charge(now, Absence { server, began, lease });
+            absences.charge(now, Absence { server, began, harm: lease.get(), lease });
         }
         assert_eq!(absences.0.len(), 1);
         absences.forget_lived_down(now + MOST_OWED);

@@ -12,7 +12,7 @@ use super::record::{CacheView, Record};
 use super::timeline::Timeline;
 use crate::{
     CacheName, Census, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE,
-    Mark, Moment, Position, Report, Vouch, Withheld,
+    Mark, Moment, Pause, Position, Report, Vouch, Withheld,
 };
 
 /// How often to call [`Grantor::survey`], which reads every record. The wait for a survey passes for
@@ -96,13 +96,16 @@ impl Grantor {
     /// Answers a request from the cache on the server `name`. A lease is on record before the
     /// reply exists (N1).
     pub fn request(&mut self, now: Moment, name: CacheName, request: LeaseRequest) -> LeaseReply {
-        let LeaseRequest { incarnation, id, length, applied } = request;
+        let LeaseRequest { incarnation, id, length, applied, condition } = request;
         self.report(now, Report::Applied(incarnation, applied));
+        if let Some(pause) = condition.pause {
+            self.hear_of_pause(now, incarnation, pause);
+        }
         let mut shortened_by = Duration::ZERO;
         let floor = self.floor(now, length).and_then(|floor| {
             let record = self.records.entry(incarnation).or_default();
             record.inherit(now, name, length, || Some(self.bequests.remove(&name)?.inherited(now)));
-            record.serve_probation(now, name, length, &self.absences);
+            record.serve_probation(now, name, &request, &self.absences);
             record.admit(now, length, &self.pace)?;
             shortened_by = record.shortening(now, length, &self.pace);
             record.grant(now, name, floor.position, length, shortened_by);
@@ -198,13 +201,28 @@ impl Grantor {
         Ok(self.history.mark_from(self.vouch.position().max(read_index).max(overdue)))
     }
 
-    /// Charges the caches that are absent, unless it is this node that was paused or cut off.
+    /// A node that has itself been paused or cut off blames nobody.
+    fn may_judge(&self, now: Moment) -> bool {
+        now.since(self.surveyed_at) <= STALL && self.leaseholders > 0
+    }
+
+    fn hear_of_pause(&mut self, now: Moment, incarnation: Incarnation, pause: Pause) {
+        if self.may_judge(now)
+            && let Some(record) = self.records.get_mut(&incarnation)
+            && let Some(absence) = record.take_pause(now, pause)
+        {
+            self.absences.charge(now, absence);
+        }
+    }
+
+    /// Charges the caches that have fallen silent.
     fn call_the_roll(&mut self, now: Moment) {
-        let paused = now.since(std::mem::replace(&mut self.surveyed_at, now)) > STALL;
+        let may_judge = self.may_judge(now);
+        self.surveyed_at = now;
         self.absences.forget_lived_down(now);
         let last_heard = self.records.values().map(Record::heard_at).max().unwrap_or(now);
         for record in self.records.values_mut() {
-            if paused || self.leaseholders == 0 {
+            if !may_judge {
                 record.excuse_silence();
             } else if record.is_missed(now, last_heard)
                 && let Some(absence) = record.take_absence(now, &self.pace)

@@ -5,8 +5,12 @@ use std::time::Duration;
 use super::absences::{Absence, Absences};
 use super::conduct::Conduct;
 use super::pace::{PATIENCE_ONE_IN, Pace};
+use super::presence::Presence;
 use super::timeline::Timeline;
-use crate::{CacheName, History, LeaseLength, MAX_LEASE, Mark, Moment, Position, Withheld};
+use crate::{
+    CacheName, History, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment, Pause, Position,
+    Withheld,
+};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
 const MAX_LEASES: usize = 32;
@@ -36,10 +40,7 @@ struct Client {
     conduct: Conduct,
     /// It has had no lease and inherited no debt, so the time that it takes to catch up is free.
     newcomer: bool,
-    /// When it was last on time, unless the silence that followed has been judged or excused.
-    kept_up_at: Option<Moment>,
-    /// When it appeared, or was last found absent.
-    present_since: Moment,
+    presence: Presence,
 }
 
 impl Client {
@@ -50,14 +51,24 @@ impl Client {
         bequest: Option<Conduct>,
     ) -> Box<Self> {
         let (newcomer, conduct) = (bequest.is_none(), bequest.unwrap_or_default());
-        Box::new(Self {
-            name,
-            length,
-            conduct,
-            newcomer,
-            kept_up_at: Some(now),
-            present_since: now,
-        })
+        Box::new(Self { name, length, conduct, newcomer, presence: Presence::new(now) })
+    }
+
+    fn on_time(&mut self, now: Moment) {
+        self.presence.on_time(now);
+        self.conduct.credit(now);
+    }
+
+    fn late(&mut self, now: Moment, since: Moment) {
+        self.presence.late(now);
+        if !self.newcomer {
+            self.conduct.charge(now, since, self.length);
+        }
+    }
+
+    fn absence(&self, began: Moment, lasted: Duration) -> Absence {
+        let harm = lasted.min(self.length.get());
+        Absence { server: self.name, began, harm, lease: self.length }
     }
 }
 
@@ -130,12 +141,8 @@ impl Record {
     pub(super) fn report(&mut self, now: Moment, mark: Mark, history: &History, pace: &Pace) {
         if let Some(client) = &mut self.client {
             match pace.late_since(now, self.applied, client.length) {
-                Some(_) if client.newcomer => {}
-                Some(since) => client.conduct.charge(now, since, client.length),
-                None => {
-                    client.conduct.credit(now);
-                    client.kept_up_at = Some(now);
-                }
+                Some(since) => client.late(now, since),
+                None => client.on_time(now),
             }
         }
         if mark.position > self.reported.position {
@@ -158,18 +165,23 @@ impl Record {
     /// Its present silence, if writes have had to wait for it. Each silence is an absence only once.
     pub(super) fn take_absence(&mut self, now: Moment, pace: &Pace) -> Option<Absence> {
         let client = self.client.as_mut()?;
-        let lease = client.length;
-        let began = client.kept_up_at?;
-        if pace.behind_for(now, self.applied) <= lease.get() / PATIENCE_ONE_IN {
+        if pace.behind_for(now, self.applied) <= client.length.get() / PATIENCE_ONE_IN {
             return None;
         }
-        (client.kept_up_at, client.present_since) = (None, now);
-        Some(Absence { server: client.name, began, lease })
+        let began = client.presence.judge_silence(now)?;
+        Some(client.absence(began, now.since(began)))
+    }
+
+    /// The pause that it has owned up to, if that made it late.
+    pub(super) fn take_pause(&mut self, now: Moment, pause: Pause) -> Option<Absence> {
+        let client = self.client.as_mut()?;
+        let began = client.presence.judge_pause(now, pause)?;
+        Some(client.absence(began, pause.lasted))
     }
 
     /// Its present silence is not to be held against it.
     pub(super) fn excuse_silence(&mut self) {
-        self.client.iter_mut().for_each(|client| client.kept_up_at = None);
+        self.client.iter_mut().for_each(|client| client.presence.excuse());
     }
 
     /// Credits the part of an earlier report that this node has since caught up with.
@@ -207,14 +219,14 @@ impl Record {
         &mut self,
         now: Moment,
         name: CacheName,
-        length: LeaseLength,
+        request: &LeaseRequest,
         absences: &Absences,
     ) {
-        let present_since = self.client.as_ref().map_or(now, |it| it.present_since);
-        if let Some(ends) = absences.probation_ends(name, present_since, length)
+        let present_since = self.client.as_ref().map_or(now, |it| it.presence.since());
+        if let Some(ends) = absences.probation_ends(now, present_since, name, request)
             && !self.left
         {
-            self.enrol(now, name, length).conduct.fence_out_until(ends);
+            self.enrol(now, name, request.length).conduct.fence_out_until(ends);
         }
     }
 

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use inforce_protocol::cache::Attendance;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::{
-    Author, History, Incarnation, LeaseLength, MAX_LEASE, Mark, Moment, Position, Report,
+    Author, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment, Position,
+    Report,
 };
 
 use crate::stage::{LEASE, request, server};
@@ -26,6 +28,8 @@ struct Ward {
     held_up: bool,
     /// The caches that are running, and whether each got a lease when it last asked.
     running: BTreeMap<u8, bool>,
+    /// Each cache is a process of its own, which starts when it first runs.
+    attendance: BTreeMap<u8, Attendance>,
 }
 
 impl Ward {
@@ -33,8 +37,8 @@ impl Ward {
         let mut node = Grantor::new(Moment::ZERO);
         node.confirm_read_index(Position(1));
         let running = (ELSEWHERE..ELSEWHERE + 40).chain(caches).map(|it| (it, false)).collect();
-        let now = Moment::ZERO + MAX_LEASE;
-        let mut ward = Self { now, history: History::default(), node, held_up: false, running };
+        let (now, history, attendance) = (Moment::ZERO + MAX_LEASE, History::default(), [].into());
+        let mut ward = Self { now, history, node, held_up: false, running, attendance };
         ward.run(ms(5_000));
         ward
     }
@@ -60,7 +64,15 @@ impl Ward {
 
     fn hear_caches(&mut self, renewing: bool) {
         for (&cache, leased) in &mut self.running {
-            let request = request(cache, self.history.mark(), LeaseLength::DEFAULT);
+            let attendance = self
+                .attendance
+                .entry(cache)
+                .or_insert_with(|| Attendance::new(self.now, LeaseLength::DEFAULT));
+            attendance.present(self.now);
+            let request = LeaseRequest {
+                condition: attendance.condition(self.now),
+                ..request(cache, self.history.mark(), LeaseLength::DEFAULT)
+            };
             self.node.report(self.now, Report::Applied(request.incarnation, request.applied));
             if renewing {
                 let name = if cache < ELSEWHERE { "ward".into() } else { format!("other-{cache}") };
@@ -75,6 +87,14 @@ impl Ward {
         let held_up = self.run(outage);
         self.running.insert(after, false);
         held_up
+    }
+
+    /// It goes on running, but its feed is broken and its turns go to other nodes.
+    fn lose_feed(&mut self, cache: u8, span: Duration) {
+        for _ in 0..span.div_duration_f64(SURVEY_EVERY) as u32 {
+            self.fail(cache, SURVEY_EVERY, cache);
+            self.attendance.entry(cache).and_modify(|it| it.present(self.now));
+        }
     }
 
     fn time_to_lease(&mut self, cache: u8) -> Duration {
@@ -109,7 +129,7 @@ fn so_does_one_that_is_restarted_at_once_and_leaves_for_its_predecessor() {
 
 #[test]
 fn a_cache_that_flaps_with_long_good_spells_stops_delaying_writes() {
-    for outage in [ms(550), ms(1_000)] {
+    for outage in [ms(400), ms(550), ms(1_000)] {
         let mut ward = Ward::with([0]);
         for flap in 0..20 {
             let held_up = ward.fail(0, outage, 0) + ward.run(ms(3_000));
@@ -118,7 +138,40 @@ fn a_cache_that_flaps_with_long_good_spells_stops_delaying_writes() {
     }
 }
 
-/// These are no absences, so only the incarnation's debt can keep it out.
+#[test]
+fn so_in_the_end_does_one_whose_pauses_are_well_under_half_a_lease() {
+    let mut ward = Ward::with([0]);
+    for flap in 0..30 {
+        let held_up = ward.fail(0, ms(200), 0) + ward.run(ms(3_000));
+        assert!(flap < 10 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
+    }
+    assert!(ward.time_to_lease(0) < ms(2_000));
+}
+
+#[test]
+fn a_pause_that_has_been_judged_is_not_blamed_for_later_lateness() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..3 {
+        ward.fail(0, ms(1_000), 0);
+        ward.run(ms(3_000));
+    }
+    ward.fail(0, ms(5_000), 0);
+    ward.run(ms(50));
+    ward.lose_feed(0, ms(150));
+    assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
+}
+
+#[test]
+fn a_cache_that_is_late_but_was_running_all_along_is_not_absent() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..20 {
+        ward.lose_feed(0, ms(400));
+        ward.run(ms(100));
+        assert!(ward.running[&0]);
+        ward.run(ms(3_000));
+    }
+}
+
 #[test]
 fn a_cache_with_short_pauses_and_short_good_spells_stops_delaying_writes() {
     for spell in [ms(1_000), ms(1_900)] {
@@ -130,9 +183,8 @@ fn a_cache_with_short_pauses_and_short_good_spells_stops_delaying_writes() {
     }
 }
 
-/// Its probation counts from its first request, so its successor is let in early, but only once.
 #[test]
-fn a_life_that_never_catches_up_interrupts_a_probation_but_clears_no_record() {
+fn a_life_that_never_catches_up_does_not_let_its_successor_in() {
     let mut ward = Ward::with([0]);
     for life in 0..3 {
         ward.fail(life, ms(1_000), life + 1);
@@ -144,10 +196,23 @@ fn a_life_that_never_catches_up_interrupts_a_probation_but_clears_no_record() {
     assert!(ward.node.request(ward.now, server("ward"), stuck).floor.is_err());
     ward.fail(4, ms(4_000), 5);
     ward.run(ms(3_000));
-    assert!(ward.running[&5]);
+    assert!(!ward.running[&5]);
 
-    ward.fail(5, ms(1_000), 6);
-    assert!((ward.run(ms(3_000)) + ward.fail(6, ms(1_000), 7)).is_zero());
+    let held_up = ward.fail(5, ms(1_000), 6) + ward.run(ms(3_000)) + ward.fail(6, ms(1_000), 7);
+    assert!(held_up.is_zero());
+}
+
+/// Its fault ended before it found that it had to reload, so the five seconds are already running.
+#[test]
+fn a_reload_is_not_taken_for_another_crash() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..3 {
+        ward.fail(0, ms(1_000), 0);
+        ward.run(ms(3_000));
+    }
+    ward.attendance.insert(1, Attendance::new(Moment::ZERO, LeaseLength::DEFAULT));
+    ward.fail(0, ms(5_000), 1);
+    assert_eq!(ward.time_to_lease(1), SURVEY_EVERY);
 }
 
 #[test]

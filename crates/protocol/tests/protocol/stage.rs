@@ -7,9 +7,9 @@ use bytes::Bytes;
 use inforce_protocol::cache::{Effect, Follower};
 use inforce_protocol::node::{Collector, Grantor};
 use inforce_protocol::{
-    Author, CacheName, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
-    Membership, Moment, NodeAddress, NodeName, Position, Range, RequestId, Roster, Rosters,
-    ToGrantor,
+    Author, CacheName, Condition, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest,
+    MAX_LEASE, Mark, Membership, Moment, NodeAddress, NodeName, Position, Range, RequestId, Roster,
+    Rosters, ToGrantor,
 };
 
 pub(crate) const LEASE: Duration = LeaseLength::DEFAULT.get();
@@ -41,7 +41,8 @@ pub(crate) fn log_of(length: usize, life: u64) -> Vec<Head> {
 }
 
 pub(crate) fn request(incarnation: u8, applied: Mark, length: LeaseLength) -> LeaseRequest {
-    LeaseRequest { incarnation: Incarnation([incarnation; 16]), id: RequestId(1), length, applied }
+    let (incarnation, condition) = (Incarnation([incarnation; 16]), Condition::default());
+    LeaseRequest { incarnation, id: RequestId(1), length, applied, condition }
 }
 
 pub(crate) struct Stage {
@@ -72,7 +73,7 @@ impl Stage {
             nodes: [(); 3].map(|()| Grantor::new(Moment::ZERO)),
             collector: Collector::default(),
             committed: 0,
-            cache: Follower::new(now, Incarnation([0; 16]), lease, head),
+            cache: Follower::new(now, now, Incarnation([0; 16]), lease, head),
             deadline: Moment::ZERO,
             requests: Vec::new(),
             effects: Vec::new(),

@@ -28,7 +28,8 @@ struct Cache {
 impl Cache {
     fn new(now: Moment, number: u8, head: &Head, takes: Duration) -> Self {
         let (start, incarnation) = (now + ms(13) * number.into(), Incarnation([number; 16]));
-        let mut follower = Follower::new(start, incarnation, LeaseLength::DEFAULT, head.clone());
+        let mut follower =
+            Follower::new(start, start, incarnation, LeaseLength::DEFAULT, head.clone());
         head.membership.nodes.iter().for_each(|it| follower.connected(now, it.name));
         Self { number, follower, takes, done_at: None, deadline: Moment::ZERO }
     }

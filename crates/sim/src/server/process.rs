@@ -62,7 +62,7 @@ impl<I: Index> Process<I> {
         let (incarnation, entry) = (Incarnation(name.to_le_bytes()), &from.entry);
         let now = host.clock.read(env.now);
         let mut process = Self {
-            follower: Follower::new(now, incarnation, host.lease, entry.head.clone()),
+            follower: Follower::new(now, host.started, incarnation, host.lease, entry.head.clone()),
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry))),
             earlier: Rc::clone(entry),

@@ -33,6 +33,7 @@ impl<M: Model> World<M> {
             Drill::SlowCache => self.slow_cache(culprit, lease),
             Drill::FlappingCache => self.flapping_cache(culprit, lease),
             Drill::SeldomFlappingCache => self.seldom_flapping_cache(culprit, lease),
+            Drill::BrieflyPausingCache => self.briefly_pausing_cache(culprit, lease),
             Drill::CrashingCache => self.crashing_cache(culprit, lease),
             Drill::DeafCache => self.deaf_cache(culprit, lease),
             Drill::LaggingFeeder => self.lagging_feeder(culprit, lease),
@@ -44,7 +45,7 @@ impl<M: Model> World<M> {
 
     /// Promise 5: it costs one lease of its own length, once.
     fn silent_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        self.servers[culprit.0].host.paused_until = self.env.now + lease * 2 + WATCH;
+        self.pause(culprit, lease * 2 + WATCH);
         self.watch(culprit, lease * 2, on_slowest_node(lease) + PROMPT)?;
         self.watch(culprit, WATCH, PROMPT)?;
         Ok(Count::SilentCachesWaitedOut)
@@ -77,7 +78,7 @@ impl<M: Model> World<M> {
         const FORGIVEN_FLAPS: usize = 3;
         let pause = lease * 3 / 2 + ms(100);
         for flap in 0..FORGIVEN_FLAPS + 2 {
-            self.servers[culprit.0].host.paused_until = self.env.now + pause;
+            self.pause(culprit, pause);
             let wait = if flap < FORGIVEN_FLAPS { on_slowest_node(lease) } else { Time::ZERO };
             self.watch(culprit, pause + ms(1_000), wait + PROMPT)?;
         }
@@ -86,51 +87,49 @@ impl<M: Model> World<M> {
 
     /// Its good spells are long enough to clear an incarnation's debt.
     fn seldom_flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        self.fail_repeatedly(culprit, lease, |it, outage| {
-            it.servers[culprit.0].host.paused_until = it.env.now + outage;
-        })?;
+        self.fail_repeatedly(culprit, lease, 3, |it| it.pause(culprit, lease + ms(100)))?;
         Ok(Count::SeldomFlappingCachesFencedAndReadmitted)
+    }
+
+    /// The same, but no node finds it silent for a lease. Shorter pauses take longer to add up.
+    fn briefly_pausing_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        self.fail_repeatedly(culprit, lease, 8, |it| {
+            it.pause(culprit, lease * 3 / 5);
+            it.write();
+        })?;
+        Ok(Count::BrieflyPausingCachesFencedAndReadmitted)
     }
 
     /// It comes back as a new incarnation each time.
     fn crashing_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        self.fail_repeatedly(culprit, lease, |it, outage| {
+        self.fail_repeatedly(culprit, lease, 3, |it| {
             it.servers[culprit.0].crash();
-            it.servers[culprit.0].host.start_after(&mut it.env, outage);
+            it.servers[culprit.0].host.start_after(&mut it.env, lease + ms(100));
         })?;
         Ok(Count::CrashingCachesFencedAndReadmitted)
     }
 
-    /// Every few seconds `fail` takes the culprit away for a little over a lease, until two such
-    /// failures have had to delay no write.
+    /// Every few seconds `fail` takes the culprit away. Only the first few may delay a write.
     fn fail_repeatedly(
         &mut self,
         culprit: ServerId,
         lease: Duration,
-        fail: impl Fn(&mut Self, Duration),
+        forgiven: usize,
+        fail: impl Fn(&mut Self),
     ) -> Verdict {
         const PERIOD: Duration = ms(3_400);
-        const SETTLING: Duration = ms(200);
-        const FORGIVEN: usize = 3;
-        const MOST_FAILURES: usize = 60;
         // The next write may still be due at the calm pace, and a failure that meets none is not counted.
         self.run_for(Weather::CALM.write_gap)?;
-        let (mut forgiven, mut harmless, mut behind) = (FORGIVEN, 0, false);
-        for _ in 0..MOST_FAILURES {
-            fail(self, lease + ms(100));
-            harmless += usize::from(forgiven == 0);
-            let wait = if forgiven > 0 { on_slowest_node(lease) } else { Time::ZERO };
-            // A probation counts from when a cache last kept up, so a life that never did may let
-            // its successor in, once.
-            forgiven = if behind { forgiven.max(1) } else { forgiven.saturating_sub(1) };
-            self.watch(culprit, PERIOD - SETTLING, wait + PROMPT)?;
-            behind = self.wait_beyond(self.servers[culprit.0].host.position()) > PROMPT;
-            self.watch(culprit, SETTLING, wait + PROMPT)?;
-            if harmless == 2 {
-                return Ok(());
-            }
+        for failure in 0..forgiven + 2 {
+            fail(self);
+            let wait = if failure < forgiven { on_slowest_node(lease) } else { Time::ZERO };
+            self.watch(culprit, PERIOD, wait + PROMPT)?;
         }
-        Err(crate::Violation::Stuck(format!("{culprit} seldom catches up between its failures")))
+        Ok(())
+    }
+
+    fn pause(&mut self, server: ServerId, span: Duration) {
+        self.servers[server.0].host.paused_until = self.env.now + span;
     }
 
     /// It is heard, and it hears its leases, but no data reaches it.

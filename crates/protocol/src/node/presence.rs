@@ -1,0 +1,62 @@
+//! When a cache last kept up, which is when a failure of its own is taken to have begun.
+
+use std::ops::Range;
+
+use crate::{Moment, Pause};
+
+/// One incarnation's good and bad spells, as one node has seen them. Each bad one is judged once.
+#[derive(Debug)]
+pub(super) struct Presence {
+    /// When it appeared, or was last found absent.
+    since: Moment,
+    /// When it was last on time, unless what followed has been judged or excused.
+    kept_up_at: Option<Moment>,
+    /// From when it was last on time until it was last late.
+    bad_spell: Option<Range<Moment>>,
+}
+
+impl Presence {
+    pub(super) fn new(now: Moment) -> Self {
+        Self { since: now, kept_up_at: Some(now), bad_spell: None }
+    }
+
+    pub(super) fn since(&self) -> Moment {
+        self.since
+    }
+
+    pub(super) fn on_time(&mut self, now: Moment) {
+        self.kept_up_at = Some(now);
+    }
+
+    pub(super) fn late(&mut self, now: Moment) {
+        if let Some(began) = self.kept_up_at {
+            self.bad_spell = Some(began..now);
+        }
+    }
+
+    /// Nothing so far is to be held against it.
+    pub(super) fn excuse(&mut self) {
+        (self.kept_up_at, self.bad_spell) = (None, None);
+    }
+
+    /// It is gone. Returns when it was last on time, unless that has been judged.
+    pub(super) fn judge_silence(&mut self, now: Moment) -> Option<Moment> {
+        let began = self.kept_up_at?;
+        self.begin_anew(now);
+        Some(began)
+    }
+
+    /// Returns when it was last on time before `pause`, if that is what made it late.
+    pub(super) fn judge_pause(&mut self, now: Moment, pause: Pause) -> Option<Moment> {
+        // The two clocks differ by a message's way, so neither end of the pause is relied on.
+        let midst = now - pause.age + pause.lasted / 2;
+        let began = self.bad_spell.take_if(|spell| spell.contains(&midst))?.start;
+        self.begin_anew(now);
+        Some(began)
+    }
+
+    fn begin_anew(&mut self, now: Moment) {
+        self.excuse();
+        self.since = now;
+    }
+}
