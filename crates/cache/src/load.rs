@@ -2,6 +2,8 @@
 
 mod relay;
 mod supply;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::path::Path;

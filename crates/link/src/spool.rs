@@ -27,12 +27,16 @@ pub struct Spooler {
 }
 
 impl Spool {
+    /// The frame at this place, once it has come. None if the spool ends before it.
+    pub async fn frame(&self, place: usize) -> Option<Frame> {
+        let mut frames = self.0.clone();
+        frames.wait_for(|all| all.len() > place).await.ok().map(|all| all[place].clone())
+    }
+
     /// Sends all but the first `skipped` frames, waiting for those that are yet to come.
     pub async fn send(&self, link: &mut Link, skipped: usize) -> Result<(), LinkError> {
-        let (mut frames, mut next) = (self.0.clone(), skipped);
-        while let Ok(frame) =
-            frames.wait_for(|all| all.len() > next).await.map(|all| all[next].clone())
-        {
+        let mut next = skipped;
+        while let Some(frame) = self.frame(next).await {
             timeout(STALLED, link.send_frame(&frame)).await.map_err(|_| LinkError::TimedOut)??;
             next += 1;
             // Handshakes share these threads.

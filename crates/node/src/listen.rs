@@ -68,7 +68,7 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
     match first {
         // Until then the node may be far behind, and the cache is better off with another.
         _ if !node.leases.is_granting() => {}
-        ToFeeder::Load => node.snapshots.send(link).await?,
+        ToFeeder::Load => node.snapshots.recent().send(link).await?,
         ToFeeder::Follow { incarnation, applied } => {
             hand_over(&node.lanes.feeds.clone(), link, move |link| {
                 feed::serve_follower(node, leases::qualify(name, incarnation), applied, link)
@@ -81,7 +81,10 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
 
 async fn share_snapshot(node: Node, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let offer = link.receive_within(FIRST_MESSAGE).await?;
-    if node.leases.is_granting() { node.snapshots.share(name, offer, link).await } else { Ok(()) }
+    if node.leases.is_granting() {
+        node.snapshots.recent().share(name, offer, link).await?;
+    }
+    Ok(())
 }
 
 fn hand_over<F>(lane: &Handle, mut link: Link, serve: impl FnOnce(Link) -> F + Send + 'static)

@@ -4,7 +4,7 @@
 //! `Option<Source>`. Without a source the snapshot follows, as on a feed link. With one, only the
 //! [`Digests`] of its frames follow, and the frames come from the source, on being shown its
 //! [`Ticket`]. A cache that gives up on its source sends [`Resume`], and gets the rest from the node
-//! after the last of the digests.
+//! after the last of the digests. The cache hangs up when it has everything.
 
 use std::time::Duration;
 
@@ -66,12 +66,15 @@ pub struct Tree(Vec<Source>);
 
 impl Tree {
     /// Gives a cache the next free place, and says whom it loads from if not the node. A server
-    /// gets only one place, or it could make itself the source of all others.
+    /// that asks again keeps the place that it has, or it could make itself the source of all others.
     pub fn join(&mut self, name: CacheName, address: String, ticket: Ticket) -> Option<Source> {
-        let source = (self.0.len() / COPIES).checked_sub(1).map(|place| self.0[place].clone());
+        let place = self.0.iter().position(|placed| placed.name == name).unwrap_or(self.0.len());
+        let source = (place / COPIES).checked_sub(1).map(|above| self.0[above].clone());
         let hops = source.as_ref().map_or(0, |source| source.hops) + 1;
-        if self.0.iter().all(|placed| placed.name != name) {
-            self.0.push(Source { name, address, ticket, hops });
+        let joined = Source { name, address, ticket, hops };
+        match self.0.get_mut(place) {
+            Some(earlier) => *earlier = joined,
+            None => self.0.push(joined),
         }
         source
     }
@@ -90,6 +93,18 @@ mod tests {
     #[test]
     fn asking_again_and_again_wins_no_further_place() {
         assert_eq!(sources([0; 50].into_iter().chain(1..20))[50..], sources(0..20)[1..]);
+    }
+
+    #[test]
+    fn a_wave_that_starts_again_forms_the_same_tree_with_its_new_tickets() {
+        let mut tree = Tree::default();
+        let mut wave = |ticket| -> Vec<_> {
+            let names = (0..20).map(|server| format!("web-{server}").parse().unwrap());
+            let sources = names.map(|name| tree.join(name, String::new(), Ticket([ticket; 16])));
+            sources.collect()
+        };
+        wave(1);
+        assert_eq!(wave(0), sources(0..20));
     }
 
     #[test]

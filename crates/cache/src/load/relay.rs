@@ -23,9 +23,9 @@ pub(super) struct Relay {
 }
 
 #[derive(Clone)]
-struct Offered {
-    ticket: Ticket,
-    spool: Spool,
+pub(super) struct Offered {
+    pub(super) ticket: Ticket,
+    pub(super) spool: Spool,
 }
 
 impl Relay {
@@ -50,7 +50,7 @@ fn runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
 }
 
-async fn serve(
+pub(super) async fn serve(
     listener: std::net::TcpListener,
     acceptor: Acceptor,
     offers: watch::Receiver<Option<Offered>>,
@@ -79,7 +79,11 @@ async fn closing_time(mut offers: watch::Receiver<Option<Offered>>) {
     sleep(SHARED_FOR).await;
 }
 
-async fn pass_on(acceptor: Acceptor, socket: TcpStream, offered: Offered) -> Result<(), LinkError> {
+pub(super) async fn pass_on(
+    acceptor: Acceptor,
+    socket: TcpStream,
+    offered: Offered,
+) -> Result<(), LinkError> {
     let (identity, purpose, mut link) = acceptor.accept(socket).await?;
     let shown = timeout(HANDSHAKE_TIMEOUT, link.receive_frame()).await;
     // By their hashes, so that the time this takes says nothing about the ticket.

@@ -36,7 +36,7 @@ pub(super) struct Supply {
 
 /// Why another cache was given up.
 #[derive(Debug, thiserror::Error)]
-enum Doubt {
+pub(super) enum Doubt {
     #[error(transparent)]
     Link(#[from] LinkError),
     #[error("it is too slow")]
@@ -61,6 +61,8 @@ impl Supply {
     ) -> Result<Self, Failure> {
         node.send(&offer).await?;
         let source: Option<Source> = hear(&mut node).await?.decode()?;
+        let source_name = source.as_ref().map_or("the node", |source| source.name.as_str());
+        tracing::info!(source = source_name, "sharing a snapshot");
         let peer = source.map(|source| Peer::new(source, dialer.clone()));
         Ok(Self { node, peer, digests: VecDeque::new(), received: 0, kept: Some(kept) })
     }
@@ -72,7 +74,17 @@ impl Supply {
         };
         self.received += 1;
         self.kept.iter_mut().for_each(|kept| kept.push(&frame));
-        Ok(frame.decode()?)
+        let message = frame.decode()?;
+        if let Some(Peer { source: Source { name, .. }, .. }) = &self.peer {
+            match &message {
+                FromFeeder::Snapshot(_) => tracing::info!(%name, "loading from another server"),
+                FromFeeder::Part(part) if part.is_empty() => {
+                    tracing::info!(%name, "all of the snapshot came from another server");
+                }
+                _ => {}
+            }
+        }
+        Ok(message)
     }
 
     async fn next_from_peer(&mut self) -> Result<Option<Frame>, Failure> {
@@ -104,7 +116,7 @@ async fn hear_digests(node: &mut Link) -> Result<VecDeque<[u8; 32]>, Failure> {
 }
 
 /// The cache that this one loads from.
-struct Peer {
+pub(super) struct Peer {
     source: Source,
     dialer: Dialer,
     link: Option<Link>,
@@ -114,13 +126,13 @@ struct Peer {
 }
 
 impl Peer {
-    fn new(source: Source, dialer: Dialer) -> Self {
+    pub(super) fn new(source: Source, dialer: Dialer) -> Self {
         let given_up_at = Instant::now() + PASSED_ON_WITHIN;
         Self { source, dialer, link: None, waited: Duration::ZERO, given_up_at }
     }
 
     /// The next frame, if it has this digest and comes in time.
-    async fn receive(&mut self, digest: [u8; 32]) -> Result<Frame, Doubt> {
+    pub(super) async fn receive(&mut self, digest: [u8; 32]) -> Result<Frame, Doubt> {
         let patience = (PATIENCE_A_HOP * (self.source.hops + 1)).saturating_sub(self.waited);
         let began = Instant::now();
         let deadline = self.given_up_at.min(began + patience);

@@ -1,86 +1,67 @@
 //! Snapshots for caches that have no state. A wave of them shares one, sent while it is written.
 
+mod snapshot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
-use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use inforce_link::{Frame, Link, LinkError, Spool, Spooler};
-use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, SHARED_FOR, Tree};
-use inforce_protocol::{CacheName, FromFeeder};
+use inforce_link::{Frame, Spooler};
+use inforce_protocol::FromFeeder;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use self::snapshot::Snapshot;
 use super::PART_BYTES;
 use crate::machine::SharedState;
 
-/// A cache that loads from another can fall back on this node for so long.
-const STANDING_BY: Duration = PASSED_ON_WITHIN.saturating_add(Duration::from_secs(15));
-
-/// Every cache of a wave is sent every digest, so they do not go singly.
-const DIGESTS_A_FRAME: usize = 64;
-
-/// One snapshot, which lives for as long as anyone is loading it.
-struct Snapshot {
-    begun: Instant,
-    frames: Spool,
-    digests: Spool,
-    sharers: Mutex<Tree>,
-}
+/// Each is as large as the state, and one slow reader is enough to keep it. A least speed would
+/// not do instead: in a large wave every reader is slow.
+const MOST_KEPT: usize = 4;
 
 /// Makes snapshots when they are asked for.
 pub(crate) struct Snapshots {
     state: SharedState,
-    latest: Mutex<Weak<Snapshot>>,
+    kept: Mutex<Kept>,
 }
 
 impl Snapshots {
     pub(crate) fn new(state: SharedState) -> Self {
-        Self { state, latest: Mutex::default() }
+        Self { state, kept: Mutex::default() }
     }
 
-    /// Sends a recent snapshot.
-    pub(crate) async fn send(&self, mut link: Link) -> Result<(), LinkError> {
-        let snapshot = self.recent();
-        snapshot.frames.send(&mut link, 0).await
+    /// A snapshot that others are loading, or else a new one.
+    pub(crate) fn recent(&self) -> Arc<Snapshot> {
+        self.kept.lock().recent_or(|frames| {
+            let state = self.state.clone();
+            spawn_blocking(move || write(&state, Parts(frames)));
+        })
     }
+}
 
-    /// Sends a recent snapshot, or says which cache will and what exactly that one must send.
-    pub(crate) async fn share(
-        &self,
-        name: CacheName,
-        offer: Offer,
-        mut link: Link,
-    ) -> Result<(), LinkError> {
-        let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
-        let snapshot = self.recent();
-        let source = snapshot.sharers.lock().join(name, address, offer.ticket);
-        link.send(&source).await?;
-        let mut resume = Resume { frames: 0 };
-        if source.is_some() {
-            snapshot.digests.send(&mut link, 0).await?;
-            resume = link.receive_within(STANDING_BY).await?;
+/// The snapshots that anyone is loading, oldest first.
+#[derive(Default)]
+struct Kept(VecDeque<Weak<Snapshot>>);
+
+impl Kept {
+    fn recent_or(&mut self, fill: impl FnOnce(Spooler)) -> Arc<Snapshot> {
+        self.0.retain(|snapshot| snapshot.strong_count() > 0);
+        if let Some(latest) = self.0.back().and_then(Weak::upgrade).filter(|it| it.is_recent()) {
+            return latest;
         }
-        snapshot.frames.send(&mut link, resume.frames).await
-    }
-
-    fn recent(&self) -> Arc<Snapshot> {
-        let mut latest = self.latest.lock();
-        latest.upgrade().filter(|snapshot| snapshot.begun.elapsed() < SHARED_FOR).unwrap_or_else(
-            || {
-                let (state, parts) = (self.state.clone(), Parts::default());
-                let snapshot = Arc::new(Snapshot {
-                    begun: Instant::now(),
-                    frames: parts.frames.spool(),
-                    digests: parts.digests.spool(),
-                    sharers: Mutex::default(),
-                });
-                spawn_blocking(move || write(&state, parts));
-                *latest = Arc::downgrade(&snapshot);
-                snapshot
-            },
-        )
+        if self.0.len() == MOST_KEPT
+            && let Some(oldest) = self.0.pop_front().and_then(|oldest| oldest.upgrade())
+        {
+            oldest.withdraw();
+        }
+        let frames = Spooler::default();
+        let snapshot = Arc::new(Snapshot::new(frames.spool()));
+        self.0.push_back(Arc::downgrade(&snapshot));
+        fill(frames);
+        snapshot
     }
 }
 
@@ -89,33 +70,17 @@ fn write(state: &SharedState, mut parts: Parts) -> io::Result<()> {
     parts.push(&FromFeeder::Snapshot(head))?;
     let mut buffered = BufWriter::with_capacity(PART_BYTES, &mut parts);
     grants.write_cache_snapshot(&mut buffered)?;
-    buffered.into_inner().map_err(io::IntoInnerError::into_error)?.finish()
+    buffered.into_inner().map_err(io::IntoInnerError::into_error)?;
+    parts.push(&FromFeeder::Part(Bytes::new()))
 }
 
 /// Turns what is written into frames. Writing fails once nobody wants them any more.
-#[derive(Default)]
-struct Parts {
-    frames: Spooler,
-    digests: Spooler,
-    unsent: Digests,
-}
+struct Parts(Spooler);
 
 impl Parts {
     fn push(&mut self, message: &FromFeeder) -> io::Result<()> {
-        if self.unsent.0.len() == DIGESTS_A_FRAME {
-            self.digests.push(&Frame::encode(&std::mem::take(&mut self.unsent)));
-        }
-        let frame = Frame::encode(message);
-        self.unsent.0.push(frame.digest());
-        self.frames.push(&frame);
-        if self.frames.is_wanted() { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
-    }
-
-    fn finish(&mut self) -> io::Result<()> {
-        self.push(&FromFeeder::Part(Bytes::new()))?;
-        self.digests.push(&Frame::encode(&self.unsent));
-        self.digests.push(&Frame::encode(&Digests::default()));
-        Ok(())
+        self.0.push(&Frame::encode(message));
+        if self.0.is_wanted() { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
     }
 }
 

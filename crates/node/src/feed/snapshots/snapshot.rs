@@ -1,0 +1,124 @@
+//! One snapshot, and how a cache gets it: from this node, or from another cache under its digests.
+
+use std::net::SocketAddr;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use inforce_link::{Frame, Link, LinkError, Spool, Spooler};
+use inforce_protocol::CacheName;
+use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, SHARED_FOR, Tree};
+use parking_lot::Mutex;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+/// A cache that loads from another can fall back on this node for so long.
+pub(super) const STANDING_BY: Duration = PASSED_ON_WITHIN.saturating_add(Duration::from_secs(15));
+
+/// A cache that was sent the last frame has hung up by then, or is in trouble.
+const HANGING_UP: Duration = Duration::from_secs(5);
+
+/// Every cache of a wave is sent every digest, so they do not go singly.
+const DIGESTS_A_FRAME: usize = 64;
+
+/// It lives for as long as anyone is loading it.
+pub(crate) struct Snapshot {
+    begun: Instant,
+    frames: Spool,
+    /// Begun when the first cache is sent to another.
+    digests: OnceLock<Spool>,
+    sharers: Mutex<Tree>,
+    withdrawn: CancellationToken,
+}
+
+impl Snapshot {
+    pub(super) fn new(frames: Spool) -> Self {
+        Self {
+            begun: Instant::now(),
+            frames,
+            digests: OnceLock::new(),
+            sharers: Mutex::default(),
+            withdrawn: CancellationToken::new(),
+        }
+    }
+
+    pub(super) fn is_recent(&self) -> bool {
+        self.begun.elapsed() < SHARED_FOR
+    }
+
+    /// Hangs up on whoever is still loading it.
+    pub(super) fn withdraw(&self) {
+        self.withdrawn.cancel();
+    }
+
+    /// Sends all of it.
+    pub(crate) async fn send(&self, mut link: Link) -> Result<(), LinkError> {
+        self.until_withdrawn(self.frames.send(&mut link, 0)).await
+    }
+
+    /// Sends it, or says which cache will and what exactly that one must send.
+    pub(crate) async fn share(
+        &self,
+        name: CacheName,
+        offer: Offer,
+        mut link: Link,
+    ) -> Result<(), LinkError> {
+        let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
+        let source = self.sharers.lock().join(name, address, offer.ticket);
+        self.until_withdrawn(async {
+            link.send(&source).await?;
+            let mut resume = Resume { frames: 0 };
+            if source.is_some() {
+                let standing_by = timeout(STANDING_BY, self.stand_by(&mut link));
+                resume = standing_by.await.map_err(|_| LinkError::TimedOut)??;
+            }
+            self.frames.send(&mut link, resume.frames).await?;
+            // While frames are on their way the cache is still loading, and others can join it.
+            link.receive_within(HANGING_UP).await
+        })
+        .await
+    }
+
+    /// A cache reads digests only as it needs them, so a full link is no sign that it has stalled.
+    async fn stand_by(&self, link: &mut Link) -> Result<Resume, LinkError> {
+        let digests = self.digests.get_or_init(|| {
+            let digests = Spooler::default();
+            let spool = digests.spool();
+            tokio::spawn(hash(self.frames.clone(), digests));
+            spool
+        });
+        let mut next = 0;
+        while let Some(frame) = digests.frame(next).await {
+            link.send_frame(&frame).await?;
+            next += 1;
+        }
+        link.receive().await
+    }
+
+    async fn until_withdrawn(
+        &self,
+        sending: impl Future<Output = Result<(), LinkError>>,
+    ) -> Result<(), LinkError> {
+        self.withdrawn.run_until_cancelled(sending).await.unwrap_or(Err(LinkError::TimedOut))
+    }
+}
+
+async fn hash(frames: Spool, mut digests: Spooler) {
+    let mut next = 0;
+    while digests.is_wanted() {
+        let mut batch = Vec::new();
+        while batch.len() < DIGESTS_A_FRAME
+            && let Some(frame) = frames.frame(next).await
+        {
+            batch.push(frame.digest());
+            next += 1;
+            // Handshakes share these threads.
+            yield_now().await;
+        }
+        let is_last = batch.is_empty();
+        digests.push(&Frame::encode(&Digests(batch)));
+        if is_last {
+            break;
+        }
+    }
+}

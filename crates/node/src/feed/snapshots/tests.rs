@@ -1,0 +1,97 @@
+//! What slow readers can cost a node, on real links and a clock that the test moves.
+
+use std::time::Duration;
+
+use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, Link, Purpose};
+use inforce_protocol::NodeAddress;
+use inforce_protocol::sharing::{Digests, Offer, Resume, SHARED_FOR, Source, Ticket};
+use tokio::net::TcpListener;
+use tokio::time::advance;
+
+use super::snapshot::STANDING_BY;
+use super::*;
+
+/// A paused clock leaps ahead whenever a socket is waited for, unless a blocking task runs.
+fn hold_the_clock() -> impl Sized {
+    let (guard, held) = std::sync::mpsc::channel::<()>();
+    spawn_blocking(move || held.recv());
+    guard
+}
+
+/// Lets the other tasks get as far as they can, while the clock stands still.
+async fn settle() {
+    spawn_blocking(|| std::thread::sleep(Duration::from_millis(200))).await.unwrap();
+}
+
+/// Has a cache ask to share `snapshot`, and returns its end of the link.
+async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
+    let folder = tempfile::tempdir().unwrap();
+    let authority = Authority::create(folder.path()).unwrap();
+    let issue = |identity: Identity| {
+        let tls = folder.path().join(identity.to_string());
+        authority.issue(&identity, Authority::DEFAULT_LIFETIME, &tls).unwrap();
+        Credentials::load(&tls).unwrap()
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (node, name) =
+        (NodeAddress { name: "n".parse().unwrap(), address }, cache.parse().unwrap());
+    let (acceptor, snapshot) = (Acceptor::new(issue(Identity::Node(node.name))), snapshot.clone());
+    tokio::spawn(async move {
+        let (_, _, link) = acceptor.accept(listener.accept().await?.0).await?;
+        snapshot.share(name, Offer { port: 1, ticket: Ticket([0; 16]) }, link).await
+    });
+    let dialer = Dialer::new(issue(Identity::Cache(name)), Vec::new());
+    let mut link = dialer.dial(&node, Purpose::Share).await.unwrap();
+    let source = link.receive().await.unwrap();
+    (link, source)
+}
+
+/// The link of a cache that was sent to another, and whether the snapshot is still in memory.
+async fn sent_to_another(frames: usize) -> (Link, Weak<Snapshot>) {
+    let snapshot = Kept::default().recent_or(|mut spooler| {
+        (0..frames).for_each(|number| spooler.push(&Frame::encode(&number)));
+    });
+    for cache in ["a", "b"] {
+        join(&snapshot, cache).await;
+    }
+    let (link, source) = join(&snapshot, "c").await;
+    assert!(source.is_some());
+    (link, Arc::downgrade(&snapshot))
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_that_never_finish_keep_only_a_few_snapshots_in_memory() {
+    let (_clock, mut kept) = (hold_the_clock(), Kept::default());
+    let (mut links, mut spoolers) = (Vec::new(), Vec::new());
+    for _ in 0..MOST_KEPT + 3 {
+        links.push(join(&kept.recent_or(|spooler| spoolers.push(spooler)), "a").await);
+        advance(SHARED_FOR).await;
+    }
+    settle().await;
+    let wanted: Vec<_> = spoolers.iter().map(Spooler::is_wanted).collect();
+    assert_eq!(wanted, [&[false; 3][..], &[true; MOST_KEPT]].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_with_a_slow_source_can_fall_back_though_its_digests_have_filled_the_link() {
+    const FRAMES: usize = 200_000;
+    let _clock = hold_the_clock();
+    let (mut link, _) = sent_to_another(FRAMES).await;
+    for _ in 0..inforce_protocol::sharing::PASSED_ON_WITHIN.as_secs() / 5 {
+        settle().await;
+        advance(Duration::from_secs(5)).await;
+    }
+    link.send(&Resume { frames: FRAMES - 1 }).await.unwrap();
+    while !link.receive::<Digests>().await.unwrap().0.is_empty() {}
+    assert_eq!(link.receive::<usize>().await.unwrap(), FRAMES - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_does_not_stand_by_for_ever() {
+    let _clock = hold_the_clock();
+    let (_link, snapshot) = sent_to_another(1).await;
+    advance(STANDING_BY + Duration::from_secs(1)).await;
+    settle().await;
+    assert_eq!(snapshot.strong_count(), 0);
+}
