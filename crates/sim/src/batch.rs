@@ -7,6 +7,9 @@ use std::{panic, thread};
 
 use crate::{Tally, Violation, world};
 
+/// About half a second's work: worth starting a process for, and soon over after a failure.
+const SEEDS_A_PIECE: u64 = 50;
+
 /// Why a batch of seeds failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -32,29 +35,47 @@ pub fn replay(seed: u64) -> Result<Tally, Failure> {
 
 /// Runs `seeds` until one fails. Between them they must exercise everything that is counted.
 pub fn run_seeds(seeds: Range<u64>, threads: NonZero<usize>) -> Result<Tally, Failure> {
+    share_out(seeds, threads, run_piece)
+}
+
+/// Runs a few seeds, one after another.
+pub(crate) fn run_piece(seeds: Range<u64>) -> Result<Tally, Failure> {
+    let mut tally = Tally::default();
+    for seed in seeds {
+        tally += run_seed(seed, false)?;
+    }
+    Ok(tally)
+}
+
+/// As [`run_seeds`], but each piece of the batch is left to `run`.
+pub(crate) fn share_out<E: From<Failure> + Send>(
+    seeds: Range<u64>,
+    threads: NonZero<usize>,
+    run: impl Fn(Range<u64>) -> Result<Tally, E> + Sync,
+) -> Result<Tally, E> {
     let next = AtomicU64::new(seeds.start);
-    let work = || {
+    let work = || -> Result<Tally, E> {
         let mut tally = Tally::default();
         loop {
-            let seed = next.fetch_add(1, Ordering::Relaxed);
-            if seed >= seeds.end {
+            let first = next.fetch_add(SEEDS_A_PIECE, Ordering::Relaxed);
+            if first >= seeds.end {
                 return Ok(tally);
             }
-            let outcome = run_seed(seed, false);
+            let outcome = run(first..seeds.end.min(first + SEEDS_A_PIECE));
             tally += outcome.inspect_err(|_| next.store(seeds.end, Ordering::Relaxed))?;
         }
     };
     let mut total = Tally::default();
     thread::scope(|scope| {
         let workers: Vec<_> = (0..threads.get()).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().try_for_each(|worker| {
+        workers.into_iter().try_for_each(|worker| -> Result<(), E> {
             total += worker.join().expect("a run's panic is caught")?;
             Ok(())
         })
     })?;
     match total.never_seen().as_slice() {
         [] => Ok(total),
-        missing => Err(Failure::ProvedNothing(missing.join(", no "))),
+        missing => Err(Failure::ProvedNothing(missing.join(", no ")).into()),
     }
 }
 

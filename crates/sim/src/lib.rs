@@ -27,8 +27,11 @@ mod trace;
 mod world;
 
 use std::num::NonZero;
-use std::process::ExitCode;
+use std::ops::Range;
+use std::process::{Command, ExitCode, Stdio};
 use std::time::Instant;
+
+use anyhow::{Context, ensure};
 
 pub use batch::{Failure, replay, run_seeds};
 pub use judge::Violation;
@@ -49,18 +52,38 @@ pub struct Args {
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Run them here, and print only the counts
+    #[arg(long, hide = true, conflicts_with_all = ["seed", "threads"])]
+    piece: bool,
 }
 
 /// Runs the seeds that `args` names, and prints what they exercised.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let started = Instant::now();
+    let (started, seeds) = (Instant::now(), args.first..args.first.saturating_add(args.seeds));
+    if args.piece {
+        print!("{}", batch::run_piece(seeds)?);
+        return Ok(ExitCode::SUCCESS);
+    }
     let tally = match args.seed {
         Some(seed) => replay(seed)?,
         None => {
             let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-            run_seeds(args.first..args.first.saturating_add(args.seeds), threads)?
+            batch::share_out(seeds, threads, run_in_a_process)?
         }
     };
     println!("{tally}\nno violation, in {:.1?}", started.elapsed());
     Ok(ExitCode::SUCCESS)
+}
+
+/// The real index maps and unmaps a region at every load. Threads of one process would queue for
+/// its address space, and interrupt each other with every change to it.
+fn run_in_a_process(seeds: Range<u64>) -> anyhow::Result<Tally> {
+    // Unlike its path, this still names the same program after a rebuild.
+    let output = Command::new("/proc/self/exe")
+        .arg("--piece")
+        .args([format!("--first={}", seeds.start), format!("--seeds={}", seeds.end - seeds.start)])
+        .stderr(Stdio::inherit())
+        .output()?;
+    ensure!(output.status.success(), "seeds {seeds:?} ended with {}", output.status);
+    Tally::parse(str::from_utf8(&output.stdout)?).context("the counts cannot be read")
 }

@@ -76,6 +76,12 @@ impl Tally {
         self.rows().filter(|&(_, times)| times == 0).map(|(what, _)| what).collect()
     }
 
+    /// Reads what was displayed.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let times = text.lines().map(|row| row.split_whitespace().next()?.parse().ok());
+        Some(Self(times.collect::<Option<Vec<_>>>()?.try_into().ok()?))
+    }
+
     fn rows(&self) -> impl Iterator<Item = (String, u64)> {
         Count::VARIANTS.iter().map(|what| <&str>::from(what).replace('-', " ")).zip(self.0)
     }
