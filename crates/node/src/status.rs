@@ -23,13 +23,12 @@ impl Node {
             Phase::WaitingFor(nodes) => (NodeState::Repairing, nodes.into_iter().collect()),
             _ => (NodeState::Repairing, Vec::new()),
         };
-        let hears = |node: &&NodeName| self.state_of(node) != NodeState::Unreachable;
-        let voters = &membership.roster.0;
+        let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
         Status {
             node: self.name,
             state,
             waiting_for,
-            reaches_majority: voters.iter().filter(hears).count() > voters.len() / 2,
+            reaches_majority: membership.roster.reached_by_majority(hears),
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),

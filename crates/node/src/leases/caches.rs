@@ -29,7 +29,7 @@ pub(crate) async fn serve_cache(
     mut link: Link,
 ) -> Result<(), LinkError> {
     loop {
-        match timeout(IDLE, link.receive()).await.map_err(|_| LinkError::TimedOut)?? {
+        match link.receive_within(IDLE).await? {
             ToGrantor::Request(asked) => {
                 let request =
                     LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };

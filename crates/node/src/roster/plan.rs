@@ -56,8 +56,8 @@ impl View {
             return Ok(Step::Wait("the roster change to be in force".into()));
         }
         let leaving = change.remove.filter(|name| self.is_member(name));
-        if goal != self.roster.0 {
-            let joining = goal.difference(&self.roster.0);
+        if goal != self.roster {
+            let joining = goal.0.difference(&self.roster.0);
             let lack = joining.filter_map(|node| self.lack(node, change.force)).next();
             if let Some(lack) = lack.or_else(|| self.lack_of_majority(&goal, None, change.force)) {
                 return Ok(Step::Wait(lack));
@@ -65,7 +65,7 @@ impl View {
         }
         Ok(match leaving {
             Some(name) if self.leader == Some(name) => Step::HandOver(name),
-            _ if goal != self.roster.0 => Step::Change(Change::SetVoters(goal)),
+            _ if goal != self.roster => Step::Change(Change::SetVoters(goal.0)),
             Some(name) => Step::Change(Change::RemoveLearner(name)),
             None => Step::Done,
         })
@@ -77,7 +77,7 @@ impl View {
         }
         let mut others = self.roster.0.iter().filter(|other| **other != node && !force);
         let lack = others.find_map(|other| self.lack(other, false));
-        Ok(match lack.or_else(|| self.lack_of_majority(&self.roster.0, Some(node), force)) {
+        Ok(match lack.or_else(|| self.lack_of_majority(&self.roster, Some(node), force)) {
             Some(lack) => Step::Wait(lack),
             None if !self.is_settled => Step::Wait("a roster change to be in force".into()),
             None if self.leader == Some(node) => Step::HandOver(node),
@@ -85,7 +85,7 @@ impl View {
         })
     }
 
-    fn goal(&self, change: &RosterChange) -> Result<BTreeSet<NodeName>, Refusal> {
+    fn goal(&self, change: &RosterChange) -> Result<Roster, Refusal> {
         let joining = change.add.as_ref().map(|node| node.name);
         if joining == change.remove {
             return Err(Refusal::NoChange);
@@ -99,7 +99,7 @@ impl View {
         let staying = self.roster.0.iter().copied().filter(|name| Some(*name) != change.remove);
         let goal: BTreeSet<_> = staying.chain(joining).collect();
         let shrinks_too_far = goal.len() < MIN_VOTERS.min(self.roster.0.len());
-        if shrinks_too_far { Err(Refusal::TooFew) } else { Ok(goal) }
+        if shrinks_too_far { Err(Refusal::TooFew) } else { Ok(Roster(goal)) }
     }
 
     fn is_member(&self, name: &NodeName) -> bool {
@@ -109,13 +109,13 @@ impl View {
     /// What `voters` still wait for, before a majority of them can serve without `absent`.
     fn lack_of_majority(
         &self,
-        voters: &BTreeSet<NodeName>,
+        voters: &Roster,
         absent: Option<NodeName>,
         force: bool,
     ) -> Option<String> {
-        let present = voters.iter().filter(|voter| Some(**voter) != absent);
+        let present = voters.0.iter().filter(|voter| Some(**voter) != absent);
         let lacks: Vec<_> = present.map(|voter| self.lack(voter, force)).collect();
-        let is_majority = lacks.iter().filter(|lack| lack.is_none()).count() > voters.len() / 2;
+        let is_majority = lacks.iter().filter(|lack| lack.is_none()).count() >= voters.majority();
         let first = lacks.into_iter().flatten().next();
         (!is_majority).then(|| first.unwrap_or("more nodes: the others are no majority".into()))
     }
