@@ -204,9 +204,8 @@ pub struct Verification {
 /// `GET /v1/audit/volumes`: the files that hold the trail, but for its newest part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Volumes {
-    /// Their names, oldest first. A file of a given name never changes.
-    pub names: Vec<String>,
-    /// For each name, its place in the chain, by which `inforce backup` checks the file. Opaque.
+    /// Each one's place in the chain, oldest first, by which it is fetched and checked. Opaque.
+    /// The file with a given spine never changes.
     pub spines: Vec<String>,
 }
 
@@ -216,7 +215,7 @@ pub struct Volumes {
 #[into_params(parameter_in = Query)]
 pub struct VolumeQuery {
     /// As `/v1/audit/volumes` lists it.
-    pub name: String,
+    pub spine: String,
 }
 
 /// `POST /v1/audit/trim`: retention. Every node deletes the volumes that end before a time.

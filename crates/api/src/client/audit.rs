@@ -49,8 +49,8 @@ impl Client {
 
     /// Starts to download one of them from [`only(node)`](Self::only). It asks exactly once, since
     /// a volume may be lost for good.
-    pub async fn audit_volume_once(&self, node: usize, name: String) -> Result<Export, Error> {
-        self.download_once(node, "/v1/audit/volume", &VolumeQuery { name }).await
+    pub async fn audit_volume_once(&self, node: usize, spine: String) -> Result<Export, Error> {
+        self.download_once(node, "/v1/audit/volume", &VolumeQuery { spine }).await
     }
 
     /// Deletes the oldest part of the trail on every node.

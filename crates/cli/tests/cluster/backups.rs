@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use inforce_audit::Spine;
 use inforce_protocol::MAX_LEASE;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -184,8 +185,9 @@ async fn seal_volumes(cluster: &Cluster) -> Vec<PathBuf> {
     for node in 0..3 {
         assert!(has_whole_trail(cluster, node).await);
     }
-    let names = cluster.client.audit_volumes().await.unwrap().names;
-    names.iter().map(|name| cluster.dir().join("audit-volumes").join(name)).collect()
+    let spines = cluster.client.audit_volumes().await.unwrap().spines;
+    let names = spines.iter().map(|text| Spine::decode(text).unwrap().file_name());
+    names.map(|name| cluster.dir().join("audit-volumes").join(name)).collect()
 }
 
 fn name(volume: &Path) -> &str {

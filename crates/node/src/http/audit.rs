@@ -8,7 +8,7 @@ use inforce_api::{
     Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Problem,
     TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WriteReply,
 };
-use inforce_audit::{ReadError, Reader};
+use inforce_audit::{ReadError, Reader, Spine};
 use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
@@ -76,11 +76,8 @@ pub(super) async fn verify(
 )]
 pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<Volumes>, Problem> {
     let position = api.read(&caller).await?.position();
-    let list = |trail: &Reader| {
-        let sealed = trail.sealed();
-        let (names, spines) = sealed.iter().map(|it| (it.file_name(), it.encode())).unzip();
-        Ok(Volumes { names, spines })
-    };
+    let list =
+        |trail: &Reader| Ok(Volumes { spines: trail.sealed().iter().map(Spine::encode).collect() });
     api.consult(position, list).await.map(Json)
 }
 
@@ -103,10 +100,12 @@ pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<V
 pub(super) async fn volume(
     State(api): Shared,
     caller: Caller,
-    Query(VolumeQuery { name }): Query<VolumeQuery>,
+    Query(VolumeQuery { spine }): Query<VolumeQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let position = api.read(&caller).await?.position();
-    let file = api.consult(position, move |trail| trail.file(&name)).await?;
+    let name = Spine::decode(&spine).map(|spine| spine.file_name());
+    let read = move |trail: &Reader| trail.file(&name.ok_or(ReadError::NoSuchVolume)?);
+    let file = api.consult(position, read).await?;
     Ok(([(POSITION_HEADER, position.0)], file))
 }
 

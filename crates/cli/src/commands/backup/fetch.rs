@@ -64,7 +64,7 @@ impl Fetcher<'_> {
     }
 
     async fn download(&self, spine: &Spine) -> Result<Vec<u8>> {
-        let mut download = self.client.audit_volume_once(self.node, spine.file_name()).await?;
+        let mut download = self.client.audit_volume_once(self.node, spine.encode()).await?;
         let mut file = Vec::new();
         copy(&mut download, &mut file).await?;
         Ok(file)
