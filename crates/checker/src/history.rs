@@ -36,6 +36,19 @@ pub enum Event {
     Trail(Trail),
     /// The administrator stopped making up requests.
     Offer(Offer),
+    /// The saboteur made agents load a snapshot from another.
+    Sharing(Sharing),
+}
+
+/// What became of a wave of agents that were to load from another.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sharing {
+    /// Whether that other one was put out of action halfway.
+    pub disturbed: bool,
+    /// The agents that said that they had all of the snapshot from it.
+    pub whole: u64,
+    /// Those that said that they had some, and then turned to the node.
+    pub part: u64,
 }
 
 /// A request that is first sent within this time of falling due is on time.

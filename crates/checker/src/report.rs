@@ -78,6 +78,8 @@ pub enum Count {
     Exports,
     Inquiries,
     Watched,
+    SharedWhole,
+    SharedInPart,
     WaitsTimed,
     WaitsTimedInSilence,
 }
@@ -111,6 +113,8 @@ impl Count {
             Self::Exports => "exports compared",
             Self::Inquiries => "lists and explanations compared",
             Self::Watched => "entries of the audit trail watched",
+            Self::SharedWhole => "snapshots that an agent was made to load from another",
+            Self::SharedInPart => "snapshots that a node had to finish for another agent",
             Self::WaitsTimed => "waits held against the bound",
             Self::WaitsTimedInSilence => "  while a cache was unreachable",
         }

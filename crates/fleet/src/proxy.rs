@@ -24,16 +24,20 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.build().expect("the proxies' runtime starts")
 });
 
-/// What becomes of the bytes that travel in one direction.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What becomes of the bytes that travel in one direction, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flow {
     /// They arrive at once.
     #[default]
     Open,
     /// They arrive this much later.
     Delayed(Duration),
+    /// Each connection is cut once it has carried this many.
+    Choked(usize),
     /// Nothing arrives, not even news of a close. As with TCP, all of it does after healing.
     Cut,
+    /// The same, but whoever dials in this direction is turned away at once.
+    Refused,
 }
 
 /// Forwards connections to one address, until it is dropped.
@@ -106,7 +110,10 @@ async fn accept(listener: TcpListener, target: SocketAddr, controls: Controls) {
 }
 
 async fn carry(mut dialer: TcpStream, target: SocketAddr, controls: &Controls) -> io::Result<()> {
-    passage(&mut controls.forward.subscribe(), Instant::now()).await;
+    if *controls.forward.borrow() == Flow::Refused {
+        return Ok(());
+    }
+    passage(&mut controls.forward.subscribe(), Instant::now(), 0).await;
     let mut target = TcpStream::connect(target).await?;
     dialer.set_nodelay(true)?;
     target.set_nodelay(true)?;
@@ -132,10 +139,17 @@ async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut flow: watch::Re
         }
     };
     let write = async move {
-        while let Some((sent, chunk)) = arrivals.recv().await {
-            passage(&mut flow, sent).await;
-            if to.write_all(&chunk).await.is_err() {
-                break;
+        let mut carried = 0;
+        'wire: while let Some((sent, mut chunk)) = arrivals.recv().await {
+            loop {
+                let room = passage(&mut flow, sent, carried).await.min(chunk.len());
+                if to.write_all(&chunk[..room]).await.is_err() {
+                    break 'wire;
+                }
+                carried += chunk.drain(..room).len();
+                if chunk.is_empty() {
+                    break;
+                }
             }
         }
         let _ = to.shutdown().await;
@@ -143,16 +157,18 @@ async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut flow: watch::Re
     tokio::join!(read, write);
 }
 
-/// Waits until something that was sent at `sent` may arrive.
-async fn passage(flow: &mut watch::Receiver<Flow>, sent: Instant) {
+/// Waits until something that was sent at `sent` may arrive on a connection that has
+/// `carried` so many bytes, and says how many more may.
+async fn passage(flow: &mut watch::Receiver<Flow>, sent: Instant, carried: usize) -> usize {
     loop {
         let current = *flow.borrow_and_update();
         // The proxy holds a sender for as long as its connections run, so `changed` cannot fail.
         match current {
-            Flow::Open => return,
-            Flow::Cut => drop(flow.changed().await),
+            Flow::Open => return usize::MAX,
+            Flow::Choked(bytes) if carried < bytes => return bytes - carried,
+            Flow::Choked(_) | Flow::Cut | Flow::Refused => drop(flow.changed().await),
             Flow::Delayed(delay) => tokio::select! {
-                () = sleep_until(sent + delay) => return,
+                () = sleep_until(sent + delay) => return usize::MAX,
                 _ = flow.changed() => {}
             },
         }

@@ -47,6 +47,19 @@ fn a_delay_delays_and_a_reset_closes() {
     assert_eq!(read(&mut target, QUIET * 50), Ok(0));
 }
 
+#[test]
+fn a_choke_lets_only_so_much_through_and_a_refusal_turns_a_dialer_away() {
+    let (proxy, mut dialer, mut target) = proxied_pair();
+    proxy.set_back(Flow::Choked(1));
+    target.write_all(b"xy").unwrap();
+    assert_eq!(read(&mut dialer, QUIET * 50), Ok(1));
+    assert_eq!(read(&mut dialer, QUIET), Err(ErrorKind::WouldBlock));
+    proxy.set_back(Flow::Open);
+    assert_eq!(read(&mut dialer, QUIET * 50), Ok(1));
+    proxy.set_forward(Flow::Refused);
+    assert_eq!(read(&mut TcpStream::connect(proxy.address()).unwrap(), QUIET * 50), Ok(0));
+}
+
 #[tokio::test]
 async fn a_process_freezes_stops_and_starts_again() {
     let log = tempfile::NamedTempFile::new().unwrap();

@@ -34,6 +34,8 @@ use crate::{
 /// This many servers have links that can be cut, a probe on the wire and a caller over HTTP.
 /// All of those live in one process, which could not carry a whole fleet's.
 pub(crate) const WIRED_SERVERS: usize = 8;
+/// One agent in this many does not `--share`, so that both ways of loading are tested.
+const LOADS_ALONE: usize = 4;
 /// Short, so that a node or a cache that was away often finds the log compacted.
 const SNAPSHOT_EVERY: &str = "1000";
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
@@ -158,6 +160,11 @@ impl Stage {
         agent.into_iter().chain(workers).collect()
     }
 
+    /// The servers whose agents share snapshots and whose links can be cut.
+    pub(crate) fn wired_sharers(&self) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len().min(WIRED_SERVERS)).filter(|&host| shares(self.layout, host))
+    }
+
     /// Completes if a process ends in a way that the saboteur never asks for.
     pub(crate) async fn unbidden_death(&self) -> anyhow::Error {
         let bidden = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
@@ -189,11 +196,17 @@ impl Stage {
     }
 }
 
+fn shares(layout: Layout, host: usize) -> bool {
+    layout == Layout::Shared && !host.is_multiple_of(LOADS_ALONE)
+}
+
 impl Briefing<'_> {
     fn host(&self, index: usize) -> Result<Host> {
         let wired = index < WIRED_SERVERS;
         let http = wired && self.args.layout == Layout::Shared;
-        let config = ServerConfig { lease: self.args.lease, http, proxied: wired, args: vec![] };
+        let share = shares(self.args.layout, index).then(|| "--share=127.0.0.1:0".into());
+        let args = share.into_iter().collect();
+        let config = ServerConfig { lease: self.args.lease, http, proxied: wired, args };
         let server = self.fleet.plan_server(&config)?;
         let log = self.fleet.dir().join("logs").join(format!("{}-workers.log", server.name));
         let workers = (0..self.args.workers)

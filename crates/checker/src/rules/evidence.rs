@@ -2,7 +2,7 @@
 
 use crate::{
     Checker, Count, Report, Rule,
-    history::{Event, Offer, Reach, Stage},
+    history::{Event, Offer, Reach, Sharing, Stage},
 };
 
 /// The rest may have fallen due just as the run ended.
@@ -31,6 +31,7 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
                 report.require(Rule::Progress, false, || format!("at {moment}, {what}"));
             }
             Event::Offer(offer) => load(*offer, report),
+            Event::Sharing(wave) => sharing(*wave, report),
             _ => {}
         }
     }
@@ -49,6 +50,15 @@ fn load(Offer { due, sent, late }: Offer, report: &mut Report) {
     });
     report.require(Rule::Evidence, sent >= 2 * late, || {
         format!("the load was not steady: of {sent} writes, {late} were sent late")
+    });
+}
+
+fn sharing(Sharing { disturbed, whole, part }: Sharing, report: &mut Report) {
+    report.add(Count::SharedWhole, whole);
+    report.add(Count::SharedInPart, part);
+    let (expected, how) = if disturbed { (part, "a part") } else { (whole, "all") };
+    report.require(Rule::Evidence, expected > 0, || {
+        format!("no agent of a wave loaded {how} of its snapshot from another")
     });
 }
 

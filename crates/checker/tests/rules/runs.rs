@@ -52,6 +52,19 @@ fn a_run_proves_nothing_of_a_rate_that_it_did_not_offer() {
 }
 
 #[test]
+fn a_wave_in_which_no_agent_loaded_from_another_proves_nothing_of_sharing() {
+    let sharing = |disturbed, whole, part| {
+        let mut history = History::sound();
+        history.events.push(Event::Sharing(Sharing { disturbed, whole, part }));
+        history
+    };
+    sharing(false, 1, 0).passes();
+    sharing(true, 0, 1).passes();
+    sharing(false, 0, 2).breaks(&[Rule::Evidence]);
+    sharing(true, 2, 0).breaks(&[Rule::Evidence]);
+}
+
+#[test]
 fn every_server_must_answer_in_the_end() {
     let mut history = History::sound();
     history.rounds[1].pop();

@@ -27,10 +27,11 @@ impl<'a> Injury<'a> {
     }
 
     /// Notes that the blows have landed, and runs `meanwhile` before anything is undone.
-    pub(super) async fn hold(&mut self, fired: bool, meanwhile: impl Future<Output = ()>) {
+    pub(super) async fn hold<T>(&mut self, fired: bool, meanwhile: impl Future<Output = T>) -> T {
         let from = self.stage.clock.now();
-        meanwhile.await;
+        let outcome = meanwhile.await;
         (self.fault.fired, self.fault.held) = (fired, self.stage.clock.until_now(from));
+        outcome
     }
 
     /// For a fault that cannot fail to fire, and that undoes itself.

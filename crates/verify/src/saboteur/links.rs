@@ -14,6 +14,10 @@ pub(super) enum Trouble {
     /// They are heard, but hear nothing.
     Deaf,
     Slow(Duration),
+    /// They hear only this many bytes of each connection.
+    Choked(usize),
+    /// Cut, and they learn so as soon as they dial.
+    Refused,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -32,6 +36,8 @@ impl Obstacle {
             Trouble::Cut | Trouble::Mute if outward => Flow::Cut,
             Trouble::Cut | Trouble::Deaf if inward => Flow::Cut,
             Trouble::Slow(delay) if outward || inward => Flow::Delayed(delay),
+            Trouble::Choked(bytes) if inward => Flow::Choked(bytes),
+            Trouble::Refused if outward || inward => Flow::Refused,
             _ => Flow::Open,
         }
     }
@@ -61,20 +67,11 @@ impl<'a> Links<'a> {
     /// Sets each link that `changed` touches to the worst flow that any obstacle gives it.
     fn update(&self, changed: &Obstacle) {
         let obstacles = self.obstacles.lock();
-        let badness = |flow: &Flow| match *flow {
-            Flow::Open => Duration::ZERO,
-            Flow::Delayed(delay) => delay,
-            Flow::Cut => Duration::MAX,
-        };
         for victim in &changed.victims {
             for other in changed.others.iter().filter(|&other| other != victim) {
                 for (sender, receiver) in [(victim, other), (other, victim)] {
                     let flows = obstacles.iter().map(|it| it.flow(sender, receiver));
-                    self.network.set(
-                        sender,
-                        receiver,
-                        flows.max_by_key(badness).unwrap_or_default(),
-                    );
+                    self.network.set(sender, receiver, flows.max().unwrap_or_default());
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Faults on servers and on their workers.
 
 mod checkpoints;
+mod sharing;
 
 use std::{ops::Range, time::Duration};
 
@@ -9,6 +10,7 @@ use inforce_checker::history::Reach;
 use inforce_fleet::Process;
 use rand::{RngExt, seq::IteratorRandom};
 
+use self::sharing::{LEAST_WAVE, Mishap};
 use super::{
     Card, Lane,
     disks::Damage,
@@ -25,6 +27,8 @@ enum Harm {
     /// A quarter of the fleet at once.
     Wave(Blow),
     Disk(Damage),
+    /// Several lose their disks at once, and share a snapshot.
+    Sharing(Mishap),
     Link(Trouble),
     OneNodeLeft,
     /// Killed again and again, before it has loaded or soon after.
@@ -46,6 +50,10 @@ const DECK: &[Card<Harm>] = &[
     ("wipe a server's disk", Harm::Disk(Damage::Wipe)),
     ("roll back a server's disk", Harm::Disk(Damage::RollBack)),
     ("corrupt a server's disk", Harm::Disk(Damage::Corrupt)),
+    ("have wiped servers share a snapshot", Harm::Sharing(Mishap::None)),
+    ("kill a server as it shares a snapshot", Harm::Sharing(Mishap::Blow(Blow::Kill))),
+    ("freeze a server as it shares a snapshot", Harm::Sharing(Mishap::Blow(Blow::Freeze))),
+    ("cut off a server as it shares a snapshot", Harm::Sharing(Mishap::Cut)),
     ("cut off a server", Harm::Link(Trouble::Cut)),
     ("mute a server", Harm::Link(Trouble::Mute)),
     ("deafen a server", Harm::Link(Trouble::Deaf)),
@@ -68,10 +76,13 @@ const RELAPSES: usize = 3;
 const CRASHES: usize = 8;
 
 pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
-    // A private cache has no disk.
-    let has_disk = lane.stage.layout == Layout::Shared;
-    let deck: Vec<_> =
-        DECK.iter().copied().filter(|(_, it)| has_disk || !matches!(it, Harm::Disk(_))).collect();
+    let is_possible = |(_, harm): &Card<Harm>| match harm {
+        // A private cache has no disk.
+        Harm::Disk(_) => lane.stage.layout == Layout::Shared,
+        Harm::Sharing(_) => lane.stage.wired_sharers().count() >= LEAST_WAVE,
+        _ => true,
+    };
+    let deck: Vec<_> = DECK.iter().copied().filter(is_possible).collect();
     let mut hand = Vec::new();
     while let Some((kind, harm)) = lane.deal(&deck, &mut hand) {
         lane.pause(200..1_500).await;
@@ -111,8 +122,8 @@ impl Lane<'_> {
             Harm::Link(Trouble::Deaf | Trouble::Slow(_))
             | Harm::CrashLoop
             | Harm::Flap
-            | Harm::Reset => Reach::Hampered(hosts),
-            _ => Reach::Silenced(hosts),
+            | Harm::Reset => Reach::Hampered(hosts.clone()),
+            _ => Reach::Silenced(hosts.clone()),
         };
         let begin = || Injury::begin(stage, kind, reach.clone(), &victims);
         let others = stage.fleet.nodes().iter().map(|node| node.name.clone()).collect();
@@ -129,6 +140,7 @@ impl Lane<'_> {
                 self.knock_out(begin(), blow, &processes).await?;
             }
             Harm::Disk(damage) => self.damage_checkpoint(kind, host, damage).await?,
+            Harm::Sharing(mishap) => self.share_a_snapshot(begin(), &hosts, mishap).await?,
             Harm::Link(trouble) => self.obstruct(begin(), &Obstacle { trouble, ..obstacle }).await,
             Harm::OneNodeLeft => {
                 obstacle.others.swap_remove(self.random.random_range(0..obstacle.others.len()));
@@ -149,6 +161,7 @@ impl Lane<'_> {
         let all = self.stage.hosts.len();
         let (among, count) = match harm {
             Harm::Cache(_) | Harm::CrashLoop | Harm::Machine(_) | Harm::Disk(_) => (all, 1),
+            Harm::Sharing(_) => return self.choose_sharers(),
             Harm::Wave(_) => (all, all.div_ceil(4)),
             _ => (all.min(WIRED_SERVERS), 1),
         };
