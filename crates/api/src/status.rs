@@ -17,6 +17,9 @@ pub struct Status {
     pub waiting_for: Vec<NodeName>,
     /// Whether it hears from a majority of the roster. If not, all else here may be long out of
     /// date, and a cache that it calls current may be refusing.
+    // Earlier builds do not say, and the benchmark must be able to drive them.
+    #[serde(default)]
+    #[schema(required)]
     pub reaches_majority: bool,
     /// The leader, if it knows one.
     #[schema(value_type = Option<String>)]

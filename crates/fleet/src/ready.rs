@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use inforce_api::client::Client;
 use inforce_api::{NodeState, Status};
 use inforce_worker::Cache;
@@ -27,10 +27,14 @@ impl Fleet {
     pub async fn wait_for_node(&self, index: usize) -> Result<()> {
         let (node, client) = (&self.nodes()[index], self.impatient_client().only(index));
         let deadline = Instant::now() + self.config().patience;
-        while !client.status().await.is_ok_and(|status| status.state == NodeState::Serving) {
-            pause(&node.name, node, deadline).await?;
+        loop {
+            let state = client.status().await.map(|status| status.state);
+            if matches!(state, Ok(NodeState::Serving)) {
+                return Ok(());
+            }
+            let pause = pause(&node.name, node, deadline).await;
+            pause.with_context(|| format!("its last status was {state:?}"))?;
         }
-        Ok(())
     }
 
     /// Waits until each of these servers' caches answers checks.

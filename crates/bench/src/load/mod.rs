@@ -198,7 +198,9 @@ impl Load {
     }
 
     fn floor(&self) -> Result<Writes> {
+        let started = Instant::now();
         let floor = Floor::start(self.size.caches())?;
+        eprintln!("the bare processes have started after {:.1?} more", started.elapsed());
         self.cue(Cue::Begin)?;
         let begin = Instant::now();
         let mut waits = Vec::new();

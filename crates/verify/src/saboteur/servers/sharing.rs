@@ -2,7 +2,7 @@
 //!
 //! A state this small is sent in a millisecond, so no wave would share it by chance. The wave is
 //! therefore let through to one node only, and the link of its first agent, the *source*, is choked.
-//! The node supplies the second as well and sends the rest to the source, where they stick halfway.
+//! Those whom the node sends to the source then stick halfway, for as long as the saboteur needs.
 //! A fault of another lane can spoil that, and the wave is then begun again at the next node.
 
 use std::{fs, ops::Range, time::Duration};
@@ -22,9 +22,9 @@ use tokio::time::{Instant, sleep};
 use super::{Blow, Injury, Lane, Obstacle, Trouble};
 use crate::saboteur::{POLL, links::Links};
 
-/// The agents that a node supplies itself, and that each of them supplies.
-const COPIES: usize = 2;
-pub(super) const LEAST_WAVE: usize = COPIES + 1;
+/// A node supplies two agents itself, and each of them two more.
+pub(super) const LEAST_WAVE: usize = 3;
+const LARGEST_WAVE: usize = 5;
 
 /// What an agent logs when a node has answered it, as it deals with its source, and in the end.
 const ANSWERED: &str = "sharing a snapshot";
@@ -51,7 +51,7 @@ pub(super) enum Mishap {
 
 impl Lane<'_> {
     pub(super) fn choose_sharers(&mut self) -> Vec<usize> {
-        let mut hosts = self.stage.wired_sharers().sample(&mut self.random, 2 * COPIES);
+        let mut hosts = self.stage.wired_sharers().sample(&mut self.random, LARGEST_WAVE);
         hosts.shuffle(&mut self.random);
         hosts
     }
@@ -133,16 +133,18 @@ impl<'a> Wave<'a> {
             }
             lives.push(life);
         }
-        let loaders = lives.split_off(COPIES);
-        let have_begun = || loaders.iter().all(|it| it.has_said(&[BEGAN, &self.servers[0].name]));
-        let is_too_wide = || lives[0].has_said(&[LOADED]);
+        let source = lives.remove(0);
+        let is_sent_there = |life: &Life| life.has_said(&[ANSWERED, &source.server.name]);
+        let loaders: Vec<_> = lives.into_iter().filter(is_sent_there).collect();
+        let have_begun = || loaders.iter().all(|life| life.has_said(&[BEGAN]));
+        let is_too_wide = || source.has_said(&[LOADED]);
         let is_in_vain = || is_too_wide() || !self.nodes[0].is_running();
         if !within(STARTING, || have_begun() || is_in_vain()).await {
             self.choke_bytes += self.choke_bytes / 2;
         } else if is_too_wide() {
             self.choke_bytes /= 2;
         } else if have_begun() && !loaders.iter().any(|life| life.has_said(&[GAVE_UP])) {
-            return Ok(Some(loaders));
+            return Ok((!loaders.is_empty()).then_some(loaders));
         }
         Ok(None)
     }
