@@ -8,12 +8,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 
 const FRAME_BYTES: usize = 200;
 const REPLY_BYTES: usize = 16;
 
 /// As many as did best in the study that preceded the project.
 const SENDING_THREADS: usize = 4;
+
+/// On a busy machine a start is mostly waiting for a turn: one after another, each takes 8 ms.
+const STARTING_THREADS: usize = 32;
 
 pub(crate) struct Floor {
     links: Vec<TcpStream>,
@@ -23,16 +27,25 @@ pub(crate) struct Floor {
 impl Floor {
     pub(crate) fn start(processes: usize) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let mut echo = Command::new(std::env::current_exe()?);
-        echo.args(["bench", "echo", &listener.local_addr()?.to_string()]);
-        let mut floor = Self { links: Vec::new(), echoes: Vec::new() };
-        for _ in 0..processes {
-            floor.echoes.push(echo.spawn().context("cannot start a bare process")?);
+        let floor = Mutex::new(Self { links: Vec::new(), echoes: Vec::new() });
+        let start = |_| {
+            let mut echo = Command::new(std::env::current_exe()?);
+            echo.args(["bench", "echo", &listener.local_addr()?.to_string()]);
+            let echo = echo.spawn().context("cannot start a bare process")?;
             let (link, _) = listener.accept()?;
             link.set_nodelay(true)?;
+            let mut floor = floor.lock();
+            floor.echoes.push(echo);
             floor.links.push(link);
-        }
-        Ok(floor)
+            anyhow::Ok(())
+        };
+        thread::scope(|scope| {
+            let share = |first| (first..processes).step_by(STARTING_THREADS).try_for_each(start);
+            let starters: Vec<_> =
+                (0..STARTING_THREADS).map(|first| scope.spawn(move || share(first))).collect();
+            starters.into_iter().try_for_each(|starter| starter.join().expect("it does not panic"))
+        })?;
+        Ok(floor.into_inner())
     }
 
     pub(crate) fn round(&self) -> io::Result<Duration> {
