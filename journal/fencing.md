@@ -54,15 +54,19 @@ For the pauses we weighed, by reasoning:
 - **A lower threshold of silence.** A healthy cache passes a node over for up to half a lease, so three quarters is the least that is safe. That only moves the gap.
 - **Passing lease requests on between nodes**, so that each hears of a cache at every turn. Then a node that is itself deafened for 200 ms blames caches, and
   a server with a bad name pays for one such mistake with seconds of refusals.
-- **Asking the cache**, which we took. It is ready to ask some node at every turn, however many of the others have failed, so a gap of three eighths of a lease can only be its own
-  pause or cut. Each request tells the last such gap. A node counts it as an absence of that length if the cache was late across its middle, so a pause that meets no write, or that
+- **Asking the cache**, which we took. It is ready to ask some node at every turn, however many of the others have failed, so a gap of three eighths of a lease is a
+  pause, or a cut from all of them. Its next requests tell of the gap. A node counts it as an absence of that length if the cache was late across its middle, so a pause that meets no write, or that
   the whole fleet shares, costs nothing. Members do not lie, and one that did would only be fenced out later.
 
-The request also says how old the cache's *process* is. A new process on a server with a bad name is taken to follow an absence, whatever the node saw of the last. A reload, after which
+The request also says how old the cache's *process* is. Until a server with a bad name has been let in again, a new process on it is taken to follow an absence, whatever the node saw of the last. A reload, after which
 promise 18 owes the server an answer, happens in an old process and earns nothing.
 
 Our first version said only "I have just been paused for so long". Reading it again, we saw that a cache which came back from a long cut, and whose feeder then failed, would be charged for
 the same cut twice, with a probation that ran past its five seconds. So a pause now carries its age.
+
+A review found three more mistakes, each with a test now. We had held pauses against the server's *name*, as we do silences: eight private caches that each paused for 200 ms once in 20 s then refused 20% of
+the time, and writes waited no less. So they belong to the incarnation. A new process was kept out for up to 2.9 s on a server that had long recovered. And a pause was told for ever, so that on a slow clock it drifted
+into later lateness and was charged again.
 
 Both tests are strict again, as they were at `3aaeffb`. In the scripted case, pauses of 400 ms every 3 s delay no write after the fourth, and pauses of 200 ms none after the tenth.
 

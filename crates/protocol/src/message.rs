@@ -42,7 +42,7 @@ pub struct LeaseRequest {
 pub struct Condition {
     /// Since its process started, which may have been before this incarnation did.
     pub running_for: Duration,
-    /// The last time that this incarnation was paused, or cut off from every node.
+    /// If it has just been paused, or cut off from every node.
     pub pause: Option<Pause>,
 }
 

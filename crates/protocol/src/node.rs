@@ -7,6 +7,7 @@ mod grantor;
 mod pace;
 mod presence;
 mod record;
+mod reputation;
 mod timeline;
 mod window;
 

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use crate::{Condition, LeaseLength, Moment, Pause};
 
-/// A cache is ready to ask some node at every turn, an eighth of a lease at most, even while the others
-/// fail. A gap of this many eighths therefore means that it lost at least a quarter of a lease.
+/// A cache is ready to ask some node at every turn, even while the others fail, and a turn is a
+/// quarter of a lease at most. So a gap of this many eighths of one is a pause, or a cut from all nodes.
 const PAUSE_EIGHTHS: u32 = 3;
 
 /// One incarnation's account of when it was running and in touch with the nodes.
@@ -35,11 +35,13 @@ impl Attendance {
         }
     }
 
-    /// What to tell a node.
+    /// What to tell a node. A pause is told for one lease, in which every node has had a turn. After
+    /// much longer, the two clocks would no longer agree on when it was.
     pub fn condition(&self, now: Moment) -> Condition {
         let pause = self
             .last_pause
             .as_ref()
+            .filter(|it| now.since(it.end) < self.length.get())
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
         Condition { running_for: now.since(self.process_started), pause }
     }

@@ -1,60 +1,32 @@
-//! Keeping out a server whose caches crash, pause or fall silent again and again.
+//! Keeping out a server whose caches crash or fall silent again and again.
 //!
 //! A restart wipes out an incarnation's conduct, and two good seconds its debt, since lateness may
 //! be a feeder's fault. Silence is the cache's own, so it is held against the proven name of its
 //! server, and for longer. This is only policy: withholding a lease is always safe.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use crate::{CacheName, LeaseLength, LeaseRequest, Moment};
+use super::reputation::{Absence, Reputation, longest_probation};
+use crate::{CacheName, LeaseRequest, Moment};
 
-/// How long it takes to live down an absence of a whole lease. One such absence costs nothing.
-const ONE_ABSENCE: Duration = Duration::from_secs(16);
-
-/// Nothing is remembered for longer. A third absence in quick succession gets a server this far.
-const MOST_OWED: Duration = Duration::from_secs(40);
-
-/// A server must answer within five seconds of the end of its fault. The rest is for round trips.
-const BACK_WITHIN: Duration = Duration::from_millis(4_750);
-
-/// A silence that writes had to wait for, or would have if the cache had held a lease.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Absence {
-    pub(super) server: CacheName,
-    /// When the cache was last seen to keep up.
-    pub(super) began: Moment,
-    /// How long it can have delayed a write.
-    pub(super) harm: Duration,
-    pub(super) lease: LeaseLength,
-}
-
-/// One entry for each server that has been absent within [`MOST_OWED`].
+/// One entry for each server that has an absence to live down.
 #[derive(Debug, Default)]
-pub(super) struct Absences(BTreeMap<CacheName, Reputation>);
+pub(super) struct Absences(BTreeMap<CacheName, Absentee>);
 
 #[derive(Debug, Default)]
-struct Reputation {
-    charged_at: Moment,
-    lived_down_at: Moment,
+struct Absentee {
+    reputation: Reputation,
     probation_ends: Moment,
+    /// When its last absence began, until the cache that was absent or a later one has had a lease.
+    out_since: Option<Moment>,
 }
 
 impl Absences {
-    /// Charges a server for an absence that has lasted until `now`, or has just ended.
-    pub(super) fn charge(&mut self, now: Moment, Absence { server, began, harm, lease }: Absence) {
+    /// Charges `server` for an absence that has lasted until `now`.
+    pub(super) fn charge(&mut self, now: Moment, server: CacheName, absence: Absence) {
         let it = self.0.entry(server).or_default();
-        // Private caches that fall silent together delay the same writes, and so count once.
-        let harm = now.since(began.max(it.charged_at)).min(harm);
-        let added = ONE_ABSENCE.mul_f64(harm.div_duration_f64(lease.get()));
-        let owed = (it.lived_down_at.since(now) + added).min(MOST_OWED);
-        // From its beginning, because a node cannot tell how long the way back from a fault took.
-        let probation_ends = began + probation(owed, lease);
-        *it = Reputation {
-            charged_at: now,
-            lived_down_at: now + owed,
-            probation_ends: probation_ends.max(it.probation_ends),
-        };
+        it.probation_ends = it.reputation.charge(now, absence).max(it.probation_ends);
+        it.out_since = Some(absence.began);
     }
 
     /// Until when a cache on `server` gets no lease, if it has been there since `present_since`.
@@ -68,29 +40,31 @@ impl Absences {
         request: &LeaseRequest,
     ) -> Option<Moment> {
         let (it, lease) = (self.0.get(&server)?, request.length);
-        let inherited = it.probation_ends.min(present_since + probation(MOST_OWED, lease));
-        // The last process may have died unseen, or long after it last kept up. So a new one is
-        // taken to follow an absence of a lease, whatever this node saw.
+        let inherited = it.probation_ends.min(present_since + longest_probation(lease));
+        // The last process may have died unseen, or long after it last kept up. So until one has
+        // been let in, each is taken to follow an absence of a lease, whatever this node saw.
         let started = now - request.condition.running_for;
-        let own = started + probation(it.lived_down_at.since(now), lease) - lease.get();
-        Some(inherited.max(own))
+        let own = started + it.reputation.probation(now, lease) - lease.get();
+        Some(if it.out_since.is_some() { inherited.max(own) } else { inherited })
+    }
+
+    /// A cache that has been on `server` since `present_since` has been granted a lease.
+    pub(super) fn readmit(&mut self, server: CacheName, present_since: Moment) {
+        if let Some(it) = self.0.get_mut(&server) {
+            it.out_since.take_if(|since| *since < present_since);
+        }
     }
 
     pub(super) fn forget_lived_down(&mut self, now: Moment) {
-        self.0.retain(|_, it| now < it.lived_down_at);
+        self.0.retain(|_, it| !it.reputation.is_lived_down(now));
     }
-}
-
-/// How long after the beginning of an absence a server that then `owed` this much is kept out.
-fn probation(owed: Duration, lease: LeaseLength) -> Duration {
-    // A cache may be heard for a quarter of a lease into its fault, and take as long to ask again.
-    let longest = BACK_WITHIN - lease.get() / 2;
-    longest.mul_f64(owed.saturating_sub(ONE_ABSENCE).div_duration_f64(MOST_OWED - ONE_ABSENCE))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::LeaseLength;
+    use crate::node::reputation::MOST_OWED;
 
     #[test]
     fn a_server_takes_one_entry_however_often_it_fails_and_none_once_it_has_stopped() {
@@ -99,7 +73,7 @@ mod tests {
         for _ in 0..1_000 {
             let began = now;
             now = now + lease.get();
-            absences.charge(now, Absence { server, began, harm: lease.get(), lease });
+            absences.charge(now, server, Absence { began, lasted: lease.get(), lease });
         }
         assert_eq!(absences.0.len(), 1);
         absences.forget_lived_down(now + MOST_OWED);

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::reputation::{Absence, Reputation};
 use crate::{LeaseLength, Moment};
 
 /// How long a cache over its limit must keep up before it is given leases again. A server that
@@ -25,6 +26,8 @@ pub(super) struct Conduct {
     debt: Duration,
     charged_at: Moment,
     fenced_until: Moment,
+    /// Its short pauses. They are its own, or private caches would add up each other's.
+    pauses: Reputation,
 }
 
 impl Conduct {
@@ -48,6 +51,12 @@ impl Conduct {
         }
     }
 
+    /// It was late because it was paused, which no feeder can cause and no good spell clears.
+    pub(super) fn charge_pause(&mut self, now: Moment, pause: Absence) {
+        let probation_ends = self.pauses.charge(now, pause);
+        self.fence_out_until(probation_ends);
+    }
+
     /// It serves a probation that its server has earned.
     pub(super) fn fence_out_until(&mut self, until: Moment) {
         self.fenced_until = self.fenced_until.max(until);
@@ -64,7 +73,7 @@ impl Conduct {
     }
 
     pub(super) fn is_clean(&self, now: Moment) -> bool {
-        self.owed(now).is_zero() && !self.is_fenced_out(now)
+        self.owed(now).is_zero() && !self.is_fenced_out(now) && self.pauses.is_lived_down(now)
     }
 
     /// The record of a successor that appears `now`. It is not charged for the time it took to load.

@@ -12,7 +12,7 @@ use super::record::{CacheView, Record};
 use super::timeline::Timeline;
 use crate::{
     CacheName, Census, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE,
-    Mark, Moment, Pause, Position, Report, Vouch, Withheld,
+    Mark, Moment, Position, Report, Vouch, Withheld,
 };
 
 /// How often to call [`Grantor::survey`], which reads every record. The wait for a survey passes for
@@ -98,8 +98,8 @@ impl Grantor {
     pub fn request(&mut self, now: Moment, name: CacheName, request: LeaseRequest) -> LeaseReply {
         let LeaseRequest { incarnation, id, length, applied, condition } = request;
         self.report(now, Report::Applied(incarnation, applied));
-        if let Some(pause) = condition.pause {
-            self.hear_of_pause(now, incarnation, pause);
+        if let Some(pause) = condition.pause.filter(|_| self.may_judge(now)) {
+            self.records.entry(incarnation).or_default().hear_of(now, pause);
         }
         let mut shortened_by = Duration::ZERO;
         let floor = self.floor(now, length).and_then(|floor| {
@@ -109,6 +109,7 @@ impl Grantor {
             record.admit(now, length, &self.pace)?;
             shortened_by = record.shortening(now, length, &self.pace);
             record.grant(now, name, floor.position, length, shortened_by);
+            self.absences.readmit(name, record.present_since(now));
             Ok(floor)
         });
         let warning = self.records.get(&incarnation).is_some_and(|it| it.deserves_warning(now));
@@ -121,9 +122,9 @@ impl Grantor {
         let record = self.records.entry(incarnation).or_default();
         // A cache that is behind as it leaves has usually died, and its successor speaks for it.
         if matches!(report, Report::Left(_))
-            && let Some(absence) = record.take_absence(now, &self.pace)
+            && let Some((server, absence)) = record.take_absence(now, &self.pace)
         {
-            self.absences.charge(now, absence);
+            self.absences.charge(now, server, absence);
         }
         match report {
             Report::Applied(_, mark) => record.report(now, mark, &self.history, &self.pace),
@@ -206,15 +207,6 @@ impl Grantor {
         now.since(self.surveyed_at) <= STALL && self.leaseholders > 0
     }
 
-    fn hear_of_pause(&mut self, now: Moment, incarnation: Incarnation, pause: Pause) {
-        if self.may_judge(now)
-            && let Some(record) = self.records.get_mut(&incarnation)
-            && let Some(absence) = record.take_pause(now, pause)
-        {
-            self.absences.charge(now, absence);
-        }
-    }
-
     /// Charges the caches that have fallen silent.
     fn call_the_roll(&mut self, now: Moment) {
         let may_judge = self.may_judge(now);
@@ -225,9 +217,9 @@ impl Grantor {
             if !may_judge {
                 record.excuse_silence();
             } else if record.is_missed(now, last_heard)
-                && let Some(absence) = record.take_absence(now, &self.pace)
+                && let Some((server, absence)) = record.take_absence(now, &self.pace)
             {
-                self.absences.charge(now, absence);
+                self.absences.charge(now, server, absence);
             }
         }
     }

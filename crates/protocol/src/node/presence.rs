@@ -42,7 +42,8 @@ impl Presence {
     /// It is gone. Returns when it was last on time, unless that has been judged.
     pub(super) fn judge_silence(&mut self, now: Moment) -> Option<Moment> {
         let began = self.kept_up_at?;
-        self.begin_anew(now);
+        self.excuse();
+        self.since = now;
         Some(began)
     }
 
@@ -51,12 +52,7 @@ impl Presence {
         // The two clocks differ by a message's way, so neither end of the pause is relied on.
         let midst = now - pause.age + pause.lasted / 2;
         let began = self.bad_spell.take_if(|spell| spell.contains(&midst))?.start;
-        self.begin_anew(now);
-        Some(began)
-    }
-
-    fn begin_anew(&mut self, now: Moment) {
         self.excuse();
-        self.since = now;
+        Some(began)
     }
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use super::absences::{Absence, Absences};
+use super::absences::Absences;
 use super::conduct::Conduct;
 use super::pace::{PATIENCE_ONE_IN, Pace};
 use super::presence::Presence;
+use super::reputation::Absence;
 use super::timeline::Timeline;
 use crate::{
     CacheName, History, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment, Pause, Position,
@@ -64,11 +65,6 @@ impl Client {
         if !self.newcomer {
             self.conduct.charge(now, since, self.length);
         }
-    }
-
-    fn absence(&self, began: Moment, lasted: Duration) -> Absence {
-        let harm = lasted.min(self.length.get());
-        Absence { server: self.name, began, harm, lease: self.length }
     }
 }
 
@@ -163,20 +159,32 @@ impl Record {
     }
 
     /// Its present silence, if writes have had to wait for it. Each silence is an absence only once.
-    pub(super) fn take_absence(&mut self, now: Moment, pace: &Pace) -> Option<Absence> {
+    pub(super) fn take_absence(
+        &mut self,
+        now: Moment,
+        pace: &Pace,
+    ) -> Option<(CacheName, Absence)> {
         let client = self.client.as_mut()?;
         if pace.behind_for(now, self.applied) <= client.length.get() / PATIENCE_ONE_IN {
             return None;
         }
         let began = client.presence.judge_silence(now)?;
-        Some(client.absence(began, now.since(began)))
+        Some((client.name, Absence { began, lasted: now.since(began), lease: client.length }))
     }
 
-    /// The pause that it has owned up to, if that made it late.
-    pub(super) fn take_pause(&mut self, now: Moment, pause: Pause) -> Option<Absence> {
-        let client = self.client.as_mut()?;
-        let began = client.presence.judge_pause(now, pause)?;
-        Some(client.absence(began, pause.lasted))
+    /// Charges it for a pause that it has owned up to, if that made it late.
+    pub(super) fn hear_of(&mut self, now: Moment, pause: Pause) {
+        if let Some(client) = &mut self.client
+            && let Some(began) = client.presence.judge_pause(now, pause)
+        {
+            let absence = Absence { began, lasted: pause.lasted, lease: client.length };
+            client.conduct.charge_pause(now, absence);
+        }
+    }
+
+    /// When it appeared, or was last found absent.
+    pub(super) fn present_since(&self, now: Moment) -> Moment {
+        self.client.as_ref().map_or(now, |it| it.presence.since())
     }
 
     /// Its present silence is not to be held against it.
@@ -222,8 +230,7 @@ impl Record {
         request: &LeaseRequest,
         absences: &Absences,
     ) {
-        let present_since = self.client.as_ref().map_or(now, |it| it.presence.since());
-        if let Some(ends) = absences.probation_ends(now, present_since, name, request)
+        if let Some(ends) = absences.probation_ends(now, self.present_since(now), name, request)
             && !self.left
         {
             self.enrol(now, name, request.length).conduct.fence_out_until(ends);

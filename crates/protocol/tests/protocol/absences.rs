@@ -248,6 +248,50 @@ fn a_private_cache_keeps_its_leases_while_its_sibling_keeps_crashing() {
 }
 
 #[test]
+fn private_caches_do_not_add_up_each_others_short_pauses() {
+    let mut ward = Ward::with(0..8);
+    for cache in (0..8).cycle().take(80) {
+        ward.fail(cache, ms(200), cache);
+        assert_eq!(ward.time_to_lease(cache), SURVEY_EVERY);
+        ward.run(ms(2_300));
+    }
+}
+
+#[test]
+fn two_short_pauses_cost_nothing() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..2 {
+        ward.fail(0, ms(200), 0);
+        assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
+        ward.run(ms(2_500));
+    }
+}
+
+#[test]
+fn a_new_process_on_a_server_that_has_recovered_is_let_in_at_once() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..3 {
+        ward.run(ms(3_000));
+        ward.fail(0, ms(1_000), 0);
+    }
+    ward.run(ms(5_000));
+    ward.running.insert(1, false);
+    assert_eq!(ward.time_to_lease(1), SURVEY_EVERY);
+}
+
+#[test]
+fn a_pause_that_the_node_shared_is_not_held_against_a_cache() {
+    let mut ward = Ward::with([0]);
+    for _ in 0..10 {
+        // The cache is the last to report when the whole machine stalls.
+        ward.fail(0, SURVEY_EVERY, 0);
+        ward.now = ward.now + ms(400);
+        assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
+        ward.run(ms(2_500));
+    }
+}
+
+#[test]
 fn private_caches_that_are_killed_together_are_one_absence() {
     let mut ward = Ward::with(0..8);
     ward.running.retain(|&cache, _| cache >= ELSEWHERE);

@@ -1,6 +1,7 @@
 //! The protocol through its public interface. The simulation, in `crates/sim`, does the rest.
 
 mod absences;
+mod attendance;
 mod garbage;
 mod races;
 mod recoveries;

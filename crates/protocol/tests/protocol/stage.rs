@@ -73,7 +73,7 @@ impl Stage {
             nodes: [(); 3].map(|()| Grantor::new(Moment::ZERO)),
             collector: Collector::default(),
             committed: 0,
-            cache: Follower::new(now, now, Incarnation([0; 16]), lease, head),
+            cache: Follower::new(now, Moment::ZERO, Incarnation([0; 16]), lease, head),
             deadline: Moment::ZERO,
             requests: Vec::new(),
             effects: Vec::new(),

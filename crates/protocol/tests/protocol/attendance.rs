@@ -1,0 +1,65 @@
+//! What a cache tells the nodes of its own failures.
+
+use std::time::Duration;
+
+use inforce_protocol::cache::{Effect, Follower};
+use inforce_protocol::{Condition, Moment, ToGrantor};
+
+use crate::stage::{LEASE, ROUND, Stage};
+
+/// What the cache said in its last request.
+fn condition(stage: &Stage) -> Condition {
+    let told = stage.effects.iter().rev().find_map(|effect| match effect {
+        Effect::Tell(_, ToGrantor::Request(request)) => Some(request.condition),
+        _ => None,
+    });
+    told.unwrap()
+}
+
+/// The cache takes its turns for `span`. Only the nodes that `answer` do.
+fn run(stage: &mut Stage, span: Duration, answer: &[usize]) {
+    let end = stage.now + span;
+    while stage.now < end {
+        stage.wait(stage.cache.next_tick().since(stage.now));
+        stage.tell_cache(Follower::tick);
+        let mut replies = stage.grant();
+        replies.retain(|(node, _)| answer.contains(node));
+        stage.deliver(replies);
+    }
+}
+
+#[test]
+fn it_tells_the_age_of_its_process_and_not_of_its_incarnation() {
+    let stage = Stage::new();
+    assert_eq!(condition(&stage).running_for, stage.now.since(Moment::ZERO));
+}
+
+#[test]
+fn it_owns_up_to_a_pause_for_one_lease() {
+    let mut stage = Stage::new();
+    stage.renew();
+    stage.wait(LEASE / 2);
+    run(&mut stage, LEASE - ROUND, &[0, 1, 2]);
+    assert_eq!(condition(&stage).pause.unwrap().lasted, LEASE / 2);
+    run(&mut stage, ROUND * 2, &[0, 1, 2]);
+    assert_eq!(condition(&stage).pause, None);
+}
+
+#[test]
+fn it_owns_up_to_a_cut_from_all_nodes() {
+    let mut stage = Stage::new();
+    let held_back = stage.grant();
+    run(&mut stage, LEASE / 2, &[]);
+    stage.deliver(held_back);
+    assert!(condition(&stage).pause.unwrap().lasted >= LEASE / 2);
+}
+
+#[test]
+fn nodes_that_fall_silent_are_no_pause_while_one_answers() {
+    let mut stage = Stage::new();
+    stage.renew();
+    for _ in 0..8 {
+        run(&mut stage, ROUND, &[0]);
+        assert_eq!(condition(&stage).pause, None);
+    }
+}
