@@ -1,4 +1,4 @@
-//! How caches that load at the same time pass one snapshot on, so that a node sends it only twice.
+//! How caches that load at the same time pass one snapshot on, so that a node sends it only once.
 //!
 //! A cache opens a share link to a node and sends an [`Offer`]. The node replies with an
 //! `Option<Source>`. Without a source the snapshot follows, as on a feed link. With one, only the
@@ -19,7 +19,8 @@ pub const SHARED_FOR: Duration = Duration::from_secs(20);
 /// The longest that a cache takes frames from another, and so the most that a bad one can cost it.
 pub const PASSED_ON_WITHIN: Duration = Duration::from_secs(45);
 
-/// How many copies each sends. With one, the chain would be as long as the wave is large.
+/// How many copies a cache sends. With one, the chain would be as long as the wave is large.
+/// A node does send just one, since the log has to go down its link too.
 const COPIES: usize = 2;
 
 /// A source's secret for one snapshot, which only a node gives out. A certificate is not enough,
@@ -60,7 +61,7 @@ pub struct Resume {
     pub frames: usize,
 }
 
-/// The caches that share one snapshot, in the order in which they came. The node is the root.
+/// The caches that share one snapshot, in the order in which they came. The node feeds the first.
 #[derive(Debug, Default)]
 pub struct Tree(Vec<Source>);
 
@@ -69,7 +70,7 @@ impl Tree {
     /// that asks again keeps the place that it has, or it could make itself the source of all others.
     pub fn join(&mut self, name: CacheName, address: String, ticket: Ticket) -> Option<Source> {
         let place = self.0.iter().position(|placed| placed.name == name).unwrap_or(self.0.len());
-        let source = (place / COPIES).checked_sub(1).map(|above| self.0[above].clone());
+        let source = place.checked_sub(1).map(|before| self.0[before / COPIES].clone());
         let hops = source.as_ref().map_or(0, |source| source.hops) + 1;
         let joined = Source { name, address, ticket, hops };
         match self.0.get_mut(place) {
@@ -108,11 +109,12 @@ mod tests {
     }
 
     #[test]
-    fn nobody_sends_more_than_two_copies_and_the_tree_stays_shallow() {
-        let sources = sources(0..1_200);
+    fn a_node_sends_one_copy_a_cache_two_and_the_tree_stays_shallow() {
+        let sources = sources(0..1_201);
         for source in &sources {
-            assert_eq!(sources.iter().filter(|other| *other == source).count(), COPIES);
+            let copies = sources.iter().filter(|other| *other == source).count();
+            assert_eq!(copies, if source.is_some() { COPIES } else { 1 });
         }
-        assert_eq!(sources.iter().flatten().map(|source| source.hops).max(), Some(9));
+        assert_eq!(sources.iter().flatten().map(|source| source.hops).max(), Some(10));
     }
 }

@@ -54,13 +54,13 @@ impl Stage {
         (link, source)
     }
 
-    /// Takes the first three places, so that the next comer is sent here, and returns the snapshot.
+    /// Takes the first two places, so that the next comer is sent here, and returns the snapshot.
     async fn begin_wave(&mut self) -> Vec<Frame> {
         loop {
-            let mut places = join_all([(); 3].map(|()| self.join())).await;
+            let mut places = join_all([(); 2].map(|()| self.join())).await;
             places.sort_by_key(|(_, source)| source.is_some());
             let frames = snapshot(&mut places[0].0).await;
-            // Otherwise the node had finished with one snapshot before all three had asked.
+            // Otherwise the node had finished with one snapshot before both had asked.
             if let Some((link, Some(source))) = places.pop() {
                 self.waiting = Some((link, source));
                 return frames;

@@ -52,10 +52,8 @@ async fn sent_to_another(frames: usize) -> (Link, Weak<Snapshot>) {
     let snapshot = Kept::default().recent_or(|mut spooler| {
         (0..frames).for_each(|number| spooler.push(&Frame::encode(&number)));
     });
-    for cache in ["a", "b"] {
-        join(&snapshot, cache).await;
-    }
-    let (link, source) = join(&snapshot, "c").await;
+    join(&snapshot, "a").await;
+    let (link, source) = join(&snapshot, "b").await;
     assert!(source.is_some());
     (link, Arc::downgrade(&snapshot))
 }
