@@ -6,8 +6,7 @@ tuning at the fleet's full size. Later versions are measured against it, with it
     git worktree add ../baseline d77fe92 && (cd ../baseline && cargo build --release)
     target/release/inforce bench steady storm burst --binary ../baseline/target/release/inforce
 
-The baseline's status has no `reaches_majority`, so the driver waits in vain for its nodes unless it is built with `#[serde(default)]` on that
-field, in `crates/api/src/status.rs`. The figures below are from `a7982c0`'s driver with that one change.
+The baseline's status has no `reaches_majority`, so that field has a default. The figures below are from `a7982c0`'s driver with that one change.
 
 ## Its figures
 

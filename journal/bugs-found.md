@@ -93,3 +93,13 @@ Each test fails without its fix.
 | **One audit volume that the cluster had lost made every backup fail**, and its good state file was thrown away. | [The state is kept first, then every volume that can be had.](audit-trail.md#in-backups) | `a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else` in `crates/cli/tests/cluster/backups.rs` |
 | A damaged volume in a backup's folder counted as saved, until a restore needed it. | [Downloads and changed files are checked, and the others in turn.](audit-trail.md#in-backups) | `a_saved_volume_that_is_damaged_is_fetched_again_or_else_reported_each_time` in `crates/cli/tests/cluster/backups.rs` |
 | **A lone revocation could look hours late in the audit trail**: its `in_force_by` was the time of a later read, and differed between nodes. | [Reads move no sighting, and the leader logs the last one alone.](audit-trail.md#what-to-record) | `a_lone_revocation_keeps_the_time_when_it_came_into_force` in `crates/cli/tests/cluster/audit.rs` |
+
+## By reviewing how snapshots are shared
+
+Each test fails without its fix.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **One server could use up a node's memory**, by asking for a snapshot every 20 s and reading each a frame at a time, for hours. | [A node keeps four at most.](sharing-snapshots.md#what-a-review-found) | `readers_that_never_finish_keep_only_a_few_snapshots_in_memory` in `crates/node/src/feed/snapshots/tests.rs` |
+| A wave that was restarted while the node kept its snapshot was all sent to one source, whose ticket was out of date, and so came back to the node. | A server keeps its place in the tree, with its new ticket. | `a_wave_that_starts_again_forms_the_same_tree_with_its_new_tickets` in `crates/protocol/src/sharing.rs` |
+| A node took a cache that did not need its digests yet for stalled, once they filled the link: 227 kB in one trial, or a snapshot of 450 MB. A slow source then cost the whole download. | Only the limit on standing by applies to digests. | `a_cache_with_a_slow_source_can_fall_back_though_its_digests_have_filled_the_link` in `crates/node/src/feed/snapshots/tests.rs` |

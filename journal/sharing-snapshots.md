@@ -34,7 +34,7 @@ Only the last was built.
 | A chain | Each link carries one copy, but the slowest of 100 servers holds up all behind it. |
 | **A binary tree, in the order of arrival** | The node already gives one snapshot to all who come within 20 s. It needs only a list of them. |
 
-The node sends everyone a BLAKE3 hash of each frame, 0.05% of the bytes. The snapshot's own checksums would not do: they guard against accidents. With the
+The node sends everyone a BLAKE3 hash of each frame, 0.05% of the bytes, and makes them only once it has sent one cache to another. The snapshot's own checksums would not do: they guard against accidents. With the
 comparison taken out, the test's agent loads an old snapshot under a new head without complaint.
 
 A cache that doubts its source asks the node for the rest, rather than for another source. So the worst case is the old behaviour, 45 s later. If all waited equally long,
@@ -50,6 +50,27 @@ The first version guarded the state's integrity and little else. All four are me
   and after a failed attempt the agent asks only a node.
 - A slow reader could keep a snapshot in an agent's memory for hours.
 - A cache could send a node frames of 1 MiB rather than 16 KiB.
+
+A second review, of those fixes, found no way to a wrong answer or to a snapshot that a node had not offered, and [three defects that cost memory or time](bugs-found.md#by-reviewing-how-snapshots-are-shared).
+One was older than sharing: each slow reader could keep a snapshot of its own on a *node*. Three cures were weighed, and the last was built.
+
+| option | why not, or why |
+| --- | --- |
+| A least speed for readers | Without sharing, 1,200 honest ones on three gigabit links get 0.3 MB/s each. None would ever finish. |
+| At the limit, give newcomers the latest snapshot however old | A reader that never finishes could have them load a state that the log no longer reaches, again and again. |
+| **At the limit of four, hang up on the readers of the oldest** | It is at least 80 s old, and its readers go on to a snapshot that is there already. |
+
+The 45 s stay. A server that sends at just 4 MB/s can keep all those below it waiting for that long, up to half of a wave. A higher least speed would
+shorten that, but our own waves of 14 to 20 s ran at only 18 to 25 MB/s. Both ends' limits, and the node's, are now tested on real links with a clock that the test moves.
+
+## Under `verify`
+
+Its state is sent in a millisecond, and three agents must meet at one node within that time. Starting a wave and hoping would have made the evidence a matter of luck,
+and a state that fills the sockets' buffers would have changed every other fault. So the proxies turn the wave away from all nodes but one, and let only the first 4 KiB through
+to its first agent. That one has the head and passes it on, and the others wait for it for as long as the saboteur needs. The agents' logs say when. If another fault spoils that, or
+4 KiB is too much or too little for the state, the wave is begun again. It never is once the source has been harmed.
+
+This took one change to the product: a node keeps to a snapshot until a sharing cache hangs up, rather than until the kernel has the last frame.
 
 ## What it costs
 
