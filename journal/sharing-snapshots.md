@@ -60,12 +60,12 @@ One was older than sharing: each slow reader could keep a snapshot of its own on
 | At the limit, give newcomers the latest snapshot however old | A reader that never finishes could have them load a state that the log no longer reaches, again and again. |
 | **At the limit of four, hang up on the readers of the oldest** | It is at least 80 s old, and its readers go on to a snapshot that is there already. |
 
-The 45 s stay. A server that sends at just 4 MB/s can keep all those below it waiting for that long, up to half of a wave. A higher least speed would
+The 45 s stay. A server that sends at just 4 MB/s can keep all those below it waiting for that long, which is the whole wave if it came first. A higher least speed would
 shorten that, but our own waves of 14 to 20 s ran at only 18 to 25 MB/s. Both ends' limits, and the node's, are now tested on real links with a clock that the test moves.
 
 ## Under `verify`
 
-Its state is sent in a millisecond, and three agents must meet at one node within that time. Starting a wave and hoping would have made the evidence a matter of luck,
+Its state is sent in a millisecond, and agents must meet at one node within that time. Starting a wave and hoping would have made the evidence a matter of luck,
 and a state that fills the sockets' buffers would have changed every other fault. So the proxies turn the wave away from all nodes but one, and let only the first 4 KiB through
 to its first agent. That one has the head and passes it on, and the others wait for it for as long as the saboteur needs. The agents' logs say when. If another fault spoils that, or
 4 KiB is too much or too little for the state, the wave is begun again. It never is once the source has been harmed.

@@ -41,6 +41,19 @@ changes. A find-and-replace that ignores white space breaks only when its own li
 says so at once. Those in the protocol must be caught by the simulation itself, although a script or a
 twin catches many of them too: the point is to measure the simulation.
 
+## A million by one command
+
+Threads ran a batch far more slowly than as many processes did. We blamed the allocator, but `strace` showed the real index: each load maps 32 GiB of address
+space and a page that forks wipe, and starts threads. That came to about 70 changes of the address space for each seed, and each makes the other threads
+wait or interrupts them. Regions on the heap would have avoided that, but then the simulation would not run the index that we ship. So the command gives each 50 seeds to a process.
+
+| 12,000 seeds on 12 idle cores, twice | seconds | processor seconds | in the kernel | times that a thread had to wait |
+| --- | --- | --- | --- | --- |
+| threads | 29.9, 28.8 | 238, 234 | 36, 36 | 410,318, 420,524 |
+| **processes** | 16.0, 15.8 | 176, 173 | 11, 11 | 24,427, 23,803 |
+
+At that pace a million take 22 minutes. The ordinary test run keeps to threads, and a test holds both ways to the same counts.
+
 ## What it found
 
 No stale answer. It found five ways to be stuck or slow, all in the policy that the model had left out. They

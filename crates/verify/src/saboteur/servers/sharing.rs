@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::{Blow, Injury, Lane, Obstacle, Trouble};
 use crate::saboteur::{POLL, links::Links};
 
-/// A node supplies two agents itself, and each of them two more.
+/// A source and the two that it supplies. In a larger wave, those supply others in turn.
 pub(super) const LEAST_WAVE: usize = 3;
 const LARGEST_WAVE: usize = 5;
 
