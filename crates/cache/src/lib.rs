@@ -4,6 +4,7 @@
 //! gives it sockets, a clock, a region and a checkpoint, and starts a new incarnation when the
 //! state has to be loaded again.
 
+mod alarm;
 mod backoff;
 mod checkpoint;
 mod config;

@@ -9,9 +9,9 @@ use inforce_protocol::cache::{Effect, Follower, Reload};
 use inforce_protocol::{Membership, Moment, NodeAddress, NodeName, Position, ToFeeder, Withheld};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::alarm::Alarm;
 use crate::checkpoint::Checkpoints;
 use crate::feed_link::{self, FeedLink};
 use crate::lease_links::{self, LeaseLinks};
@@ -83,7 +83,7 @@ impl<'a> Life<'a> {
         mut self,
         known: &mut Vec<NodeAddress>,
     ) -> Result<Option<Reload>, CacheError> {
-        let served = self.serve(known).await;
+        let served = self.stop.run_until_cancelled(self.serve(known)).await.unwrap_or(Ok(()));
         self.follower.leave();
         let left = self.carry_out_effects();
         self.leases.close().await;
@@ -91,15 +91,14 @@ impl<'a> Life<'a> {
     }
 
     async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
-        let mut stop = std::pin::pin!(self.stop.cancelled());
-        let mut turn = std::pin::pin!(sleep(std::time::Duration::ZERO));
+        let turn = Alarm::new()?;
+        turn.set(self.follower.next_tick())?;
         while self.reload.is_none() {
             self.link_to_members(known);
             tokio::select! {
                 biased;
-                () = &mut stop => break,
                 (node, event) = self.leases.next() => self.on_lease_event(node, event),
-                () = &mut turn => turn.as_mut().reset(self.tick()),
+                rung = turn.rung() => rung.and_then(|()| turn.set(self.tick()))?,
                 writer = applied(&mut self.applying) => self.on_applied(writer?),
                 event = fed(&mut self.feed), if self.writer.is_some() => self.on_feed_event(event),
             }
@@ -125,9 +124,9 @@ impl<'a> Life<'a> {
         }
     }
 
-    fn tick(&mut self) -> Instant {
-        let now = boottime();
-        self.follower.tick(now);
+    /// Returns when it is next due.
+    fn tick(&mut self) -> Moment {
+        self.follower.tick(boottime());
         if let Some(writer) = &self.writer {
             self.checkpoints.write_if_due(self.follower.head(), writer);
         }
@@ -138,7 +137,7 @@ impl<'a> Life<'a> {
             progress.region_bytes =
                 self.writer.as_ref().map_or(progress.region_bytes, Writer::bytes);
         });
-        Instant::now() + self.follower.next_tick().since(now)
+        self.follower.next_tick()
     }
 
     fn on_lease_event(&mut self, node: NodeName, event: lease_links::Event) {

@@ -26,7 +26,7 @@ pub enum CacheError {
     /// The region could not be made or written, most often for lack of shared memory.
     #[error(transparent)]
     Region(#[from] inforce_index::WriteError),
-    /// The cache's thread or runtime could not be started.
+    /// The cache's thread, runtime or timer could not be started.
     #[error("cannot start the cache: {0}")]
     Start(#[from] io::Error),
     /// A bug.
@@ -72,10 +72,11 @@ impl RunningCache {
         let (publish, progress) = watch::channel(Progress::default());
         let lives = Lives { config, stop: Arc::clone(&stop), progress: publish };
         let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
-            let ended = runtime.block_on(lives.run());
+            // As a task, since the runtime polls its sockets anew each time that it turns to `block_on`.
+            let ended = runtime.block_on(runtime.spawn(lives.run()));
             // A checkpoint or a load that is still under way is of no more use.
             runtime.shutdown_background();
-            ended
+            ended.unwrap_or(Err(CacheError::Panicked))
         })?;
         Ok(Self { thread: Some(thread), stop, progress, process: std::process::id() })
     }
