@@ -9,7 +9,10 @@ use tokio::runtime::{Builder, Handle};
 /// A node's runtimes, besides the log's and the HTTP API's. They last as long as the process.
 #[derive(Clone, Debug)]
 pub(crate) struct Lanes {
-    /// Lease requests and vouches.
+    /// Vouches, and what nodes tell each other. Every write waits for these, so they do not queue
+    /// behind a whole fleet's renewals.
+    pub(crate) vouches: Handle,
+    /// Lease requests.
     pub(crate) leases: Handle,
     /// Ranges to caches, and their reports.
     pub(crate) feeds: Handle,
@@ -21,7 +24,8 @@ impl Lanes {
     pub(crate) fn start() -> io::Result<Self> {
         let cores = available_parallelism().map_or(1, NonZero::get);
         Ok(Self {
-            leases: lane("leases", (cores / 8).clamp(1, 2))?,
+            vouches: lane("vouches", 1)?,
+            leases: lane("leases", (cores / 4).clamp(1, 4))?,
             feeds: lane("feeds", (cores / 4).clamp(2, 4))?,
             arrivals: lane("arrivals", (cores / 4).clamp(1, 8))?,
         })

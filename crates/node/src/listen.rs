@@ -45,7 +45,7 @@ async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), 
         (Purpose::Audit, _) => audit::lend(&mut link, node.audit.archive.shelf()).await?,
         (Purpose::Restock, _) => node.be_restocked(link).await?,
         (Purpose::Vouch, _) => {
-            hand_over(&lanes.leases, link, move |link| {
+            hand_over(&lanes.vouches, link, move |link| {
                 leases::tell_peer(node.leases.clone(), link)
             });
         }

@@ -110,7 +110,7 @@ impl Node {
         let dialer = Dialer::new(credentials.clone(), routes);
 
         let state = Arc::new(Mutex::new(State::empty()?));
-        let leases = leases::start(name, dialer.clone(), &lanes.leases);
+        let leases = leases::start(name, dialer.clone(), &lanes.vouches);
         let (feed, cutter) = Feed::start(leases.watch_in_force())?;
         let (scribe, archive) = Scribe::start(&data.join(AUDIT_FOLDER))?;
         let (register, audit) = (SharedRegister::default(), Audit::new(archive));
