@@ -12,6 +12,7 @@ and trials that preceded the project, and is not in this repository.
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Packet loss](packet-loss.md) | Why did 1% of lost packets cost every write 200 ms? |
 | [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
+| [Waking](waking.md) | What does it cost to wake a cache, and why did 9,600 collapse? |
 | [Shared or private](shared-or-private.md) | One cache for a server, or one for each worker? |
 | [Reports](reports.md) | Should a cache report to every node, or only to its feeder? |
 | [Bursts](bursts.md) | How do 20,000 revocations at once get through quickly? |
