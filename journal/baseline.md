@@ -27,4 +27,4 @@ It ran the machine at the edge: its agents used 13 cores in the steady state, ag
 little since, because the lease decides it. What improved is the median, and what happens when something else needs the processors.
 
 Some things got worse. Under overload the baseline takes twice as many changes a second, though other writes then wait six times as long. Its agents need 3.6 GiB in all,
-against 6.4. A check's delay from when it was due, within a burst, was 13 ms and is 16. And with 9,600 private caches, where both collapse, it mostly [does better](shared-or-private.md#the-collapse-at-full-size).
+against 6.4. A check's delay from when it was due, within a burst, was 13 ms and is 16. With 9,600 private caches it collapses, and refuses checks in every scenario, but its workers need 24 GiB against 38.
