@@ -53,8 +53,8 @@ raises the nodes' priority above 1,200 caches, for the baseline too. What that g
 | storm p99, s | 5.3, 4.0, 5.0 | 10.4, 19.0, 15.0 |
 | processor-seconds that the host withheld, with the deep run that followed | 43, 23, 17 | 143, 52, 122 |
 
-The nodes now get twice the cores that they had, so starving them is not the whole cause. We did not profile these runs, and do not know why the later version does
-worse in the storm and the restart wave; the host was busier in its runs. [performance.md](../docs/performance.md#private-caches) has every scenario.
+The nodes got twice the cores that they had, so we concluded that starving them was not the whole cause. **It was, but of two threads**: those for leases never rested, and vouches queued behind renewals.
+[With more threads and cheaper wake-ups](waking.md), `043294a` holds at full size: a steady p99 of 373, 381 and 858 ms, and no refusal outside a burst. [performance.md](../docs/performance.md#private-caches) has every scenario.
 
 ## The choice
 
