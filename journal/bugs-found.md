@@ -1,6 +1,6 @@
 # Bugs that the fault tests found
 
-Each was fixed in the system and keeps a regression test.
+Each bug of the system was fixed in the system and keeps a regression test.
 
 ## By the simulation
 
@@ -72,6 +72,12 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | A cache was given a lease before it could be called stuck, and was then renewed although it could use none of them: writes waited 976 ms under a 500 ms lease. Why it was stuck is a guess from reading the code: the pause before dialing a feeder had grown to about the time after which a quiet feeder is given up. | A cache that can use none of its leases is judged as a newcomer is. A node that answers is dialed with hardly a pause. | `a_cache_that_never_reaches_its_first_floor_delays_writes_for_about_one_lease` |
+
+## By `inforce verify`, in itself
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| On starved cores the administrator held up its own connection to a node while it parsed an export, and seven attempts broke `Wait`. | [It parses on another thread.](judging-from-outside.md#a-wait-that-was-the-administrators-own) | None: it depends on how the runtime queues its tasks. |
 
 ## By reading what the documents admitted
 

@@ -93,3 +93,25 @@ fails a run that fell short. With 100 servers of 8 workers for about 30 s, once 
 | kill a majority | 11,169 | 16,846 | 16,846 | 164 |
 
 Fewer are acknowledged than sent, by design: one in twenty has a precondition that fails, and some are given up after `not_applied`.
+
+## A wait that was the administrator's own
+
+Seed 1355379880 failed `Wait` on cores that it shared with compilers. Twice, the attempts through one node of five stood still for over half a second, in both directions, and
+then came back in a clump. No bystander saw a stall that long. We took it for the node's fault, and guessed wrong twice:
+
+- **Its table of open files was growing.** In a process with threads each doubling blocks the caller, for 16 to 40 ms here. But a node inherits a large table from `verify`, and never filled it.
+- **It was slow to start a thread.** With `clone` delayed by 600 ms under `strace`, a node's API does fall silent. But on the loaded machine the slowest start that we saw took 17 ms.
+
+Busy loops brought the pattern back, and temporary logs showed that the nodes' handlers finished on time: the replies were up to 710 ms on the way. In a trace of the scheduler no thread of a node waited over
+52 ms for a core, and the administrator's waited up to 209. It has one HTTP/2 connection to each node. Downloading an export wakes that connection's task, which the runtime may
+queue behind the task that woke it, in a slot that no other thread takes from. That task then parsed the export, which took up to 530 ms on a starved thread.
+The failed run's record agrees: an export was recorded between 188.630 and 188.689 s and the next between 189.581 and 189.592 s, and the clumps came at 188.734 and 189.592 s.
+
+The export is now parsed on a thread of its own. To be sure, we added a sleep of 500 ms to the parsing, and made three runs of 40 s each way, without the busy loops:
+
+| parsed | attempts held on the way for over 250 ms | longest wait, ms |
+| --- | --- | --- |
+| in the task | 32, 51, 86 | 542, 541, 528 |
+| on another thread | 0, 0, 0 | 60, 76, 65 |
+
+No test keeps it so, since only some exports catch the connection in that slot. We have no evidence that it explains [the failure on separate machines](real-machines.md#faults).

@@ -3,9 +3,10 @@
 use anyhow::Result;
 use inforce_api::{Access, Grant, GrantsReader, HoldersQuery, PageSize, PermissionsQuery, Verdict};
 use inforce_checker::{
-    history::{Event, Export, Inquiry},
+    history::{Event, Export, Inquiry, Position},
     ward::{TRIPLES, Triple},
 };
+use tokio::task::spawn_blocking;
 
 use super::Administrator;
 use crate::names;
@@ -18,16 +19,13 @@ impl Administrator {
         while let Some(chunk) = download.chunk().await? {
             csv.extend(chunk);
         }
-        let position = download.position.0;
-        let mut export = Export { told, position, grants: Vec::new(), strangers: Vec::new() };
-        for row in GrantsReader::new(csv.as_slice())? {
-            match row.as_ref().ok().and_then(names::recognise) {
-                Some(grant) => export.grants.push(grant),
-                None => export.strangers.push(format!("{row:?}")),
-            }
-        }
-        self.scribe.record(&Event::Export(export));
-        Ok(())
+        let (position, scribe) = (download.position.0, self.scribe.clone());
+        let record = move || {
+            read_export(told, position, &csv).map(|export| scribe.record(&Event::Export(export)))
+        };
+        // The node's one connection may be queued behind this task, where no other thread can take
+        // it. Parsing here would hold up every write to that node, and the node would be blamed.
+        spawn_blocking(record).await.expect("reading an export panicked")
     }
 
     /// Asks one of the three questions about the change that was acknowledged last.
@@ -61,6 +59,17 @@ impl Administrator {
         self.scribe.record(&Event::Inquiry(Inquiry { told, position, ward, asked, allowed }));
         Ok(())
     }
+}
+
+fn read_export(told: Position, position: Position, csv: &[u8]) -> Result<Export> {
+    let mut export = Export { told, position, grants: Vec::new(), strangers: Vec::new() };
+    for row in GrantsReader::new(csv)? {
+        match row.as_ref().ok().and_then(names::recognise) {
+            Some(grant) => export.grants.push(grant),
+            None => export.strangers.push(format!("{row:?}")),
+        }
+    }
+    Ok(export)
 }
 
 fn checks(rows: Vec<Access>) -> Vec<Grant> {
