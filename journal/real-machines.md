@@ -54,12 +54,15 @@ which is why even the median is a retransmission long. Why it is shorter with 1 
 
 ## Again, with renewals in turn and early resending
 
-1,200 agents and 9,600 workers on twelve machines; [performance.md](../docs/performance.md#on-separate-machines) has the tables. On a clean network the storm's p99 fell
-from 455-486 to 412-429, in every pair. The steady p99 still misses 100 ms, and its change is within the noise: the host of one server took half its cores, and a
+1,200 agents and 9,600 workers on twelve machines, `c1b6728` and `63fb664` in turn. On a clean network the storm's p99 fell
+from 455-486 to 412-429, in every pair. The steady p99 missed 100 ms, at 131-177 and 112-154, a change within the noise: the host of one server took half its cores, and a
 write waits for the slowest of all. The agents used 13.5 to 14.7 cores, where they had used 11.1 to 12.2.
 
 With 1% lost, the median fell from 451 to 118, and 500 ms no longer refuses. Even 250 ms kept within the bound, at 0.3 in 100,000, where it had refused 380 to 633. But it refused
 some checks on the clean network too, which 500 ms never did, and it needs a new kernel. So the default stays.
+
+The last runs, in [performance.md](../docs/performance.md#on-separate-machines), met the steady target at 70 to 88 ms. That is the machines' doing and not ours: the commit before, in turn with it,
+had 49, 73 and 135, and its miss came in the run in which most was stolen from the servers. What did change is the agents' cost, from 11.5-14.6 cores to 10.7-12.1 in the steady scenario.
 
 ## Faults
 
@@ -84,11 +87,19 @@ A pass under power loss means little unless the test can fail. With `fsync` made
 The run of `7925cac` had five nodes and ten servers, all of 8 cores, and packets of up to 60,000 bytes. With 1% lost its waits were 198/314, and no server refused. Servers that had been
 cut off with their site answered 2.6 s after the healing. No agent had to give up on the server that it was loading from, so this run says nothing of that path.
 
-**One failure is unexplained**: 43 waits of 750 to 875 ms, behind the first large batch after the round trip had gone from 2 to 30 ms. Our guess was BBR, which these kernels
+The run of `043294a` had five nodes of 4 cores and eight servers of 2, with packets of 1,500 bytes. Each of its 29 power losses lost unsynced lines. With 1% lost between the sites its waits were 80/546, and no server refused.
+After a power loss on all nodes, checks were answered 1.6 s after the last had started, at worst; servers that had been cut off answered within 0.9 s of the healing.
+
+**One failure is not fully explained**: 43 waits of 750 to 875 ms, behind the first large batch after the round trip had gone from 2 to 30 ms. Our guess was BBR, which these kernels
 use and which remembers the shortest round trip for 10 s. We made the same step three times in each of four runs. The longest waits were 508 (BBR) and 400 (CUBIC) with the leader in the
 larger site, and 345 and 517 in the smaller, so the guess is not borne out. In that second the hosts took up to half a core from a node and from a server, which seems too little.
 The same step in the run of `7925cac` cost 237 at most.
 
+Then we made the step 14 times in one run (`08dc938`), and read the sockets' state ten times a second. Across the 30 ms a batch took 120 to 180 ms, except three that took 275, 279 and 394. **Each of those three had met a link
+whose window was four packets, with about 250 KB or more queued behind it.** That is BBR measuring the round trip afresh, which it does for at least 200 ms when its shortest is 10 s old. So we had the right suspect and the wrong
+mechanism, and three steps a run were too few to see it. A batch can cross between the sites four times, from the administrator to a node, to the leader, to its followers and to a cache, and three such pauses
+would make the 875 ms. We never saw three in a row, and the failed run has no record of its sockets, so this is likely and no more. We changed nothing: the longest waits with CUBIC were no shorter.
+
 ## Not done
 
-The run on 300 machines, for want of machines. We asked three times, and for 154 and 79 after that; no more than 20 were ever offered. With 75 or 100 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
+The run on 300 machines, for want of machines. We asked for 79 to 304 of them nine times, over several hours; no more than 20 were ever offered. With 75 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.

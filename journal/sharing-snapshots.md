@@ -16,11 +16,31 @@ Then again with each of the three nodes held to 1 Gbit/s. All figures are measur
 The first set ran `c1b6728`, the second the change that became `fe01d8b`, and the third, twelve machines of 8 cores, `7925cac`. The hosts took up to 3.8 of a node's 8 cores in the fifth row, and 1.7 in the sixth, so
 part of that difference in the p99 may be theirs. Each row is one run, with two or three waves.
 On the third set 233,740 of 9.6 million answers went **unverified**: the benchmark waited a minute for the truth at a position that none of its own writes had reached.
-The leader had logged an entry after the last of them. The benchmark is mended, but the run was not repeated.
+The leader had logged an entry after the last of them. The benchmark is mended, and six later runs verified all of their 54 million answers.
 
 The first row is arithmetic: 24 copies through three such links take 23 s. By the same sum, 300 servers would need five minutes, or half a minute at 10 Gbit/s.
-What we had not expected is that the snapshots crowd out the log, so that *every* write waits. With sharing, the 6 s are the time of two copies on one link. The
+What we had not expected is that the snapshots crowd out the log, so that *every* write waits. With sharing, the 6 s were the time of two copies on one link. The
 14 to 20 s for the whole fleet are the servers' own: six agents load on four cores.
+
+## Where the time goes
+
+We suspected the load, since six or eight agents share a machine. Log lines at each step, in twelve waves on 12 machines of 8 cores, said otherwise. The node has written the snapshot in 0.4 to 0.7 s. The region is
+complete 0.1 s after the last byte, and the first lease comes within 0.2 s of that. **All the rest is waiting for bytes.** So we tried the tree's shape, wave by wave on one fleet:
+
+| copies that a node sends, and a cache | nodes at 1 Gbit/s: back after | writes' p99 | not limited: back after |
+| --- | --- | --- | --- |
+| two, two | 6.2, 6.0 s | 207, 171 ms | 5.6, 6.6 s |
+| **one, two** | 5.2, 5.9, 4.6, 5.2 s | 98, 86, 92, 174 ms | 8.7, 4.2 s |
+| one, one: a chain of about eight | 5.2 s | 104 ms | 5.4 s |
+
+A node now sends one copy (`08dc938`): the log shares its link, and the median server had the state after 3.2 to 3.6 s rather than 5.3. That gains nothing where the servers' own links are as slow, and
+one slow server can now hold up all who came to its node, not half. The chain did as well, but with 300 servers it would be a hundred long.
+
+The slowest servers were on machines that had four or five in the wave, or loaded from one whose host was taking half its cores: in the 8.7 s, that one sent 70 to 97 MB/s in all.
+[The runs that followed](../docs/performance.md#on-separate-machines) were *worse*, 7 s or more in every wave. One machine of that set got 46 MB/s from any other, by a bare TCP transfer, where two others got 250 to 310.
+It was among the last in every wave, and up to five servers on other machines waited with it. Without it, eleven waves of twelve met the 5 s.
+
+Not built: leaving a source that is merely slow, and compression. LZ4 took 35% off this snapshot of 320 MB in 0.6 s of processor time, but the benchmark's names are regular, and we did not try UUIDs.
 
 ## Options
 
