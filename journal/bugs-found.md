@@ -99,6 +99,7 @@ Each test fails without its fix.
 | **One audit volume that the cluster had lost made every backup fail**, and its good state file was thrown away. | [The state is kept first, then every volume that can be had.](audit-trail.md#in-backups) | `a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else` in `crates/cli/tests/cluster/backups.rs` |
 | A damaged volume in a backup's folder counted as saved, until a restore needed it. | [Downloads and changed files are checked, and the others in turn.](audit-trail.md#in-backups) | `a_saved_volume_that_is_damaged_is_fetched_again_or_else_reported_each_time` in `crates/cli/tests/cluster/backups.rs` |
 | **A lone revocation could look hours late in the audit trail**: its `in_force_by` was the time of a later read, and differed between nodes. | [Reads move no sighting, and the leader logs the last one alone.](audit-trail.md#what-to-record) | `a_lone_revocation_keeps_the_time_when_it_came_into_force` in `crates/cli/tests/cluster/audit.rs` |
+| **One new name could make every server refuse at once.** If it made a large table grow, that was done on the thread that renews leases, because the range was short. While 12 million names grew to 18 by small writes, 225 of 120,587 checks were refused (one run). | A range that might make a large table grow goes to a spare thread. The same trial refused none; a write still waited 0.8 s. | `a_small_delta_is_quick_unless_it_might_make_a_large_table_grow` in `crates/index/tests/index/memory.rs` |
 
 ## By reviewing how snapshots are shared
 

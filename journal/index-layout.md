@@ -74,5 +74,6 @@ twelve, against 45.1 MB freshly loaded.
 - **The loom test of reuse could not fail.** We removed the horizon check to see, and it passed: the heap had not yet come
   round to the freed record. It now asserts that the reuse happened. Our first repair raced four more batches and took 155 s.
 - **"Growth stalls nobody" is half true.** Checks go on, but the writer rehashes in one go: 46 to 101 ms at 1.5 million names,
-  and up to a second at 30 million. It comes once for every 50% of growth, so we left it. A table in
+  and up to a second at 30 million. It comes once for every 50% of growth, so we left it, and missed that
+  [it stopped a cache's renewals too](bugs-found.md#by-reading-what-the-documents-admitted). Now only writes wait. A table in
   independently growing shards would remove it.

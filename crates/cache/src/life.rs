@@ -18,10 +18,6 @@ use crate::lease_links::{self, LeaseLinks};
 use crate::state::State;
 use crate::{CacheError, Config, Progress, backoff};
 
-/// A delta up to this size takes a millisecond or two, and is applied on the spot. A longer one
-/// goes to another thread, so that renewals do not wait for it.
-const INLINE_DELTA_BYTES: usize = 4 << 10;
-
 type Applying = JoinHandle<Result<Writer, inforce_index::WriteError>>;
 
 /// One incarnation at work.
@@ -203,7 +199,8 @@ impl<'a> Life<'a> {
         let mut writer = self.writer.take().expect("no range is read while one is being applied");
         self.checkpoints.note_range(delta.len());
         self.bytes_this_turn += delta.len() as u64;
-        if delta.len() <= INLINE_DELTA_BYTES {
+        // Anything slow goes to another thread, so that renewals do not wait for it.
+        if writer.is_quick(&delta) {
             writer.apply(&delta, position)?;
             self.on_applied(writer);
         } else {

@@ -13,6 +13,9 @@ use crate::region::{Region, place};
 use crate::write::Store;
 use crate::{Gate, Pinned, Reader, View, WriteError, snapshot};
 
+/// A delta up to this size takes a millisecond or two, unless it makes a table grow.
+const QUICK_DELTA_BYTES: usize = 4 << 10;
+
 /// Writes a region that no other writer has written or ever will (C6).
 pub struct Writer {
     region: Arc<Region>,
@@ -74,6 +77,13 @@ impl Writer {
     /// Workers see all of it or none, and all of it by the time this returns (C4).
     pub fn apply(&mut self, encoded: &[u8], position: Position) -> Result<(), WriteError> {
         self.advance(Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
+    }
+
+    /// Whether [`apply`](Self::apply) will take only a moment over this delta. The one name that
+    /// makes a large table grow can take a second.
+    pub fn is_quick(&self, encoded: &[u8]) -> bool {
+        // Every name takes at least a byte.
+        encoded.len() <= QUICK_DELTA_BYTES && !self.store.is_about_to_grow(encoded.len())
     }
 
     /// Puts the region where workers look for it, unless it is there already or has no place.

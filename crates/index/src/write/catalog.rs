@@ -17,6 +17,9 @@ use crate::{Space, WriteError};
 const MAX_LOAD_PERCENT: usize = 75;
 const GROWN_LOAD_PERCENT: usize = 50;
 
+/// Tables with fewer ids than this are copied within a millisecond or two.
+const QUICK_TO_COPY: u32 = 1 << 15;
+
 /// How many steps ahead a loop asks for memory, so that it has arrived when it is needed.
 pub(crate) const LOOKAHEAD: usize = 8;
 
@@ -40,6 +43,12 @@ impl Catalog {
 
     pub(super) fn id_limit(&self) -> u32 {
         self.id_limit
+    }
+
+    /// Whether this many new names could make a large table grow. Ids are given out densely.
+    pub(super) fn is_about_to_grow(&self, names: usize) -> bool {
+        let out_of_heads = self.id_limit as usize + names > self.heads.words as usize;
+        self.id_limit >= QUICK_TO_COPY && (out_of_heads || self.hints + names > self.most_hints())
     }
 
     /// The table of heads, with room for every id below `id_limit`.
@@ -66,8 +75,7 @@ impl Catalog {
         hints: &[Hint],
     ) -> Result<(), WriteError> {
         self.hints += hints.len();
-        let slots = self.names.words as usize / BUCKET_WORDS * BUCKET_SLOTS;
-        if self.hints * 100 > slots * MAX_LOAD_PERCENT {
+        if self.hints > self.most_hints() {
             self.grow_names(batch)?;
         }
         let names = Names::at(batch.region, self.space, self.names)?;
@@ -84,6 +92,10 @@ impl Catalog {
     pub(super) fn remove_hint(&mut self, region: &Region, hint: Hint) -> Result<(), Damaged> {
         self.hints -= 1;
         Names::at(region, self.space, self.names)?.remove(hint)
+    }
+
+    fn most_hints(&self) -> usize {
+        self.names.words as usize / BUCKET_WORDS * BUCKET_SLOTS * MAX_LOAD_PERCENT / 100
     }
 
     fn grow_names(&mut self, batch: &mut Batch) -> Result<(), WriteError> {

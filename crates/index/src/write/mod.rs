@@ -73,6 +73,10 @@ impl Store {
         self.catalogs.each_ref().map(Catalog::id_limit)
     }
 
+    pub(crate) fn is_about_to_grow(&self, names: usize) -> bool {
+        self.catalogs.iter().any(|catalog| catalog.is_about_to_grow(names))
+    }
+
     /// Writes the records of `position`. Readers ignore them until it is published.
     pub(crate) fn apply(
         &mut self,

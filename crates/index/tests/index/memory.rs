@@ -16,6 +16,28 @@ fn a_small_state_takes_a_small_region() {
     assert!(writer.bytes() <= 32 << 10, "{} bytes", writer.bytes());
 }
 
+/// A cache applies quick deltas on the thread that renews its leases.
+#[test]
+fn a_small_delta_is_quick_unless_it_might_make_a_large_table_grow() {
+    const NAMES_A_DELTA: u32 = 10;
+    let (mut writer, mut slow, mut growths) = (open_writer(None), 0, 0);
+    for first in (0..600_000).step_by(NAMES_A_DELTA as usize) {
+        let mut delta = Delta::default();
+        for id in first..first + NAMES_A_DELTA {
+            delta.set_name(Space::Subject, Id(id), Some(&id.to_string()));
+        }
+        let (quick, before) = (writer.is_quick(&delta.encode()), writer.bytes());
+        apply(&mut writer, &delta);
+        // Only a new table makes a region grow by more than a small step.
+        if first >= 100_000 && writer.bytes() > before + before / 16 {
+            assert!(!quick, "a table grew at {first} names");
+            growths += 1;
+        }
+        slow += usize::from(!quick);
+    }
+    assert!(growths >= 5 && slow < 300, "{growths} growths, {slow} slow deltas");
+}
+
 /// Replaces `count` subjects with new ones, whose names and grants are of any size.
 fn replace_subjects(writer: &mut Writer, random: &mut SmallRng, count: usize) {
     for _ in 0..count / 100 {
