@@ -61,8 +61,18 @@ write waits for the slowest of all. The agents used 13.5 to 14.7 cores, where th
 With 1% lost, the median fell from 451 to 118, and 500 ms no longer refuses. Even 250 ms kept within the bound, at 0.3 in 100,000, where it had refused 380 to 633. But it refused
 some checks on the clean network too, which 500 ms never did, and it needs a new kernel. So the default stays.
 
-The last runs, in [performance.md](../docs/performance.md#on-separate-machines), met the steady target at 70 to 88 ms. That is the machines' doing and not ours: the commit before, in turn with it,
-had 49, 73 and 135, and its miss came in the run in which most was stolen from the servers. What did change is the agents' cost, from 11.5-14.6 cores to 10.7-12.1 in the steady scenario.
+## Who is slow
+
+In [the last runs](../docs/performance.md#on-separate-machines) one commit met the steady target on 14 machines and missed it on 33. So we moved things about on the 33, in turn, twice, with two scenarios of 8 s each time (`043294a`):
+
+| | cores stolen from the load, and from the worst server | steady p50 | steady p99 |
+| --- | --- | --- | --- |
+| as it was, less one server's machine | 1.7 to 1.8; 1.7 to 2.2 | 63 to 76 | 135, 117, 109, 101 |
+| the load on that machine instead | 0.4; 1.3 to 1.8 | 49 to 63 | 112, 78, 95, 116 |
+| and without the four servers' machines that had lost most | 0.6 to 0.9; 0.4 to 0.6 | 39 to 55 | 60, 59, 90, 90 |
+
+The last row's better half came when the nodes lost 0.2 cores, and its worse when they lost up to 1.3. So the miss goes with what the hosts take, though that row also has fewer machines. It is no excuse: among 300 some will always be
+starved, and a delay of tens of milliseconds is far too short to fence anybody out. In 130 samples, `status` never named a cache as delaying. **We would not expect 300 such machines to meet 100 ms.**
 
 ## Faults
 
@@ -102,4 +112,4 @@ would make the 875 ms. We never saw three in a row, and the failed run has no re
 
 ## Not done
 
-The run on 300 machines, for want of machines. We asked for 79 to 304 of them nine times, over several hours; no more than 20 were ever offered. With 75 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
+The run on 300 machines, for want of machines. We asked for 79 to 304 of them eleven times, over several hours; no more than 36 were ever offered. With 41 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
