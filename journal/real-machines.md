@@ -112,4 +112,4 @@ would make the 875 ms. We never saw three in a row, and the failed run has no re
 
 ## Not done
 
-The run on 300 machines, for want of machines. We asked for 79 to 304 of them eleven times, over several hours; no more than 36 were ever offered. With 41 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
+The run on 300 machines, for want of machines. We asked for 79 to 304 of them twelve times, over several hours; no more than 36 were ever offered. With 41 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
