@@ -41,4 +41,4 @@ No healthy check was refused in these scenarios. The host withheld 187 processor
 
 **A wrong guess: that a third fewer requests would be a third cheaper.** An agent pays for waking, not for sending, and its timer now fires twice as often.
 What the nodes save, the agents spend. That tells most with private caches, which wake more often for leases than for ranges: 1,600 of them on six cores, with 2 s leases,
-used 3.9 to 4.1 cores where they had used 3.4 to 3.8, and their p99 was 269 to 293 ms where it had been 227 to 245 (one fleet each, two scenarios). Taking a turn while awake for a range might win that back; [we left it](waking.md#not-tried), and halved the timer's cost instead.
+used 3.9 to 4.1 cores where they had used 3.4 to 3.8, and their p99 was 269 to 293 ms where it had been 227 to 245 (one fleet each, two scenarios). Taking a turn while awake for a range might win that back; [we left it](waking.md#not-tried), and halved the timer's wake-ups instead.

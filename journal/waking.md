@@ -3,6 +3,9 @@
 All figures are ours, from 20 cores of a virtual machine (Intel Xeon) whose other cores and host were busy. Its speed changed by half within the hour, so compare only within a
 table. Each cell is **one run** of 4 to 8 s. Waits are p50/p99 in ms. [performance.md](../docs/performance.md) has the repeated runs.
 
+    inforce bench steady --shape private --lease 2s --servers 850    # 6,800 private caches; 600 for 4,800
+    inforce bench steady --servers 750 --grants 100000               # 750 agents
+
 ## The problem
 
 9,600 private caches collapsed the machine that we measure on: waits of many seconds, and up to two thirds of the checks refused. We had guessed that the caches simply needed more
@@ -27,21 +30,24 @@ without end, and so did vouches, which shared the runtime.
 A thread for vouches keeps the wait short even when renewals are swamped, and more threads for renewals end the refusals. We took both. With 750 agents they cost nothing that we could see:
 21/35 and 18/36, against 20/42 and 25/43. Separate runtimes gained nothing there either (22/48 and 18/34). These variants were switches in a trial build, and were not committed.
 
-Pinning the nodes to three cores of their own also ended the refusals (7,600 caches: 571/1,230, against 3,996/7,814 and 35% refused). That would have been a change to the benchmark only, so we left it.
+Pinning the nodes to three cores of their own also ended the refusals (7,600 caches: 571/1,230 and 1,149/2,548, against 3,996/7,814 and 35% refused). That would have been a change to the benchmark only, so we left it.
 
 ## The cost of one wake-up
 
 A private cache used 1.9 ms of processor time a second, and applying changes was a sixth of it. Three quarters were in user space, and **28% of those samples were on the first 16 bytes of a function**:
 the time goes on fetching code that thousands of other processes have pushed out of every cache and TLB. 4,800 private caches, whose pause between ranges follows their cost:
 
-| build | wait | time to build |
+| build | wait, with the benchmark at top priority | later, without |
 | --- | --- | --- |
-| as before | 149/212 | 65 s |
-| the code mapped with huge pages | 124/170 | the same |
-| fat LTO, one unit a crate | 97/137 | 400 s, beside other work |
+| as before | 149/212 | 203/335 |
+| the code mapped with huge pages | 124/170 | |
+| thin LTO, 16 units a crate | | 187/344 |
+| thin LTO, one unit a crate | | 148/341 |
+| fat LTO, one unit a crate | 97/137 | 142/388 |
 
 With 750 agents, in two runs each, the agents used 7.9 and 8.1 cores as before, 7.5 and 7.4 with thin LTO and one unit a crate, 7.1 and 7.0 with fat LTO, and 7.2 and 7.5 with huge pages.
-We took thin LTO, with five large crates left in pieces, which builds in 104 s. Huge pages need the file cached in 2 MB pieces and an allocator that leaves them on, so they would have worked only on some machines.
+Their p99 was 19 to 29 ms, but for one run with fat LTO at 399, which we did not explain. Nor did a better build end the collapse: with thin LTO alone, 6,000 private caches once waited 3,520/5,340 and refused 56%.
+Fat LTO took 400 s to build, beside other work. We took thin LTO, with the large crates left in pieces: a clean build takes 89 s, where it took 88. Huge pages need the file cached in 2 MB pieces and an allocator that leaves them on, so they would have worked only on some machines.
 
 `strace` showed two more wastes. Every timer woke the cache twice, because the runtime's wheel first moves it down a level; a `timerfd` wakes it once. And the runtime polled its sockets again each time that it turned to the
 future in `block_on`; as a task, the cache is spared that. With the new build they took 750 agents from 8.1 and 8.2 cores to 7.1 and 7.5, at a shorter pause. We did not measure them apart.
