@@ -7,6 +7,7 @@
 
 mod batch;
 mod clock;
+mod edition;
 mod effects;
 mod expiries;
 mod ledger;
@@ -20,6 +21,7 @@ mod reverse;
 mod snapshot;
 mod subjects;
 
+pub use edition::Edition;
 pub use effects::{Effects, Fact};
 pub use ledger::{Error, Ledger, Outcome};
 pub use pin::Pin;

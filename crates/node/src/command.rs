@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use inforce_api::RequestId;
 use inforce_audit::Sighting;
+use inforce_ledger::Edition;
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ pub(crate) enum Command {
     Provision(Box<Provision>),
     /// Tells the audit trail when its last entry was in force, as no request has come to do that.
     Sight(Sighting),
+    /// Says under which rules the command that follows this is judged.
+    Under(Edition),
 }
 
 /// Who sent an [`inforce_scim::Operation`], as the log holds it.
@@ -42,6 +45,12 @@ pub(crate) struct Provision {
 
 impl Command {
     pub(crate) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("commands suit postcard").into()
+        self.encode_with(&())
+    }
+
+    /// Encodes the current edition, the command, and what follows the command.
+    pub(crate) fn encode_with(&self, rest: &impl Serialize) -> Bytes {
+        let entry = (Self::Under(Edition::CURRENT), self, rest);
+        postcard::to_stdvec(&entry).expect("commands suit postcard").into()
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use inforce_api::AuditOutcome;
 use inforce_audit::{Deed, Event, News};
 use inforce_index::Delta;
-use inforce_ledger::{Outcome, Request};
+use inforce_ledger::{Edition, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Credential, Done, Refusal};
 use inforce_scim::Operation;
@@ -21,7 +21,7 @@ impl State {
         &mut self,
         position: Position,
         unix_ms: u64,
-        command: &Bytes,
+        (_edition, command): (Edition, &Bytes),
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let Consequences { delta, news } = consequences;
@@ -57,6 +57,10 @@ impl State {
                 let operation =
                     Operation::decode(rest).map_err(|error| unreadable(position, error))?;
                 return self.provision((position, unix_ms), &provision, &operation, consequences);
+            }
+            Command::Under(edition) => {
+                let command = command.slice_ref(rest);
+                return self.execute(position, unix_ms, (edition, &command), consequences);
             }
             Command::Settle(change) => {
                 self.rosters.settle(change);

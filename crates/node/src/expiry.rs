@@ -53,7 +53,6 @@ impl Node {
     }
 
     fn expiry(&self) -> Bytes {
-        let command = postcard::to_stdvec(&(Command::Expire, self.sighting()));
-        command.expect("commands suit postcard").into()
+        Command::Expire.encode_with(&self.sighting())
     }
 }

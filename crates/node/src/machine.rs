@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_audit::{News, Scribe, Trail};
 use inforce_index::Delta;
-use inforce_ledger::{Ledger, Pin};
+use inforce_ledger::{Edition, Ledger, Pin};
 use inforce_log::{Body, Committed, Founding, WriteSnapshot};
 use inforce_protocol::{Author, Head, History, Membership, Origin, Position, Roster, Rosters};
 use inforce_rights::Register;
 use inforce_scim::Directory;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::audit::Lookout;
@@ -26,7 +27,12 @@ pub(crate) struct State {
     pub(crate) rosters: Rosters,
     pub(crate) register: Arc<Register>,
     pub(crate) directory: Directory,
+    pub(crate) additions: Additions,
 }
+
+/// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Additions {}
 
 /// What a batch of entries means for others.
 #[derive(Default)]
@@ -92,6 +98,7 @@ impl inforce_log::Machine for Machine {
             state.rosters.clone(),
             state.register.clone(),
             state.directory.clone(),
+            state.additions.clone(),
         );
         Box::new(move |out| {
             ledger.write_snapshot(&mut *out)?;
@@ -106,11 +113,15 @@ impl inforce_log::Machine for Machine {
         let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let (head, rosters, register, directory) =
-            postcard::from_bytes(&rest).map_err(io::Error::other)?;
+        let ((head, rosters, register, directory), rest) =
+            postcard::take_from_bytes(&rest).map_err(io::Error::other)?;
+        let additions = match rest {
+            [] => Additions::default(),
+            _ => postcard::from_bytes(rest).map_err(io::Error::other)?,
+        };
 
         let mut state = self.state.lock();
-        *state = State { ledger, head, rosters, register, directory };
+        *state = State { ledger, head, rosters, register, directory, additions };
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
@@ -126,8 +137,8 @@ impl inforce_log::Machine for Machine {
 
 impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
-        let (head, rosters, register, directory) = Default::default();
-        Ok(Self { ledger: Ledger::new()?, head, rosters, register, directory })
+        let (head, rosters, register, directory, additions) = Default::default();
+        Ok(Self { ledger: Ledger::new()?, head, rosters, register, directory, additions })
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.
@@ -162,6 +173,7 @@ impl State {
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, life: stamp.life });
                 if let Some(command) = command {
+                    let command = (Edition::First, command);
                     reply = self.execute(position, stamp.unix_ms, command, consequences)?;
                 }
             }

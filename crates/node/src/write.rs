@@ -33,8 +33,8 @@ impl Proposal {
     pub fn write(node: &Node, actor: &Actor, request: &WriteRequest) -> Self {
         let changes = request.changes.len();
         let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
-        let command = postcard::to_stdvec(&(command, Request::new(request, &actor.name)));
-        Self { command: command.expect("commands suit postcard").into(), changes, repeatable: true }
+        let command = command.encode_with(&Request::new(request, &actor.name));
+        Self { command, changes, repeatable: true }
     }
 
     /// Encodes a request about the service itself.
