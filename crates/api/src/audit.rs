@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Change, Name, PageSize, Reason, RequestId, RightsChange, RosterChange};
+use crate::{ApiToken, Change, Name, PageSize, Reason, RequestId, RightsChange, RosterChange};
 
 /// One request that reached the log, or one round of expiries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -22,6 +22,10 @@ pub struct AuditEntry {
     pub in_force_by: Option<Timestamp>,
     /// The administrator; `root` for the root token, and `inforce` for expiries.
     pub actor: Name,
+    /// The API token that proved the actor's name, and who issued it. Absent for the root token, for
+    /// an identity provider's, and for one that had been revoked by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_token: Option<ApiToken>,
     /// The request's id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<RequestId>,
@@ -222,7 +226,7 @@ pub struct VolumeQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TrimRequest {
-    /// No entry from this time on is deleted. It must not be in the future.
+    /// No entry from this time on is deleted. It must be at least the minimum retention ago.
     #[schema(value_type = String, format = DateTime)]
     pub before: Timestamp,
     /// Kept in the audit trail.

@@ -40,7 +40,7 @@ pub struct Administrator {
 }
 
 /// What is known of an API token. The token itself is not kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ApiToken {
     /// The position that it was issued at, which the token spells out.
     #[schema(value_type = u64)]
@@ -48,6 +48,10 @@ pub struct ApiToken {
     /// When it stops working.
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
+    /// Who issued it, then who issued the token that they did that with, and so on. Dismissing any
+    /// of them ends it. Empty if it was issued before issuers were recorded.
+    #[serde(default)]
+    pub issued_by: Vec<Name>,
 }
 
 /// `GET /v1/administrators`: everyone but root.
@@ -77,7 +81,7 @@ pub struct RightsRequest {
 pub enum RightsChange {
     /// Gives `name` exactly these `rights`.
     Appoint { name: Name, rights: Rights },
-    /// Takes all rights and tokens from `name`.
+    /// Takes all rights and tokens from `name`, and ends every token with `name` in its `issued_by`.
     Dismiss { name: Name },
     /// Stops the token of `name` that has this `id` from working.
     RevokeToken {

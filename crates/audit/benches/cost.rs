@@ -79,7 +79,8 @@ fn write_an_hour(scribe: &Scribe) -> Outcome<(Ledger, Grant)> {
             unix_ms: unix_ms - behind,
         };
         let deed = Deed::Write(request.encode().into(), ledger.take_effects());
-        let event = Event { position, unix_ms, in_force, outcome: AuditOutcome::Applied, deed };
+        let (outcome, edition) = (AuditOutcome::Applied, inforce_ledger::Edition::CURRENT);
+        let event = Event { position, unix_ms, in_force, outcome, deed, edition, api_token: None };
         scribe.record(vec![event.into()], position);
     }
     Ok((ledger, rarest.1))

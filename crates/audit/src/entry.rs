@@ -8,7 +8,7 @@ use crate::volume::Linked;
 
 /// The entry, if it has the query's actor, subject and resource.
 pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<AuditEntry> {
-    let record = linked.record();
+    let (record, api_token) = linked.parts();
     let changes = || record.request.changes.iter().filter(|op| change_matches(op, query));
     let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query));
     let matches = is_among(&query.actor, &[record.request.actor])
@@ -21,6 +21,7 @@ pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<AuditEntry
         time: time(linked.link.unix_ms),
         in_force_by: None,
         actor: name(record.request.actor),
+        api_token: api_token(),
         id: record.request.id.parse().ok(),
         reason: record.request.reason.and_then(|reason| reason.parse().ok()),
         outcome: record.outcome,

@@ -1,10 +1,11 @@
 //! What the log's state machine reports, and the record that it becomes.
 //!
-//! A record's encoding is what the chain hashes, so the order of its fields can never change.
+//! A record's encoding is what the chain hashes, so the order of its fields can never change. The
+//! [`ApiToken`] that its actor used, if any, follows the record, and is hashed with it.
 
 use bytes::Bytes;
-use inforce_api::{Administration, AuditOutcome};
-use inforce_ledger::{Effects, Fact, Request};
+use inforce_api::{Administration, ApiToken, AuditOutcome};
+use inforce_ledger::{Edition, Effects, Fact, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, EXPIRY_ACTOR};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,10 @@ pub struct Event {
     pub outcome: AuditOutcome,
     /// What it was.
     pub deed: Deed,
+    /// The rules that it was committed under.
+    pub edition: Edition,
+    /// The token that its actor used. Records of the first edition name none.
+    pub api_token: Option<ApiToken>,
 }
 
 /// The kinds of event.
@@ -130,7 +135,11 @@ impl Event {
             effective: effects.map(|effects| effects.effective().to_vec()).unwrap_or_default(),
             implied: implied.iter().map(|(fact, added)| (fact.borrowed(), *added)).collect(),
         };
-        postcard::to_stdvec(&record).expect("a record is plain data").into_boxed_slice().into()
+        let bytes = match self.api_token.as_ref().filter(|_| self.edition > Edition::First) {
+            Some(token) => postcard::to_stdvec(&(record, token)),
+            None => postcard::to_stdvec(&record),
+        };
+        bytes.expect("a record is plain data").into_boxed_slice().into()
     }
 }
 

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 
 use imbl::Vector;
 use inforce_api::{Administration, AuditOutcome, unix_ms};
+use inforce_ledger::Edition;
 use inforce_protocol::Position;
 
 use crate::record::{Deed, Event, Sighting};
@@ -76,9 +77,12 @@ impl Trail {
         if let (Deed::Act(act), AuditOutcome::Applied) = (&event.deed, event.outcome)
             && let Administration::Trim { before } = act.deed
         {
-            self.trim(unix_ms(before), shelf)?;
+            self.trim(unix_ms(before), &event, shelf)?;
         }
-        if event.unix_ms / DAY_MS > self.open.spine.latest_ms / DAY_MS {
+        // A stamp from the future would otherwise keep its volume open, and all in it from a trim.
+        let latest_ms = self.open.spine.latest_ms;
+        let put_right = event.edition > Edition::First && event.unix_ms + DAY_MS < latest_ms;
+        if event.unix_ms / DAY_MS > latest_ms / DAY_MS || put_right {
             self.seal(shelf)?;
         }
         self.note(event.in_force);
@@ -108,14 +112,35 @@ impl Trail {
         Ok(())
     }
 
-    fn trim(&mut self, before_ms: u64, shelf: &Shelf) -> io::Result<()> {
+    fn trim(&mut self, before_ms: u64, trim: &Event, shelf: &Shelf) -> io::Result<()> {
         if self.open.spine.latest_ms < before_ms {
             self.seal(shelf)?;
         }
-        while self.sealed.front().is_some_and(|oldest| oldest.latest_ms < before_ms) {
-            self.sealed.pop_front();
-        }
+        let count = match trim.edition {
+            Edition::First => self.sealed.iter().take_while(|it| it.latest_ms < before_ms).count(),
+            _ => self.volumes_before(before_ms, trim.unix_ms),
+        };
+        self.sealed = self.sealed.skip(count);
         shelf.discard_through(self.trimmed().position)
+    }
+
+    /// How many of the oldest volumes were written before `before_ms`.
+    ///
+    /// Volumes with later stamps count if time resumes after them where it had left off, since
+    /// their clock was then ahead. A later volume with a yet older stamp shows only a clock behind.
+    fn volumes_before(&self, before_ms: u64, now_ms: u64) -> usize {
+        let (mut count, mut left_off_ms) = (0, None);
+        for (index, Spine { after, latest_ms, .. }) in self.sealed.iter().enumerate() {
+            if (left_off_ms.unwrap_or(0)..before_ms).contains(latest_ms) {
+                (count, left_off_ms) = (index + 1, None);
+            } else if after.position == Position::ZERO && *latest_ms <= now_ms {
+                // Nothing came before the first volume to show that its stamp is wrong.
+                break;
+            } else {
+                left_off_ms.get_or_insert(after.unix_ms);
+            }
+        }
+        count
     }
 
     fn note(&mut self, in_force: Sighting) {

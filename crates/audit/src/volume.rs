@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use imbl::Vector;
+use inforce_api::ApiToken;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +61,13 @@ pub(crate) struct Linked {
 
 impl Linked {
     pub(crate) fn record(&self) -> Record<'_> {
-        postcard::from_bytes(&self.bytes).expect("its hash shows that it is as it was encoded")
+        self.parts().0
+    }
+
+    pub(crate) fn parts(&self) -> (Record<'_>, impl FnOnce() -> Option<ApiToken>) {
+        let parts = postcard::take_from_bytes(&self.bytes);
+        let (record, rest) = parts.expect("its hash shows that it is as it was encoded");
+        (record, move || postcard::from_bytes(rest).ok())
     }
 }
 

@@ -6,7 +6,7 @@ use inforce_api::{
     Administration, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest, time,
 };
 use inforce_audit::{Archive, Deed, Event, News, ReadError, Reader, Scribe, Sighting, Trail};
-use inforce_ledger::{Ledger, Request};
+use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
 use rand::rngs::StdRng;
@@ -96,6 +96,8 @@ impl World {
             in_force,
             outcome: AuditOutcome::Applied,
             deed,
+            edition: Edition::CURRENT,
+            api_token: None,
         };
         self.scribe.record(vec![event.into()], position);
     }

@@ -20,6 +20,7 @@ mod retries;
 mod reverse;
 mod snapshot;
 mod subjects;
+mod suspensions;
 
 pub use edition::Edition;
 pub use effects::{Effects, Fact};
@@ -27,6 +28,7 @@ pub use ledger::{Error, Ledger, Outcome};
 pub use pin::Pin;
 pub use questions::TooComplex;
 pub use request::{BadRequest, Condition, Op, Request, Triple};
+pub use suspensions::Suspensions;
 
 /// At full size nearly every lookup misses the processor's caches, so long runs of them are taken
 /// this many at a time, and wait for memory together.

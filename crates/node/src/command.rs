@@ -22,7 +22,7 @@ pub(crate) enum Command {
     Expire,
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
-    /// A request about the service itself.
+    /// A request about the service itself. The minimum retention of the node that took it may follow.
     Act(Box<Act>, Sighting),
     /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
     Provision(Box<Provision>),
@@ -44,6 +44,15 @@ pub(crate) struct Provision {
 }
 
 impl Command {
+    /// How its sender proved their name, if it is a write or an act.
+    pub(crate) fn credential(&self) -> Option<Credential> {
+        match self {
+            Self::Write { credential, .. } => Some(*credential),
+            Self::Act(act, _) => Some(act.actor.credential),
+            _ => None,
+        }
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         self.encode_with(&())
     }

@@ -9,7 +9,7 @@ use inforce_audit::{Deed, Event, News};
 use inforce_index::Delta;
 use inforce_ledger::{Edition, Outcome, Request};
 use inforce_protocol::Position;
-use inforce_rights::{Credential, Done, Refusal};
+use inforce_rights::{Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
 use crate::command::Command;
@@ -21,16 +21,19 @@ impl State {
         &mut self,
         position: Position,
         unix_ms: u64,
-        (_edition, command): (Edition, &Bytes),
+        (edition, command): (Edition, &Bytes),
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let Consequences { delta, news } = consequences;
         let (decoded, rest) =
             postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
+        // Before the command, which may end the very token.
+        let api_token = Command::credential(&decoded).and_then(|it| self.register.token(it));
         let (outcome, deed, in_force) = match decoded {
             Command::Write { credential, sighting } => {
                 let request = Request::decode(rest).map_err(|error| unreadable(position, error))?;
-                let outcome = self.write(position, unix_ms, credential, &request, delta)?;
+                let outcome =
+                    self.write((position, unix_ms), edition, credential, &request, delta)?;
                 (
                     outcome,
                     Deed::Write(command.slice_ref(rest), self.ledger.take_effects()),
@@ -38,7 +41,11 @@ impl State {
                 )
             }
             Command::Act(act, sighting) => {
-                let done = Arc::make_mut(&mut self.register).apply(position, unix_ms, &act);
+                let min_retention = postcard::from_bytes(rest).unwrap_or_default();
+                let locked_out = &|it: &str| self.ledger.locks_out(it);
+                let context = Context { edition, now_ms: unix_ms, locked_out };
+                let done =
+                    Arc::make_mut(&mut self.register).apply(position, &act, min_retention, context);
                 (done.map(outcome_of), Deed::Act(act), sighting)
             }
             Command::Expire => {
@@ -56,7 +63,13 @@ impl State {
             Command::Provision(provision) => {
                 let operation =
                     Operation::decode(rest).map_err(|error| unreadable(position, error))?;
-                return self.provision((position, unix_ms), &provision, &operation, consequences);
+                return self.provision(
+                    (position, unix_ms),
+                    edition,
+                    &provision,
+                    &operation,
+                    consequences,
+                );
             }
             Command::Under(edition) => {
                 let command = command.slice_ref(rest);
@@ -72,20 +85,24 @@ impl State {
             }
         };
         if let Some(outcome) = audited(&outcome) {
-            news.push(Event { position, unix_ms, in_force, outcome, deed }.into());
+            news.push(
+                Event { position, unix_ms, in_force, outcome, deed, edition, api_token }.into(),
+            );
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
 
     fn write(
         &mut self,
-        position: Position,
-        unix_ms: u64,
+        (position, unix_ms): (Position, u64),
+        edition: Edition,
         credential: Credential,
         request: &Request<'_>,
         delta: &mut Delta,
     ) -> io::Result<Result<Outcome, Refusal>> {
-        if let Err(refusal) = self.register.admit_write(credential, request, &self.ledger, unix_ms)
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let context = Context { edition, now_ms: unix_ms, locked_out };
+        if let Err(refusal) = self.register.admit_write(credential, request, &self.ledger, context)
         {
             self.ledger.pass(position);
             // The right may have been lost since an attempt that applied, even by that attempt.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_audit::{News, Scribe, Trail};
 use inforce_index::Delta;
-use inforce_ledger::{Edition, Ledger, Pin};
+use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
 use inforce_log::{Body, Committed, Founding, WriteSnapshot};
 use inforce_protocol::{Author, Head, History, Membership, Origin, Position, Roster, Rosters};
-use inforce_rights::Register;
+use inforce_rights::{Issuers, Register};
 use inforce_scim::Directory;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,10 @@ pub(crate) struct State {
 
 /// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    /// Only in a snapshot: a running node has them in its register.
+    issuers: Issuers,
+}
 
 /// What a batch of entries means for others.
 #[derive(Default)]
@@ -52,8 +55,16 @@ impl Consequences {
     }
 }
 
-/// The register at the last position applied, where requests need not wait for the state to read it.
-pub(crate) type SharedRegister = watch::Sender<(Position, Arc<Register>)>;
+/// All that an administrator's rights depend on, at the last position applied.
+#[derive(Clone)]
+pub(crate) struct Standing {
+    pub(crate) applied: Position,
+    pub(crate) register: Arc<Register>,
+    pub(crate) suspensions: Suspensions,
+}
+
+/// Where requests can be judged without waiting for the state.
+pub(crate) type SharedRegister = watch::Sender<Standing>;
 
 /// Held for as long as a batch takes to apply, so never lock it on an async thread.
 pub(crate) type SharedState = Arc<Mutex<State>>;
@@ -80,7 +91,12 @@ impl inforce_log::Machine for Machine {
             .collect::<io::Result<_>>()?;
         let position = state.ledger.position();
         // First, so that a change of rights counts here by the time that it is in force here.
-        self.register.send_replace((position, state.register.clone()));
+        self.register.send_modify(|standing| {
+            (standing.applied, standing.register) = (position, state.register.clone());
+            if !consequences.delta.is_empty() {
+                standing.suspensions = state.ledger.suspensions();
+            }
+        });
         self.lookout.expect(consequences.last_event());
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
@@ -93,12 +109,14 @@ impl inforce_log::Machine for Machine {
     fn snapshot(&mut self) -> WriteSnapshot {
         let state = self.state.lock();
         let (ledger, trail) = (state.ledger.pin(), self.scribe.copy());
+        let mut additions = state.additions.clone();
+        additions.issuers = state.register.issuers.clone();
         let rest = (
             state.head.clone(),
             state.rosters.clone(),
             state.register.clone(),
             state.directory.clone(),
-            state.additions.clone(),
+            additions,
         );
         Box::new(move |out| {
             ledger.write_snapshot(&mut *out)?;
@@ -122,10 +140,11 @@ impl inforce_log::Machine for Machine {
 
         let mut state = self.state.lock();
         *state = State { ledger, head, rosters, register, directory, additions };
+        Arc::make_mut(&mut state.register).issuers = std::mem::take(&mut state.additions.issuers);
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
-        self.register.send_replace((state.ledger.position(), state.register.clone()));
+        self.register.send_replace(state.standing());
         self.lookout.expect(trail.unsighted());
         self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
@@ -139,6 +158,11 @@ impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
         let (head, rosters, register, directory, additions) = Default::default();
         Ok(Self { ledger: Ledger::new()?, head, rosters, register, directory, additions })
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        let (applied, suspensions) = (self.ledger.position(), self.ledger.suspensions());
+        Standing { applied, register: self.register.clone(), suspensions }
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.

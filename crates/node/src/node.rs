@@ -50,6 +50,8 @@ pub struct Config {
     pub routes: Vec<NodeAddress>,
     /// Entries between two snapshots, if not the usual number.
     pub snapshot_every: Option<NonZeroU64>,
+    /// No trim that this node takes may delete a younger entry of the audit trail.
+    pub min_retention: Duration,
 }
 
 /// Why a node could not start.
@@ -88,6 +90,7 @@ pub struct Parts {
     pub(crate) audit: Audit,
     pub(crate) vigil: Vigil,
     pub(crate) register: SharedRegister,
+    pub(crate) min_retention: Duration,
 }
 
 impl Deref for Node {
@@ -101,7 +104,8 @@ impl Deref for Node {
 impl Node {
     /// Starts a node on the current runtime. It repairs its disk and catches up in the background.
     pub fn start(config: Config) -> Result<Self, StartError> {
-        let Config { credentials, data, listen: address, peers, routes, snapshot_every } = config;
+        let Config { credentials, data, listen: address, peers, routes, snapshot_every, .. } =
+            config;
         let &Identity::Node(name) = credentials.identity() else {
             return Err(StartError::NotANode(credentials.identity().clone()));
         };
@@ -109,11 +113,13 @@ impl Node {
         let listener = bind(&lanes, address).map_err(|error| StartError::Listen(address, error))?;
         let dialer = Dialer::new(credentials.clone(), routes);
 
-        let state = Arc::new(Mutex::new(State::empty()?));
+        let state = State::empty()?;
+        let register = SharedRegister::new(state.standing());
+        let state = Arc::new(Mutex::new(state));
         let leases = leases::start(name, dialer.clone(), &lanes.vouches);
         let (feed, cutter) = Feed::start(leases.watch_in_force())?;
         let (scribe, archive) = Scribe::start(&data.join(AUDIT_FOLDER))?;
-        let (register, audit) = (SharedRegister::default(), Audit::new(archive));
+        let audit = Audit::new(archive);
         let next_expiry = NextExpiry::none();
         let machine = Machine {
             next_expiry: next_expiry.clone(),
@@ -144,6 +150,7 @@ impl Node {
             audit,
             vigil: Vigil::default(),
             register,
+            min_retention: config.min_retention,
         }));
         node.lanes.arrivals.spawn(listen(node.clone(), listener, Acceptor::new(credentials)));
         tokio::spawn(node.clone().confirm_read_index());

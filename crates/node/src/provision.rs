@@ -6,9 +6,9 @@ use std::io;
 use bytes::Bytes;
 use inforce_api::AuditOutcome;
 use inforce_audit::{Deed, Event};
-use inforce_ledger::{Op, Outcome, Request};
+use inforce_ledger::{Edition, Op, Outcome, Request};
 use inforce_protocol::Position;
-use inforce_rights::{Need, Refusal};
+use inforce_rights::{Context, Need, Refusal};
 use inforce_scim::{Error, Operation, Provisioned, Resource, Turn};
 
 use crate::command::Provision;
@@ -22,11 +22,14 @@ impl State {
     pub(crate) fn provision(
         &mut self,
         (position, unix_ms): (Position, u64),
+        edition: Edition,
         Provision { actor, id, sighting, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, news }: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let judged = self.register.admit(actor, Need::Provision, unix_ms);
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let context = Context { edition, now_ms: unix_ms, locked_out };
+        let judged = self.register.admit(actor, Need::Provision, context);
         let turn = Turn { arrived: *arrived, position, unix_ms };
         let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, turn));
         let reason = operation.reason();
@@ -56,7 +59,8 @@ impl State {
             self.ledger.pass(position);
         }
         let deed = Deed::Write(request.encode().into(), self.ledger.take_effects());
-        news.push(Event { position, unix_ms, in_force: *sighting, outcome, deed }.into());
+        let (in_force, api_token) = (*sighting, self.register.token(actor.credential));
+        news.push(Event { position, unix_ms, in_force, outcome, deed, edition, api_token }.into());
         encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
     }
 }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_ledger::Pin;
+use inforce_log::ProposeError;
 use inforce_protocol::Position;
 use inforce_rights::Register;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::machine::State;
 use crate::{Node, WriteError};
@@ -15,18 +16,33 @@ use crate::{Node, WriteError};
 /// A node that takes longer to apply a committed entry had better send its client to another.
 const APPLY_WAIT: Duration = Duration::from_secs(8);
 
+/// A vouch that another node had heard before a request was sent has come here after this long.
+const VOUCH_WAIT: Duration = Duration::from_millis(200);
+
 impl Node {
     /// The administrators as this node has applied them so far, and the position that is.
     pub(crate) fn register(&self) -> (Position, Arc<Register>) {
-        self.register.borrow().clone()
+        let standing = self.register.borrow();
+        (standing.applied, standing.register.clone())
     }
 
     /// Returns once [`register`](Self::register) holds every change acknowledged before the call.
     /// Rights are judged by nodes alone, so unlike a [`read`](Self::read) it waits for no cache.
     pub(crate) async fn refresh_register(&self) -> Result<(), WriteError> {
-        let (barrier, mut register) = (self.log.barrier().await?, self.register.subscribe());
-        let caught_up = timeout(APPLY_WAIT, register.wait_for(|(applied, _)| *applied >= barrier));
-        caught_up.await.map(drop).map_err(|_| WriteError::NotInForce(barrier))
+        self.apply_through(self.log.barrier().await?).await
+    }
+
+    /// The same as far as the other nodes' vouches can tell, which adds no entry to the log.
+    pub(crate) async fn catch_up_with_vouches(&self) -> Result<(), WriteError> {
+        sleep(VOUCH_WAIT).await;
+        let vouched = self.leases.highest_vouch_of_majority().ok_or(ProposeError::NotApplied)?;
+        self.apply_through(vouched).await
+    }
+
+    async fn apply_through(&self, position: Position) -> Result<(), WriteError> {
+        let mut register = self.register.subscribe();
+        let caught_up = timeout(APPLY_WAIT, register.wait_for(|it| it.applied >= position));
+        caught_up.await.map(drop).map_err(|_| WriteError::NotInForce(position))
     }
 
     /// The grants at one position, which is in force and includes every write acknowledged before

@@ -39,7 +39,7 @@ impl Proposal {
 
     /// Encodes a request about the service itself.
     pub fn act(node: &Node, act: Act) -> Self {
-        let command = Command::Act(Box::new(act), node.sighting()).encode();
+        let command = Command::Act(Box::new(act), node.sighting()).encode_with(&node.min_retention);
         Self { command, changes: 0, repeatable: false }
     }
 

@@ -92,6 +92,12 @@ pub enum Refusal {
     /// The request breaks a rule of the register.
     #[error("{0}")]
     Invalid(String),
+    /// They, or a group that they are in, are suspended.
+    #[error("{0:?} is locked out, and so has no rights")]
+    LockedOut(String),
+    /// Whoever issued a token has seen it, and so must not regain rights through it.
+    #[error("this token was issued by {0:?}, who is locked out or has lost the right `operate`")]
+    Issuer(String),
 }
 
 impl Refusal {
@@ -107,6 +113,7 @@ impl Refusal {
         match self {
             Self::BadToken => ProblemKind::Unauthenticated,
             Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
+            Self::LockedOut(_) | Self::Issuer(_) => ProblemKind::Forbidden,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,
             Self::Invalid(_) => ProblemKind::BadRequest,

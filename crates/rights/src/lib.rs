@@ -12,5 +12,5 @@ mod token;
 
 pub use actor::{Actor, Credential, EXPIRY_ACTOR, Need, ROOT_ACTOR, Refusal};
 pub use provider::{BadProvider, Provider, ProviderConfig};
-pub use register::{Act, Done, Register};
+pub use register::{Act, Context, Done, Issuers, Register};
 pub use token::{ApiSecret, Presented};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use inforce_api::client::{BadConfig, secure_url, trusting};
 use inforce_api::{Name, Problem, ProblemKind};
 use jsonwebtoken::jwk::Jwk;
-use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey, Header, TokenData, Validation};
 use parking_lot::Mutex;
 use reqwest::Url;
 use serde::Deserialize;
@@ -106,8 +106,12 @@ impl Provider {
         rules.set_audience(&[&self.config.audience]);
         rules.set_required_spec_claims(&["iss", "aud", "exp"]);
         rules.validate_nbf = true;
-        let claims = jsonwebtoken::decode::<Value>(token, key, &rules).ok()?.claims;
-        if self.config.name_claim == "email" && claims["email_verified"] == false {
+        let TokenData { header, claims } =
+            jsonwebtoken::decode::<Value>(token, key, &rules).ok()?;
+        // Some providers spell it as a string.
+        let verified = claims["email_verified"] == true || claims["email_verified"] == "true";
+        let unverified = self.config.name_claim == "email" && !verified;
+        if unverified || is_id_token(&header, &claims, &self.config.audience) {
             return None;
         }
         let name = Name::new(claims[&self.config.name_claim].as_str()?).ok()?;
@@ -163,4 +167,18 @@ impl Provider {
         }
         Ok(serde_json::from_slice(&document)?)
     }
+}
+
+/// An ID token tells an application who signed in. It is passed around as no secret, and is no
+/// leave to call an API. Few providers mark access tokens as RFC 9068 asks, so this goes by the signs.
+fn is_id_token(header: &Header, claims: &Value, audience: &str) -> bool {
+    let has_any = |names: &[&str]| names.iter().any(|name| !claims[name].is_null());
+    let says_id = ["typ", "token_use"]
+        .iter()
+        .any(|name| claims[name].as_str().is_some_and(|kind| kind.eq_ignore_ascii_case("id")));
+    let says_access = has_any(&["scope", "scp"])
+        || header.typ.as_deref().is_some_and(|kind| kind.to_ascii_lowercase().ends_with("at+jwt"));
+    // An ID token's audience is the client that it was issued to.
+    let looks_like_id = has_any(&["nonce"]) || claims["azp"] == audience;
+    says_id || has_any(&["at_hash", "c_hash"]) || (looks_like_id && !says_access)
 }

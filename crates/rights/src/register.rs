@@ -1,12 +1,13 @@
 //! The administrators at one position. It is part of the log's state, so it reads no clock.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use inforce_api::{
     Administration, Administrator, ApiToken, Name, Reason, RequestId, Rights, RightsChange,
     Timestamp, unix_ms,
 };
-use inforce_ledger::{Ledger, Request};
+use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ use crate::{Actor, Credential, EXPIRY_ACTOR, Need, Presented, ROOT_ACTOR, Refusa
 const MAX_ADMINISTRATORS: usize = 10_000;
 const MAX_TOKENS: usize = 10_000;
 const MAX_TOKEN_DAYS: u64 = 366;
+const MAX_ISSUERS: usize = 8;
 const DAY_MS: u64 = 86_400_000;
 
 /// Rights change rarely, so this many ids reach back much further than any retry.
@@ -29,6 +31,24 @@ pub struct Register {
     rights: BTreeMap<Name, Rights>,
     tokens: BTreeMap<Position, Issued>,
     attempts: VecDeque<Attempt>,
+    /// Snapshots keep these apart from the rest, since those of the first edition lack them.
+    #[serde(skip)]
+    pub issuers: Issuers,
+}
+
+/// For each token, its [`ApiToken::issued_by`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Issuers(BTreeMap<Position, Vec<Name>>);
+
+/// What a judgement depends on, besides the register.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    /// The rules that apply.
+    pub edition: Edition,
+    /// The wall clock: for an entry of the log, the leader's.
+    pub now_ms: u64,
+    /// Whether the subject of this name is suspended, itself or through a group.
+    pub locked_out: &'a dyn Fn(&str) -> bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,9 +98,14 @@ impl Register {
         Ok(Actor { name, credential: Credential::Token(token.id) })
     }
 
-    /// The rights of `actor` when the time is `now_ms`, provided that they meet `need`.
-    pub fn admit(&self, actor: &Actor, need: Need, now_ms: u64) -> Result<&Rights, Refusal> {
-        let rights = self.rights_of(&actor.name, actor.credential, now_ms)?;
+    /// The rights of `actor`, provided that they meet `need`.
+    pub fn admit(
+        &self,
+        actor: &Actor,
+        need: Need,
+        context: Context<'_>,
+    ) -> Result<&Rights, Refusal> {
+        let rights = self.rights_of(&actor.name, actor.credential, context)?;
         need.check(rights).map(|()| rights)
     }
 
@@ -88,7 +113,7 @@ impl Register {
         &self,
         name: &str,
         credential: Credential,
-        now_ms: u64,
+        Context { edition, now_ms, locked_out }: Context<'_>,
     ) -> Result<&Rights, Refusal> {
         let expires_ms = match credential {
             Credential::Root => return Ok(&EVERY_RIGHT),
@@ -98,7 +123,39 @@ impl Register {
         if expires_ms <= now_ms {
             return Err(Refusal::BadToken);
         }
-        self.rights.get(name).ok_or_else(|| Refusal::Stranger(name.to_owned()))
+        let rights = self.rights.get(name).ok_or_else(|| Refusal::Stranger(name.to_owned()))?;
+        if edition == Edition::First {
+            return Ok(rights);
+        }
+        // A leader whose clock was years ahead must not have issued a token that lasts for years.
+        let is_token = matches!(credential, Credential::Token(_));
+        if is_token && expires_ms - now_ms > (MAX_TOKEN_DAYS + 1) * DAY_MS {
+            return Err(Refusal::BadToken);
+        }
+        if locked_out(name) {
+            return Err(Refusal::LockedOut(name.to_owned()));
+        }
+        let may_issue =
+            |it: &Name| self.rights.get(it).is_some_and(|it| it.operate) && !locked_out(it);
+        let mut others = self
+            .issuers_of(credential)
+            .iter()
+            .filter(|it| ![name, ROOT_ACTOR].contains(&it.as_str()));
+        others
+            .find(|it| !may_issue(it))
+            .map_or(Ok(rights), |it| Err(Refusal::Issuer(it.to_string())))
+    }
+
+    fn issuers_of(&self, credential: Credential) -> &[Name] {
+        let Credential::Token(id) = credential else { return &[] };
+        self.issuers.0.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// What is known of the API token behind `credential`, unless it has been revoked.
+    pub fn token(&self, credential: Credential) -> Option<ApiToken> {
+        let Credential::Token(id) = credential else { return None };
+        let expires_at = self.tokens.get(&id)?.expires_at;
+        Some(ApiToken { id, expires_at, issued_by: self.issuers_of(credential).to_vec() })
     }
 
     /// Whether its actor, proved by `credential`, may make this write, to the state just before it.
@@ -107,9 +164,9 @@ impl Register {
         credential: Credential,
         request: &Request<'_>,
         ledger: &Ledger,
-        now_ms: u64,
+        context: Context<'_>,
     ) -> Result<(), Refusal> {
-        let rights = self.rights_of(request.actor, credential, now_ms)?;
+        let rights = self.rights_of(request.actor, credential, context)?;
         Need::Change.check(rights)?;
         if rights.change { Ok(()) } else { scope::check(request, &rights.change_under, ledger) }
     }
@@ -122,15 +179,24 @@ impl Register {
     /// One administrator with their tokens.
     pub fn describe(&self, name: &Name, rights: &Rights) -> Administrator {
         let theirs = self.tokens.iter().filter(|(_, issued)| issued.to == *name);
-        let tokens = theirs.map(|(&id, issued)| ApiToken { id, expires_at: issued.expires_at });
+        let tokens = theirs.filter_map(|(&id, _)| self.token(Credential::Token(id)));
         Administrator { name: name.clone(), rights: rights.clone(), tokens: tokens.collect() }
     }
 
-    /// Judges and applies an act that the leader appended when its wall clock read `now_ms`.
-    pub fn apply(&mut self, position: Position, now_ms: u64, act: &Act) -> Result<Done, Refusal> {
-        self.admit(&act.actor, Need::Operate, now_ms)?;
+    /// Judges and applies an act. No trim may reach into the last `min_retention`.
+    pub fn apply(
+        &mut self,
+        position: Position,
+        act: &Act,
+        min_retention: Duration,
+        context: Context<'_>,
+    ) -> Result<Done, Refusal> {
+        self.admit(&act.actor, Need::Operate, context)?;
+        if let Administration::Trim { before } = act.deed {
+            check_retention(before, min_retention, context.now_ms)?;
+        }
         let Some(id) = &act.id else {
-            return self.perform(position, now_ms, act).map(|()| Done::Now);
+            return self.perform(position, context, act).map(|()| Done::Now);
         };
         let (id, deed) = (digest(id), digest(&act.deed));
         match self.attempts.iter().find(|attempt| attempt.id == id) {
@@ -138,7 +204,7 @@ impl Register {
             Some(first) => return first.result.clone().map(Done::Before),
             None => {}
         }
-        let result = self.perform(position, now_ms, act).map(|()| position);
+        let result = self.perform(position, context, act).map(|()| position);
         if self.attempts.len() == IDS_KEPT {
             self.attempts.pop_front();
         }
@@ -146,19 +212,18 @@ impl Register {
         result.map(|_| Done::Now)
     }
 
-    fn perform(&mut self, position: Position, now_ms: u64, act: &Act) -> Result<(), Refusal> {
+    fn perform(
+        &mut self,
+        position: Position,
+        context: Context<'_>,
+        act: &Act,
+    ) -> Result<(), Refusal> {
         match &act.deed {
             Administration::Rights(change) => self.change(change),
             Administration::IssueToken { name, expires_at } => {
                 let hash = act.secret_hash.ok_or_else(|| invalid("a token needs a secret"))?;
-                self.issue(
-                    position,
-                    now_ms,
-                    Issued { to: name.clone(), hash, expires_at: *expires_at },
-                )
-            }
-            Administration::Trim { before } if unix_ms(*before) > now_ms => {
-                Err(invalid("`before` is in the future"))
+                let token = Issued { to: name.clone(), hash, expires_at: *expires_at };
+                self.issue(position, context, token, &act.actor)
             }
             Administration::Trim { .. } | Administration::Roster(_) | Administration::Backup {} => {
                 Ok(())
@@ -182,17 +247,42 @@ impl Register {
             // A misspelt name is an error: its sender must not believe that someone is locked out.
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;
-                self.tokens.retain(|_, issued| issued.to != *name);
+                self.end_tokens(|token, issuers| token.to == *name || issuers.contains(name));
             }
             RightsChange::RevokeToken { name, id } => {
                 self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
                 self.tokens.remove(id);
+                self.issuers.0.remove(id);
             }
         }
         Ok(())
     }
 
-    fn issue(&mut self, id: Position, now_ms: u64, token: Issued) -> Result<(), Refusal> {
+    fn end_tokens(&mut self, ends: impl Fn(&Issued, &[Name]) -> bool) {
+        let Self { tokens, issuers: Issuers(issuers), .. } = self;
+        tokens.retain(|id, token| !ends(token, issuers.get(id).map_or(&[], Vec::as_slice)));
+        issuers.retain(|id, _| tokens.contains_key(id));
+    }
+
+    /// Whoever issued the token that `issuer` holds may be the one who is using it. Without them, an
+    /// operator could shed his name by issuing a second token with the first.
+    fn chain_from(&self, issuer: &Actor) -> Result<Vec<Name>, Refusal> {
+        let earlier = self.issuers_of(issuer.credential).iter().filter(|it| **it != issuer.name);
+        let chain: Vec<_> = [&issuer.name].into_iter().chain(earlier).cloned().collect();
+        if chain.len() > MAX_ISSUERS {
+            return Err(invalid(format!("your own token has {MAX_ISSUERS} issuers: use another")));
+        }
+        Ok(chain)
+    }
+
+    fn issue(
+        &mut self,
+        id: Position,
+        Context { edition, now_ms, .. }: Context<'_>,
+        token: Issued,
+        issuer: &Actor,
+    ) -> Result<(), Refusal> {
+        let chain = self.chain_from(issuer)?;
         if !self.rights.contains_key(&token.to) {
             return Err(no_such("administrator"));
         }
@@ -201,13 +291,32 @@ impl Register {
                 "a token must expire within {MAX_TOKEN_DAYS} days from now"
             )));
         }
-        self.tokens.retain(|_, issued| unix_ms(issued.expires_at) > now_ms);
+        // Forgetting is for good, and to a clock that is ahead everybody's tokens look expired.
+        let anyones = edition == Edition::First || self.tokens.len() == MAX_TOKENS;
+        self.end_tokens(|old, _| {
+            unix_ms(old.expires_at) <= now_ms && (anyones || old.to == token.to)
+        });
         if self.tokens.len() == MAX_TOKENS {
             return Err(invalid(format!("{MAX_TOKENS} tokens are the most: revoke some")));
         }
         self.tokens.insert(id, token);
+        if edition > Edition::First {
+            self.issuers.0.insert(id, chain);
+        }
         Ok(())
     }
+}
+
+fn check_retention(before: Timestamp, minimum: Duration, now_ms: u64) -> Result<(), Refusal> {
+    let age_ms = now_ms.checked_sub(unix_ms(before));
+    if Duration::from_millis(age_ms.ok_or_else(|| invalid("`before` is in the future"))?) < minimum
+    {
+        let days = minimum.as_secs_f64() * 1e3 / DAY_MS as f64;
+        return Err(invalid(format!(
+            "the trail is kept for at least {days} days, by the nodes' --audit-min-retention"
+        )));
+    }
+    Ok(())
 }
 
 fn digest(value: &impl Serialize) -> [u8; 32] {

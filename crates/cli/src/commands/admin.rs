@@ -7,8 +7,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Administrator, ApiToken, Name, Reason, Rights, RightsChange, Timestamp, TokenReply,
-    TokenRequest,
+    Administrator, Administrators, ApiToken, Name, Reason, Rights, RightsChange, Timestamp,
+    TokenReply, TokenRequest,
 };
 use inforce_protocol::Position;
 use serde_json::json;
@@ -34,10 +34,15 @@ pub(crate) enum Command {
         write: Write,
     },
     /// Take away all of an administrator's rights and tokens
+    ///
+    /// The tokens that they issued for others end too. Those are listed first, on standard error.
     #[command(after_help = "Example:\n  inforce admin dismiss maria --reason left --cluster demo")]
     Dismiss {
         /// The administrator.
         name: Name,
+        /// Only list the tokens of others that would end.
+        #[arg(long)]
+        dry_run: bool,
         #[command(flatten)]
         write: Write,
     },
@@ -108,7 +113,19 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             let rights = Rights { read, change, change_under, operate, provision };
             write.send_rights(RightsChange::Appoint { name, rights }, output).await
         }
-        Command::Dismiss { name, write } => {
+        Command::Dismiss { name, dry_run, write } => {
+            let all = write.connection.client()?.administrators().await;
+            let ending = issued_for_others(&name, all.context("nothing was changed")?);
+            let text = match &ending.administrators[..] {
+                [] => "nobody else's token ends with this dismissal".to_owned(),
+                some => format!("these tokens end with this dismissal:\n{}", describe(some)),
+            };
+            match output {
+                _ if dry_run => return output.show(&ending, text),
+                _ if ending.administrators.is_empty() => {}
+                Output::Text => eprintln!("{text}"),
+                Output::Json => eprintln!("{}", json!({"ending": ending.administrators})),
+            }
             write.send_rights(RightsChange::Dismiss { name }, output).await
         }
         Command::RevokeToken { name, token, write } => {
@@ -140,8 +157,24 @@ async fn issue(args: Issue, output: Output) -> Result<()> {
     output.show(&json!({"id": id, "file": path, "expires_at": expires_at}), text)
 }
 
+/// The others who hold tokens that `issuer` issued, with only those tokens.
+fn issued_for_others(issuer: &Name, mut all: Administrators) -> Administrators {
+    all.administrators.retain_mut(|holder| {
+        holder.tokens.retain(|token| token.issued_by.contains(issuer));
+        holder.name != *issuer && !holder.tokens.is_empty()
+    });
+    all
+}
+
+/// Who issued a token, and who issued theirs.
+pub(super) fn issuers(token: &ApiToken) -> String {
+    let names: Vec<_> = token.issued_by.iter().map(|name| harmless(name)).collect();
+    if names.is_empty() { "an unknown issuer".to_owned() } else { names.join(" via ") }
+}
+
 fn describe(administrators: &[Administrator]) -> String {
-    let token = |ApiToken { id, expires_at }: &ApiToken| format!("{id} until {expires_at:.0}");
+    let token =
+        |it: &ApiToken| format!("{} from {} until {:.0}", it.id, issuers(it), it.expires_at);
     let row = |Administrator { name, rights, tokens }: &Administrator| {
         [harmless(name), spell(rights), tokens.iter().map(token).collect::<Vec<_>>().join(", ")]
     };

@@ -60,7 +60,8 @@ enum Command {
         after_help = "Example:\n  inforce audit trim --before 6years --reason retention --cluster demo"
     )]
     Trim {
-        /// Nothing from this time on is deleted: how long ago, or a time in RFC 3339.
+        /// Nothing from this time on is deleted: how long ago, or a time in RFC 3339. It must be
+        /// at least the nodes' --audit-min-retention ago.
         #[arg(long, value_name = "WHEN", value_parser = past)]
         before: Timestamp,
         /// Why, for the part of the trail that stays.

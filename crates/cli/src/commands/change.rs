@@ -116,7 +116,7 @@ pub(crate) struct Write {
     #[arg(long)]
     id: Option<RequestId>,
     #[command(flatten)]
-    connection: Connection,
+    pub(super) connection: Connection,
 }
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {

@@ -48,6 +48,9 @@ pub(crate) struct Args {
     /// Take a snapshot, and shorten the log, after this many entries.
     #[arg(long, value_name = "N")]
     snapshot_every: Option<NonZeroU64>,
+    /// Let nobody, root included, trim a younger entry of the audit trail. Set it alike on all nodes.
+    #[arg(long, value_name = "TIME", default_value = "366d", value_parser = humantime::parse_duration)]
+    audit_min_retention: Duration,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.
     #[arg(long, value_name = "ADDR")]
     http: Endpoint,
@@ -63,7 +66,7 @@ struct Admission {
     /// A file that holds the root token, which has every right.
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
-    /// Also accept tokens from this OpenID Connect provider, for names that `inforce admin` appointed.
+    /// Also accept access tokens from this OpenID Connect provider, for names that `inforce admin` appointed.
     #[arg(long, value_name = "URL", requires = "oidc_audience")]
     oidc_issuer: Option<String>,
     /// The audience that its tokens must be for.
@@ -114,7 +117,8 @@ const MAX_THREADS: usize = 4;
 const HAND_OVER_PATIENCE: Duration = Duration::from_millis(500);
 
 async fn serve(args: Args) -> Result<()> {
-    let Args { tls, data, listen, peers, routes, snapshot_every, http, https, admission } = args;
+    let Args { tls, data, listen, peers, routes, snapshot_every, http, https, admission, .. } =
+        args;
     // Unless it is caught, this signal turns a limit on the size of files into a silent death.
     let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
@@ -122,7 +126,9 @@ async fn serve(args: Args) -> Result<()> {
     wait_for_port(&http).await;
     wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
-    let node = Node::start(Config { credentials, data, listen, peers, routes, snapshot_every })?;
+    let min_retention = args.audit_min_retention;
+    let config = Config { credentials, data, listen, peers, routes, snapshot_every, min_retention };
+    let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
     tokio::spawn(
         listener.serve(http::router(node.clone(), access).merge(inforce_console::router())),

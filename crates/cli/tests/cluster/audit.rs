@@ -242,7 +242,8 @@ async fn a_volume_that_was_damaged_while_its_node_was_down_is_replaced_unasked()
 
 #[tokio::test]
 async fn trimming_deletes_old_volumes_and_then_no_question_about_them_is_guessed_at() {
-    let cluster = Cluster::compacting().await;
+    let flags = ["--snapshot-every", "10", "--audit-min-retention", "0s"].map(String::from).into();
+    let cluster = Cluster::start_with(|config| config.node_args = flags).await;
     let long_ago = moment().await;
     cluster.run_all(&["grant ana read ward/4"]).await;
     cluster.seal_a_volume().await;
@@ -252,6 +253,7 @@ async fn trimming_deletes_old_volumes_and_then_no_question_about_them_is_guessed
     cluster.run_all(&[&before_the_refusal, "revoke ana read ward/4"]).await;
 
     assert!(cluster.verified().await);
+    cluster.inforce("audit verify").run().await.ended(0, "has been trimmed away");
     assert!(cluster.nodes().iter().all(|node| files(node, "volume").is_empty()));
     assert_eq!(cluster.audit("--subject ana").await.len(), 1);
     let explain =

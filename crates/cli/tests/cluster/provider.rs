@@ -4,13 +4,14 @@ use std::sync::{Arc, Mutex};
 
 use axum::routing::get;
 use axum::{Json, Router};
-use inforce_api::{AuditQuery, ProblemKind, Timestamp, WriteRequest};
+use inforce_api::{AuditQuery, Change, ProblemKind, Timestamp, WriteRequest};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
-use crate::harness::{Cluster, eventually, reader};
+use crate::harness::{Cluster, eventually, http, reader};
 
 const AUDIENCE: &str = "inforce";
 
@@ -36,6 +37,10 @@ impl Key {
 
 impl Provider {
     async fn start() -> (Self, Cluster) {
+        Self::naming_by("sub").await
+    }
+
+    async fn naming_by(claim: &str) -> (Self, Cluster) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let issuer = format!("http://{}", listener.local_addr().unwrap());
         let published = Arc::new(Mutex::new(Value::Null));
@@ -46,7 +51,8 @@ impl Provider {
         tokio::spawn(axum::serve(listener, router).into_future());
 
         let flags =
-            ["--oidc-issuer", &issuer, "--oidc-audience", AUDIENCE].map(String::from).into();
+            ["--oidc-issuer", &issuer, "--oidc-audience", AUDIENCE, "--oidc-name-claim", claim];
+        let flags = flags.map(String::from).into();
         let cluster = Cluster::start_with(|config| config.node_args = flags).await;
         cluster.inforce("admin appoint maria --change").run().await.succeeded();
         (Self { issuer, published }, cluster)
@@ -104,12 +110,19 @@ async fn only_a_current_token_that_the_provider_signed_for_this_service_gets_in(
         (Key::new("one").sign(Algorithm::ES256, &claims), Unauthenticated),
         (Key("one", shared).sign(Algorithm::HS256, &claims), Unauthenticated),
         (unsigned, Unauthenticated),
+        (signed(json!({"nonce": "n-0S6"})), Unauthenticated),
+        (signed(json!({"azp": AUDIENCE})), Unauthenticated),
+        (signed(json!({"at_hash": "77Qm", "scope": "openid"})), Unauthenticated),
+        (signed(json!({"typ": "ID"})), Unauthenticated),
+        (signed(json!({"token_use": "id"})), Unauthenticated),
         (signed(json!({"sub": "a-nurse"})), Forbidden),
         (signed(json!({"sub": "root"})), Forbidden),
     ];
     for (case, (token, kind)) in cases.into_iter().enumerate() {
         assert_eq!(refusal(&cluster, &token).await, Some(kind), "case {case}");
     }
+    let access = signed(json!({"nonce": "n-0S6", "azp": AUDIENCE, "scope": "openid"}));
+    assert_eq!(refusal(&cluster, &access).await, None);
     cluster.inforce("admin dismiss maria").run().await.succeeded();
     assert_eq!(refusal(&cluster, &good).await, Some(Forbidden));
 }
@@ -127,4 +140,48 @@ async fn a_provider_that_comes_up_late_or_changes_its_key_needs_no_restart() {
         eventually("the key is fetched", async || refusal(&cluster, token).await.is_none()).await;
     }
     assert_eq!(refusal(&cluster, &old).await, Some(ProblemKind::Unauthenticated));
+}
+
+#[tokio::test]
+async fn an_email_names_an_administrator_only_if_it_is_said_to_be_verified() {
+    let ((provider, cluster), key) = (Provider::naming_by("email").await, Key::new("one"));
+    provider.publish(&key);
+    for (verified, gets_in) in
+        [(json!(true), true), (json!(false), false), (json!("false"), false), (Value::Null, false)]
+    {
+        let claims = provider.claims(json!({"email": "maria", "email_verified": verified}));
+        let refusal = refusal(&cluster, &key.sign(Algorithm::ES256, &claims)).await;
+        assert_eq!(refusal, (!gets_in).then_some(ProblemKind::Unauthenticated), "{verified}");
+    }
+}
+
+#[tokio::test]
+async fn requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log() {
+    const ATTEMPTS: u64 = 20;
+    let ((provider, cluster), key) = (Provider::start().await, Key::new("one"));
+    provider.publish(&key);
+    let suspend = Change::Suspend { subject: "maria".parse().unwrap() };
+    let first = cluster.client.only(0).write(&WriteRequest::new(vec![suspend])).await.unwrap();
+    for (method, path) in [
+        (Method::POST, "/v1/changes"),
+        (Method::POST, "/v1/tokens"),
+        (Method::GET, "/v1/export"),
+        (Method::GET, "/v1/status"),
+        (Method::GET, "/scim/v2/Users"),
+    ] {
+        let mut attempts = tokio::task::JoinSet::new();
+        for name in ["a-nurse", "maria"].repeat(ATTEMPTS as usize) {
+            let token = key.sign(Algorithm::ES256, &provider.claims(json!({"sub": name})));
+            let url = format!("{}{path}", cluster.nodes()[0].url);
+            let request = http(method.clone(), url).bearer_auth(token);
+            attempts.spawn(request.send());
+        }
+        for reply in attempts.join_all().await {
+            // A node that is starved, and so has not heard from its peers, says 503.
+            assert!(matches!(reply.unwrap().status().as_u16(), 403 | 503), "{path}");
+        }
+    }
+    // The nodes add a few entries of their own.
+    let grown = cluster.write([]).await.position.0 - first.position.0;
+    assert!(grown < ATTEMPTS, "the log grew by {grown} entries");
 }

@@ -30,7 +30,7 @@ impl Cluster {
     }
 
     /// The status of the reply to a request under `token`, once the node has heard of the token.
-    async fn status_for(&self, token: &str, method: Method, path: &str) -> u16 {
+    pub(crate) async fn status_for(&self, token: &str, method: Method, path: &str) -> u16 {
         self.client.only(0).write(&WriteRequest::new(Vec::new())).await.unwrap();
         let request = http(method, format!("{}{path}", self.nodes()[0].url)).bearer_auth(token);
         request.send().await.unwrap().status().as_u16()

@@ -1,7 +1,8 @@
 //! Who is calling, and whether they may. It is settled before a byte of the body is read.
 //!
 //! This node's register may lag, so nothing here is the last word on a change: that is judged again
-//! at its own position. A read is judged after a barrier, so no dismissal is ever missed.
+//! at its own position. A read is judged after a barrier, so no dismissal is ever missed. A
+//! barrier is an entry of the log, so only a current administrator can cause one.
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
@@ -12,12 +13,13 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use inforce_api::{Name, Problem, ProblemKind, Rights, Timestamp, unix_ms};
 use inforce_http::Secret;
-use inforce_ledger::Pin;
-use inforce_rights::{Actor, Credential, Need, Presented, Provider, Refusal};
+use inforce_ledger::{Edition, Pin};
+use inforce_rights::{Actor, Context, Credential, Need, Presented, Provider, Refusal};
 use parking_lot::Mutex;
 
 use super::Api;
 use super::problems::unavailable;
+use crate::machine::Standing;
 
 /// An administrator may send this much of their allowance at once.
 const BURST: Duration = Duration::from_secs(10);
@@ -76,9 +78,9 @@ impl Api {
     /// The caller's rights, if they meet `need`. This takes no majority unless they seem not to.
     pub(super) async fn admit(&self, caller: &Caller, need: Need) -> Result<Rights, Problem> {
         match self.judge(caller, need) {
-            // They may have been appointed a moment ago, through another node.
-            Err(Refusal::Stranger(_) | Refusal::Lacks(_)) => self.admit_afresh(caller, need).await,
-            judged => Ok(judged?),
+            Ok(rights) => Ok(rights),
+            // They may have been given the right a moment ago, through another node.
+            Err(_) => self.admit_afresh(caller, need).await,
         }
     }
 
@@ -90,6 +92,7 @@ impl Api {
     ) -> Result<Rights, Problem> {
         // Root cannot have been dismissed, and may be needed when there is no majority.
         if caller.0.credential != Credential::Root {
+            self.screen(caller).await?;
             self.node.refresh_register().await.map_err(unavailable)?;
         }
         Ok(self.judge(caller, need)?)
@@ -97,15 +100,31 @@ impl Api {
 
     /// The state with every change acknowledged before the call, for a caller who may read it.
     pub(super) async fn read(&self, caller: &Caller) -> Result<Pin, Problem> {
+        self.screen(caller).await?;
         let pin = self.node.pin().await.map_err(unavailable)?;
         self.judge(caller, Need::Read)?;
         Ok(pin)
     }
 
+    /// Turns away whoever is no administrator, without adding to the log.
+    async fn screen(&self, caller: &Caller) -> Result<(), Problem> {
+        match self.judge(caller, Need::Nothing) {
+            Ok(_) => return Ok(()),
+            Err(Refusal::BadToken) => return Err(Refusal::BadToken.into()),
+            // They may have been appointed or resumed a moment ago, through another node.
+            Err(_) => self.node.catch_up_with_vouches().await.map_err(unavailable)?,
+        }
+        Ok(self.judge(caller, Need::Nothing).map(drop)?)
+    }
+
     /// Judges by the register as this node has applied it so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        let (_, register) = self.node.register();
-        register.admit(actor, need, unix_ms(Timestamp::now())).cloned()
+        let Standing { register, suspensions, .. } = self.node.register.borrow().clone();
+        let (now_ms, locked_out) =
+            (unix_ms(Timestamp::now()), &|it: &str| suspensions.lock_out(it));
+        register
+            .admit(actor, need, Context { edition: Edition::CURRENT, now_ms, locked_out })
+            .cloned()
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {

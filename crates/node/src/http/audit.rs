@@ -112,6 +112,7 @@ pub(super) async fn volume(
 /// Delete the oldest part of the trail, on every node
 ///
 /// Needs the right `operate`. The chain goes on from the last entry deleted, and records this.
+/// Entries younger than the node's `--audit-min-retention` cannot be deleted, even by root.
 #[utoipa::path(
     post,
     path = "/v1/audit/trim",

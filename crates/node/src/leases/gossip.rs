@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose};
-use inforce_protocol::{Gossip, NodeAddress, NodeName, Report, Vouch};
+use inforce_protocol::{Gossip, NodeAddress, NodeName, Position, Report, Vouch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, broadcast};
@@ -54,7 +54,7 @@ pub(super) struct Newsroom {
     reported: Notify,
     vouched: Notify,
     bulletins: broadcast::Sender<Frame>,
-    peers: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
+    peers: Mutex<BTreeMap<NodeName, (Instant, Service, Position)>>,
 }
 
 impl Default for Newsroom {
@@ -90,11 +90,13 @@ impl Newsroom {
     }
 
     pub(super) fn service_of(&self, node: &NodeName) -> Option<Service> {
-        self.peers
-            .lock()
-            .get(node)
-            .filter(|(heard, _)| heard.elapsed() < SILENCE)
-            .map(|&(_, it)| it)
+        self.last_word_of(node).map(|(service, _)| service)
+    }
+
+    /// What a node is doing and has vouched for, unless it has fallen silent.
+    fn last_word_of(&self, node: &NodeName) -> Option<(Service, Position)> {
+        let (heard, service, vouched) = *self.peers.lock().get(node)?;
+        (heard.elapsed() < SILENCE).then_some((service, vouched))
     }
 
     async fn await_news(&self) {
@@ -111,6 +113,20 @@ impl Newsroom {
     fn take(&self) -> Gossip {
         let mut unsent = self.unsent.lock();
         Gossip { reports: std::mem::take(&mut unsent.reports), vouch: unsent.vouch }
+    }
+}
+
+impl Leases {
+    /// The highest vouch of the other nodes, if they and this one make a majority. Every
+    /// acknowledged write has the vouch of one of them, or has been applied here.
+    pub(crate) fn highest_vouch_of_majority(&self) -> Option<Position> {
+        let roster = &self.membership().roster.0;
+        let vouch_of = |node| match self.newsroom.last_word_of(node) {
+            None if *node == self.name => Some(Position::ZERO),
+            word => word.map(|(_, vouched)| vouched),
+        };
+        let vouches: Vec<_> = roster.iter().filter_map(vouch_of).collect();
+        vouches.iter().copied().max().filter(|_| vouches.len() > roster.len() / 2)
     }
 }
 
@@ -175,6 +191,7 @@ async fn hear(
             });
         }
         leases.tally.lock().hear(peer.name, gossip.vouch);
-        leases.newsroom.peers.lock().insert(peer.name, (Instant::now(), service));
+        let word = (Instant::now(), service, gossip.vouch.position());
+        leases.newsroom.peers.lock().insert(peer.name, word);
     }
 }

@@ -7,18 +7,32 @@ use inforce_api::{
     Administration, AuditEntry, AuditOutcome, Change, Effect, Name, RightsChange, RosterChange,
 };
 
-use crate::commands::admin::spell;
+use crate::commands::admin::{issuers, spell};
 use crate::output::{count, harmless, word};
 
 /// More changes than this, of one entry, are for `audit export` or `--json`.
 pub(crate) const CHANGES_SHOWN: usize = 10;
 
-pub(super) const COLUMNS: [&str; 9] =
-    ["position", "time", "in_force_by", "actor", "id", "reason", "outcome", "what", "hash"];
+pub(super) const COLUMNS: [&str; 11] = [
+    "position",
+    "time",
+    "in_force_by",
+    "actor",
+    "id",
+    "reason",
+    "outcome",
+    "what",
+    "hash",
+    "api_token",
+    "issued_by",
+];
 
 /// A heading, and under it at most `most` changes and as many effects.
 pub(crate) fn describe(entry: &AuditEntry, most: usize) -> String {
     let mut text = format!("{}  {:.3}  {}", entry.position, entry.time, harmless(&entry.actor));
+    if let Some(token) = &entry.api_token {
+        text += &format!(" (token {} from {})", token.id, issuers(token));
+    }
     if entry.outcome != AuditOutcome::Applied {
         text += &format!("  NOT APPLIED ({})", word(entry.outcome));
     }
@@ -49,6 +63,8 @@ pub(super) fn write_rows(file: &mut csv::Writer<impl Write>, entry: &AuditEntry)
         word(entry.outcome),
         String::new(),
         entry.hash.clone(),
+        entry.api_token.as_ref().map(|token| token.id.to_string()).unwrap_or_default(),
+        inert(&entry.api_token.as_ref().map(issuers).unwrap_or_default()),
     ];
     let mut lines = asked(entry).chain(done(entry));
     for line in std::iter::once(lines.next().unwrap_or_default()).chain(lines) {

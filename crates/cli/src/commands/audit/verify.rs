@@ -40,12 +40,19 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         ensure!(other.hash == first.hash, "{} and {} have different trails", urls[0], urls[node]);
     }
     let (nodes, anchor) = (client.urls().len(), format!("{}:{}", first.position, first.hash));
+    let trimmed = match first.trimmed_through {
+        Position::ZERO => String::new(),
+        last => format!(", but all through position {last} has been trimmed away"),
+    };
     let text = format!(
-        "the chain of {} entries is intact on {}\nanchor: {anchor}",
+        "the chain of {} entries is intact on {}{trimmed}\nanchor: {anchor}",
         first.entries,
         count(nodes, "node")
     );
-    output.show(&json!({"entries": first.entries, "nodes": nodes, "anchor": anchor}), text)
+    let Verification { entries, trimmed_through: trimmed, .. } = first;
+    let found =
+        json!({"entries": entries, "trimmed_through": trimmed, "nodes": nodes, "anchor": anchor});
+    output.show(&found, text)
 }
 
 async fn intact(client: &Client, node: usize, through: Option<Position>) -> Result<Verification> {

@@ -3,7 +3,7 @@
 
 import { get } from "../../api.js";
 import { h } from "../../ui/dom.js";
-import { asked, effects } from "./lines.js";
+import { asked, effects, issuers } from "./lines.js";
 
 const COLUMNS = [
   "position",
@@ -15,6 +15,8 @@ const COLUMNS = [
   "outcome",
   "what",
   "hash",
+  "api_token",
+  "issued_by",
 ];
 
 const PAGE = 10_000;
@@ -43,7 +45,9 @@ function records(entry) {
   const lines = [...asked(entry, STYLE), ...effects(entry, STYLE)];
   const sentence = (line) => line.flat(Infinity).filter(Boolean).join("");
   const sentences = lines.length > 0 ? lines.map(sentence) : [""];
-  return sentences.map((what) => record(COLUMNS.map((it) => (it === "what" ? what : entry[it]))));
+  const token = entry.api_token;
+  const cells = { ...entry, api_token: token?.id, issued_by: token && issuers(token) };
+  return sentences.map((what) => record(COLUMNS.map((it) => (it === "what" ? what : cells[it]))));
 }
 
 const record = (cells) => `${cells.map(cell).join(",")}\r\n`;

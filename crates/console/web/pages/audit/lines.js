@@ -19,6 +19,9 @@ export function effects(entry, style) {
   return (entry.effects ?? []).map(line);
 }
 
+/** Who issued an API token, and who issued theirs. */
+export const issuers = (token) => token.issued_by.join(" via ") || "an unknown issuer";
+
 const NAMES_OF = {
   grant: ["subject", "action", "resource"],
   membership: ["subject", "subject"],

@@ -10,7 +10,7 @@ import { loading } from "../../ui/loading.js";
 import { action, name, resourceLink, subjectLink } from "../../ui/name.js";
 import { pagedTable } from "../../ui/table.js";
 import { exportTrail } from "./csv.js";
-import { asked, effects } from "./lines.js";
+import { asked, effects, issuers } from "./lines.js";
 
 const ROWS = 50;
 const CHANGES_EACH = 3;
@@ -25,7 +25,10 @@ const STYLE = { subject: subjectLink, resource: resourceLink, action, text: name
 
 const COLUMNS = {
   When: (entry) => [time(entry.time), h("small", `Position ${number(entry.position)}`)],
-  Administrator: (entry) => name(entry.actor),
+  Administrator: ({ actor, api_token: token }) => [
+    name(actor),
+    token && h("small", `Token ${token.id} from `, name(issuers(token))),
+  ],
   Change: whatChanged,
   Reason: (entry) => entry.reason && name(entry.reason),
   Outcome: (entry) => badge(...OUTCOMES[entry.outcome]),

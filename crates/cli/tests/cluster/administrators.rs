@@ -1,0 +1,98 @@
+//! An administrator can neither outlast a lock-out nor hide what they did.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Ran, reader, reply};
+
+impl Cluster {
+    async fn run_as(&self, token: &str, line: &str) -> Ran {
+        self.inforce(line).env("INFORCE_TOKEN", token).run().await
+    }
+
+    async fn token_from(&self, issuer: &str, holder: &str) -> String {
+        let issued = self.run_as(issuer, &format!("admin issue-token {holder}")).await;
+        issued.succeeded().trim().to_owned()
+    }
+
+    async fn assert_has_no_rights(&self, token: &str) {
+        for line in ["resume fred", "leave fred firm", "export", "audit", "status", "admin list"] {
+            self.run_as(token, line).await.ended(1, "locked out");
+        }
+        assert_eq!(self.status_for(token, Method::GET, "/scim/v2/Users").await, 403);
+    }
+}
+
+#[tokio::test]
+async fn whoever_is_locked_out_has_no_rights_but_root_always_has() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let fred = cluster.appoint("fred", "--read --change --operate --provision").await;
+    let user = cluster.http(0, Method::POST, "/scim/v2/Users").json(&json!({"userName": "fred"}));
+    let user = format!("/scim/v2/Users/{}", reply(user).await.1["id"].as_str().unwrap());
+    for line in ["join fred team", "join team firm", "join root firm"] {
+        cluster.inforce(line).run().await.succeeded();
+    }
+    for subject in ["fred", "firm"] {
+        cluster.inforce(&format!("suspend {subject}")).run().await.succeeded();
+        cluster.assert_has_no_rights(&fred).await;
+        cluster.inforce(&format!("resume {subject}")).run().await.succeeded();
+        cluster.run_as(&fred, "export").await.succeeded();
+    }
+    let inactive = json!({"userName": "fred", "active": false});
+    assert_eq!(reply(cluster.http(0, Method::PUT, &user).json(&inactive)).await.0, 200);
+    cluster.assert_has_no_rights(&fred).await;
+}
+
+#[tokio::test]
+async fn an_operator_cannot_act_in_anothers_name_unseen_nor_erase_it() {
+    let cluster = Cluster::start(0).await;
+    cluster.appoint("maria", "--change").await;
+    let otto = cluster.appoint("otto", "--operate").await;
+    let forged = cluster.token_from(&otto, "maria").await;
+    cluster.run_as(&forged, "grant accomplice read psych/1").await.succeeded();
+    for token in [&otto, cluster.token()] {
+        cluster.run_as(token, "audit trim --before 365d").await.ended(2, "at least 366 days");
+    }
+    cluster.run_as(&otto, "audit trim --before 367d").await.succeeded();
+
+    let id: u64 = forged.split('_').nth(1).unwrap().parse().unwrap();
+    let entry: Value = cluster.inforce("audit --subject accomplice --json").run().await.json();
+    assert_eq!(entry["api_token"]["id"], id);
+    assert_eq!(entry["api_token"]["issued_by"], json!(["otto", "root"]));
+    cluster.inforce("audit").run().await.ended(0, &format!("maria (token {id} from otto via"));
+    cluster.inforce("audit export").run().await.ended(0, &format!(",{id},otto via root"));
+    cluster.inforce("audit verify").run().await.succeeded();
+}
+
+#[tokio::test]
+async fn the_tokens_that_somebody_issued_stop_with_them_even_after_a_snapshot() {
+    let flags = ["--snapshot-every", "5"].map(String::from).into();
+    let cluster = Cluster::start_with(|config| config.node_args = flags).await;
+    let marias_own = cluster.appoint("maria", "--change --operate").await;
+    let otto = cluster.appoint("otto", "--operate").await;
+    let forged = cluster.token_from(&otto, "maria").await;
+    let laundered = cluster.token_from(&forged, "maria").await;
+    for _ in 0..30 {
+        cluster.write([reader("otto").grant()]).await;
+    }
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+
+    for [stop, undo] in
+        [["suspend otto", "resume otto"], ["admin appoint otto", "admin appoint otto --operate"]]
+    {
+        cluster.inforce(stop).run().await.succeeded();
+        cluster.run_as(&laundered, undo).await.ended(1, r#"issued by "otto""#);
+        cluster.inforce(undo).run().await.succeeded();
+    }
+    let listed = cluster.inforce("admin dismiss otto --dry-run --json").run().await.json();
+    assert_eq!(listed["administrators"][0]["tokens"].as_array().unwrap().len(), 2);
+    cluster.run_as(&laundered, "admin whoami").await.succeeded();
+
+    let dismissed = cluster.inforce("admin dismiss otto").run().await;
+    assert!(dismissed.stderr.contains("from maria via otto"), "{}", dismissed.stderr);
+    cluster.inforce("admin appoint otto --operate").run().await.succeeded();
+    for (token, status) in [(&forged, 401), (&laundered, 401), (&marias_own, 200)] {
+        assert_eq!(cluster.status_for(token, Method::GET, "/v1/whoami").await, status);
+    }
+}
