@@ -58,7 +58,7 @@ pub enum AuditOutcome {
     Applied,
     /// Its actor lacked the right by then.
     Forbidden,
-    /// A precondition failed, its id was used before, or what it named was not there.
+    /// A precondition or a safeguard failed, its id was used before, or what it named was not there.
     Rejected,
 }
 
@@ -234,8 +234,8 @@ pub struct TrimRequest {
     pub reason: Option<Reason>,
 }
 
-/// `GET /v1/watch`: a stream of JSON lines, one [`AuditEntry`] for each change that applied, in
-/// order and with none left out. An empty line every second shows that the stream is alive.
+/// `GET /v1/watch`: a stream of JSON lines, one [`AuditEntry`] for each request that applied, those
+/// about administrators too, in order. An empty line every second shows that the stream is alive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

@@ -36,6 +36,12 @@ pub enum ProblemKind {
     TooSlow,
     /// The id was used before, for other changes.
     IdReused,
+    /// A change would lock out a name that nothing mentions, and the request said to `refuse` that.
+    UnknownSubject,
+    /// A change would end a lock-out as a side effect, and the request said to `refuse` that.
+    LiftsLockout,
+    /// A change would give members to an identity provider's user.
+    NotAGroup,
     /// What was asked for is no longer kept.
     Gone,
     /// A precondition did not hold.
@@ -70,6 +76,9 @@ impl ProblemKind {
             Self::MethodNotAllowed => (405, "Method not allowed"),
             Self::TooSlow => (408, "Request too slow"),
             Self::IdReused => (409, "Id already used"),
+            Self::UnknownSubject => (409, "Unknown name"),
+            Self::LiftsLockout => (409, "Would lift a lock-out"),
+            Self::NotAGroup => (409, "Not a group"),
             Self::Gone => (410, "No longer kept"),
             Self::PreconditionFailed => (412, "Precondition failed"),
             Self::TooLarge => (413, "Request too large"),

@@ -1,5 +1,7 @@
 //! `POST /v1/changes`: a batch of changes, and the reply that says it is in force.
 
+use std::collections::BTreeSet;
+
 use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -29,6 +31,9 @@ pub struct WriteRequest {
     #[serde(deserialize_with = "bounded::list::<MAX_PRECONDITIONS, _, _>")]
     #[schema(max_items = 10_000)]
     pub preconditions: Vec<Precondition>,
+    /// Mistakes for which the whole request is refused, with a 409 of that type. None, unless given.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub refuse: BTreeSet<Safeguard>,
     /// The changes. With none, the reply says that everything before it is in force.
     #[serde(deserialize_with = "bounded::list::<MAX_CHANGES, _, _>")]
     #[schema(max_items = 250_000)]
@@ -38,8 +43,19 @@ pub struct WriteRequest {
 impl WriteRequest {
     /// An unconditional request under a fresh id.
     pub fn new(changes: Vec<Change>) -> Self {
-        Self { id: RequestId::random(), reason: None, preconditions: Vec::new(), changes }
+        let (reason, preconditions, refuse) = Default::default();
+        Self { id: RequestId::random(), reason, preconditions, refuse, changes }
     }
+}
+
+/// A likely mistake. It is judged over the whole request, at the request's own position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Safeguard {
+    /// A `suspend` or `revoke_all` of a name that nothing mentions, which locks out nobody.
+    UnknownSubject,
+    /// A `leave` or `revoke_all` that frees somebody from a suspension which stays in place.
+    LiftsLockout,
 }
 
 /// The changes are in force: every check that starts from now on reflects them, or is refused.

@@ -39,7 +39,7 @@ impl Reader {
         Ok(AuditPage { entries: page.entries, next: None })
     }
 
-    /// The next changes that applied after a position, and the position to go on from.
+    /// The next requests that applied after a position, and the position to go on from.
     pub fn follow(&self, after: Position) -> Result<(Vec<AuditEntry>, Position), ReadError> {
         let trimmed = self.trail.trimmed().position;
         if after < trimmed {
@@ -49,7 +49,7 @@ impl Reader {
         let query =
             AuditQuery { after: Some(after), limit, oldest_first: true, ..AuditQuery::default() };
         let AuditPage { mut entries, next } = self.search(&query)?;
-        entries.retain(|it| it.outcome == AuditOutcome::Applied && it.administration.is_none());
+        entries.retain(|it| it.outcome == AuditOutcome::Applied);
         Ok((entries, next.unwrap_or(self.position()).max(after)))
     }
 

@@ -53,6 +53,8 @@ fn advice(error: &client::Error) -> Option<&'static str> {
         Some(ProblemKind::Unauthenticated) => "Check --token-file, or INFORCE_TOKEN.",
         Some(ProblemKind::Forbidden) => "`inforce admin whoami` shows your rights.",
         Some(ProblemKind::IdReused) => "Leave --id out, unless you are repeating the same change.",
+        Some(ProblemKind::UnknownSubject) => "If you mean it, add --allow-unknown, under a new id.",
+        Some(ProblemKind::LiftsLockout) => "If you mean it, add --lift-lockout, under a new id.",
         Some(_) => return None,
     })
 }

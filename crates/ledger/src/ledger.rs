@@ -14,9 +14,9 @@ use crate::expiries::Expiries;
 use crate::names::Names;
 use crate::region::new_region;
 use crate::request::{Condition, Request, Triple};
-use crate::retries::{Attempt, Key, Retries};
+use crate::retries::{Attempt, Fate, Key, Retries};
 use crate::reverse::Reverse;
-use crate::{Effects, Pin, snapshot};
+use crate::{Effects, Objection, Pin, snapshot};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -47,6 +47,8 @@ pub enum Outcome {
         /// The first one that failed, counted from 0.
         index: u32,
     },
+    /// One of its changes was refused, now or at the first attempt under this id.
+    Refused(Objection),
 }
 
 /// A failure after which the ledger is of no more use.
@@ -112,7 +114,7 @@ impl Ledger {
         request: &Request<'_>,
     ) -> Result<(Outcome, Delta), Error> {
         self.pass(position);
-        let outcome = self.judge(unix_ms, request);
+        let outcome = self.judge(unix_ms, request, Fate::Applied);
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
@@ -122,10 +124,22 @@ impl Ledger {
         Ok((outcome, self.publish(finished)?))
     }
 
+    /// Refuses a request for an [objection](Self::objection), unless its id has an outcome already.
+    pub fn refuse(
+        &mut self,
+        position: Position,
+        unix_ms: u64,
+        request: &Request<'_>,
+        objection: Objection,
+    ) -> Outcome {
+        self.pass(position);
+        self.judge(unix_ms, request, Fate::refused(objection))
+    }
+
     /// Where this very request was applied, if its id is still remembered.
     pub fn applied_at(&self, request: &Request<'_>) -> Option<Position> {
         let first = self.retries.find(Key::of(request.id))?;
-        (first.failed_precondition.is_none() && first.fingerprint == request.fingerprint())
+        (first.fate == Fate::Applied && first.fingerprint == request.fingerprint())
             .then_some(first.position)
     }
 
@@ -172,25 +186,25 @@ impl Ledger {
         }
     }
 
-    /// Decides whether the request applies, and remembers that under its id.
-    fn judge(&mut self, unix_ms: u64, request: &Request<'_>) -> Outcome {
+    /// Decides what becomes of the request, and remembers that under its id. It meets `fate` if the
+    /// id is new and the preconditions hold.
+    fn judge(&mut self, unix_ms: u64, request: &Request<'_>, fate: Fate) -> Outcome {
         self.clock.observe(unix_ms);
         let log_seconds = self.clock.seconds();
         self.retries.forget_old(log_seconds);
         let (key, fingerprint) = (Key::of(request.id), request.fingerprint());
-        let (failed, otherwise) = match self.retries.find(key) {
+        let (fate, otherwise) = match self.retries.find(key) {
             Some(first) if first.fingerprint != fingerprint => return Outcome::IdConflict,
-            Some(first) => (first.failed_precondition, Outcome::Repeated { first: first.position }),
+            Some(first) => (first.fate, Outcome::Repeated { first: first.position }),
             None => {
-                let failed_precondition = first_failure(self.index.view(), &request.preconditions);
-                let position = self.position;
-                let first =
-                    Attempt { key, fingerprint, position, log_seconds, failed_precondition };
-                self.retries.remember(first);
-                (failed_precondition, Outcome::Applied)
+                let failed = first_failure(self.index.view(), &request.preconditions);
+                let (position, fate) =
+                    (self.position, failed.map_or(fate, Fate::PreconditionFailed));
+                self.retries.remember(Attempt { key, fingerprint, position, log_seconds, fate });
+                (fate, Outcome::Applied)
             }
         };
-        failed.map_or(otherwise, |index| Outcome::PreconditionFailed { index: index.into() })
+        fate.rejection().unwrap_or(otherwise)
     }
 
     fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {

@@ -2,7 +2,7 @@
 //!
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
-use inforce_api::{Change, Must, Name, Precondition, WriteRequest, unix_ms};
+use inforce_api::{Change, Must, Name, Precondition, Safeguard, WriteRequest, unix_ms};
 use inforce_index::Space;
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,12 @@ impl<'a> Request<'a> {
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, BadRequest> {
         Ok(postcard::from_bytes(bytes)?)
+    }
+
+    /// The same, with the safeguards that follow it in an entry of the second edition.
+    pub fn decode_guarded(bytes: &'a [u8]) -> Result<(Self, Vec<Safeguard>), BadRequest> {
+        let (request, rest) = postcard::take_from_bytes(bytes)?;
+        Ok((request, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? }))
     }
 
     /// Tells a retry from another request under the same id. The actor and the reason are left

@@ -10,6 +10,8 @@ use hashbrown::HashTable;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::{Hazard, Objection, Outcome};
+
 /// An hour, and five minutes to spare: each step of a leader's clock can cost one second.
 pub(crate) const KEPT_SECONDS: u32 = 65 * 60;
 
@@ -38,11 +40,42 @@ pub(crate) struct Attempt {
     pub(crate) fingerprint: u64,
     pub(crate) position: Position,
     pub(crate) log_seconds: u32,
-    pub(crate) failed_precondition: Option<u16>,
+    pub(crate) fate: Fate,
+}
+
+/// What became of a first attempt. The order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    Applied,
+    PreconditionFailed(u16),
+    /// The change's index takes 3 bytes, so that an attempt still fits in 40.
+    Refused(Hazard, [u8; 3]),
+}
+
+impl Fate {
+    pub(crate) fn refused(Objection { hazard, change }: Objection) -> Self {
+        let [low, middle, high, _] = change.to_le_bytes();
+        Self::Refused(hazard, [low, middle, high])
+    }
+
+    /// What every attempt under this id is told, unless the first applied.
+    pub(crate) fn rejection(self) -> Option<Outcome> {
+        match self {
+            Self::Applied => None,
+            Self::PreconditionFailed(index) => {
+                Some(Outcome::PreconditionFailed { index: index.into() })
+            }
+            Self::Refused(hazard, [low, middle, high]) => {
+                let change = u32::from_le_bytes([low, middle, high, 0]);
+                Some(Outcome::Refused(Objection { hazard, change }))
+            }
+        }
+    }
 }
 
 const _: () = assert!(size_of::<Attempt>() == 40);
 const _: () = assert!(inforce_api::MAX_PRECONDITIONS <= u16::MAX as usize);
+const _: () = assert!(inforce_api::MAX_CHANGES < 1 << 24);
 
 /// Attempts from the oldest to the newest. A clone shares them, and costs next to nothing.
 pub(crate) type Attempts = imbl::Vector<Attempt>;
@@ -117,7 +150,7 @@ mod tests {
                 fingerprint: 0,
                 position: Position(log_seconds.into()),
                 log_seconds,
-                failed_precondition: None,
+                fate: Fate::Applied,
             });
         }
         for second in 0..10_000 {

@@ -24,9 +24,9 @@ impl Ledger {
 
     /// Its own members, but no more than `limit` of them.
     pub fn members_of(&self, group: &str, limit: usize) -> Vec<Name> {
+        let Some(group) = self.subject(group) else { return Vec::new() };
         let reverse = self.reverse.pin();
-        let group = self.subject(group).into_iter();
-        let members = group.flat_map(|group| reverse.view().edges(Relation::Members, group));
+        let members = reverse.view().edges(Relation::Members, group);
         members.take(limit).map(|edge| self.name(Space::Subject, edge.to)).collect()
     }
 

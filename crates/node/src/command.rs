@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// An administrator's changes, which follow this as an encoded [`inforce_ledger::Request`].
+    /// An administrator's changes, which follow this as an encoded [`inforce_ledger::Request`],
+    /// and then its [safeguards](inforce_api::Safeguard).
     Write {
         /// How the request's actor proved their name.
         credential: Credential,

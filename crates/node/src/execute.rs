@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_api::AuditOutcome;
+use inforce_api::{AuditOutcome, Safeguard};
 use inforce_audit::{Deed, Event, News};
 use inforce_index::Delta;
 use inforce_ledger::{Edition, Outcome, Request};
@@ -31,14 +31,11 @@ impl State {
         let api_token = Command::credential(&decoded).and_then(|it| self.register.token(it));
         let (outcome, deed, in_force) = match decoded {
             Command::Write { credential, sighting } => {
-                let request = Request::decode(rest).map_err(|error| unreadable(position, error))?;
+                let write = Request::decode_guarded(rest).map_err(|it| unreadable(position, it))?;
                 let outcome =
-                    self.write((position, unix_ms), edition, credential, &request, delta)?;
-                (
-                    outcome,
-                    Deed::Write(command.slice_ref(rest), self.ledger.take_effects()),
-                    sighting,
-                )
+                    self.write((position, unix_ms), edition, credential, &write, delta)?;
+                let deed = Deed::Write(command.slice_ref(rest), self.ledger.take_effects());
+                (outcome, deed, sighting)
             }
             Command::Act(act, sighting) => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
@@ -97,7 +94,7 @@ impl State {
         (position, unix_ms): (Position, u64),
         edition: Edition,
         credential: Credential,
-        request: &Request<'_>,
+        (request, refuse): &(Request<'_>, Vec<Safeguard>),
         delta: &mut Delta,
     ) -> io::Result<Result<Outcome, Refusal>> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
@@ -109,8 +106,17 @@ impl State {
             let first = self.ledger.applied_at(request);
             return Ok(first.map(|first| Outcome::Repeated { first }).ok_or(refusal));
         }
+        let is_user = |name: &str| self.directory.has_user(name);
+        if edition >= Edition::Second
+            && let Some(objection) = self.ledger.objection(&request.changes, refuse, is_user)
+        {
+            return Ok(Ok(self.ledger.refuse(position, unix_ms, request, objection)));
+        }
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
+        if edition >= Edition::Second && outcome == Outcome::Applied {
+            self.directory.note_deactivations(&request.changes, &self.ledger);
+        }
         delta.merge(effect);
         Ok(Ok(outcome))
     }
@@ -128,7 +134,7 @@ fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
     match outcome {
         Ok(Outcome::Applied) => Some(AuditOutcome::Applied),
         Ok(Outcome::Repeated { .. }) => None,
-        Ok(Outcome::IdConflict | Outcome::PreconditionFailed { .. }) => {
+        Ok(Outcome::IdConflict | Outcome::PreconditionFailed { .. } | Outcome::Refused(_)) => {
             Some(AuditOutcome::Rejected)
         }
         Err(refusal) => Some(refusal.outcome()),

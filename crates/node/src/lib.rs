@@ -16,6 +16,7 @@ mod leases;
 mod listen;
 mod machine;
 mod node;
+mod objection;
 mod provision;
 mod read;
 mod room;

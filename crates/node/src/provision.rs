@@ -30,7 +30,7 @@ impl State {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };
         let judged = self.register.admit(actor, Need::Provision, context);
-        let turn = Turn { arrived: *arrived, position, unix_ms };
+        let turn = Turn { arrived: *arrived, position, unix_ms, edition };
         let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, turn));
         let reason = operation.reason();
         let mut request = Request {

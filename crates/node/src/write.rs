@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, RequestId, WriteRequest};
-use inforce_ledger::{Outcome, Request};
+use inforce_api::{Administration, Problem, RequestId, WriteRequest};
+use inforce_ledger::{Objection, Outcome, Request};
 use inforce_log::ProposeError;
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, Position, Token};
@@ -13,8 +13,8 @@ use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::Node;
 use crate::command::{Command, Provision};
+use crate::{Node, objection};
 
 /// A majority that is up needs one lease. Beyond this, it is not up.
 const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
@@ -33,8 +33,16 @@ impl Proposal {
     pub fn write(node: &Node, actor: &Actor, request: &WriteRequest) -> Self {
         let changes = request.changes.len();
         let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
-        let command = command.encode_with(&Request::new(request, &actor.name));
+        let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
         Self { command, changes, repeatable: true }
+    }
+
+    /// Puts an objection to this write into words. That decodes the whole request again.
+    pub(crate) fn explain(&self, objection: Objection) -> Problem {
+        let rest = postcard::take_from_bytes::<(Command, Command)>(&self.command).ok();
+        let request = rest.and_then(|(_, rest)| Request::decode(rest).ok());
+        let changes = request.map(|request| request.changes).unwrap_or_default();
+        objection::problem(objection, changes.get(objection.change as usize))
     }
 
     /// Encodes a request about the service itself.

@@ -4,8 +4,6 @@
 //! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the
 //! reach of a suspension is suspended in their own name, at the same position.
 
-use std::collections::BTreeSet;
-
 use inforce_api::{Change, DEACTIVATED, HeldGrant, MAX_CHANGES, Name};
 use inforce_ledger::Ledger;
 
@@ -31,6 +29,18 @@ impl<'a> Access<'a> {
         self.ledger.is_member(user, DEACTIVATED)
     }
 
+    /// Whether others have joined `name`, and so share its grants and its lock-outs.
+    pub(crate) fn is_group(&self, name: &Name) -> bool {
+        self.ledger.members_of(name, 2).iter().any(|member| member != name)
+    }
+
+    /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
+    pub(crate) fn withholds_access(&self, name: &Name) -> bool {
+        let mut groups = self.ledger.groups_of(name).filter(|it| it.as_str() != DEACTIVATED);
+        self.is_deactivated(name)
+            && (groups.next().is_some() || self.ledger.grants_of(name).next().is_some())
+    }
+
     /// Suspends the group each time, so that the user is locked out whatever was done to it.
     pub(crate) fn deactivate(&mut self, user: &Name) -> Result<(), Error> {
         self.push(Change::Suspend { subject: deactivated() })?;
@@ -54,7 +64,7 @@ impl<'a> Access<'a> {
         members: impl Iterator<Item = Name>,
         [before, now]: [&Name; 2],
     ) -> Result<(), Error> {
-        let suspended = [before, now].map(|group| (group, self.is_under_suspension(group)));
+        let suspended = [before, now].map(|group| (group, self.ledger.is_under_suspension(group)));
         for member in members {
             if suspended.iter().any(|&(group, is)| is && self.ledger.is_member(&member, group)) {
                 self.push(Change::Suspend { subject: member.clone() })?;
@@ -71,7 +81,7 @@ impl<'a> Access<'a> {
 
     /// Leaves nothing for the next holder of a name, except that a suspension stays with it.
     pub(crate) fn vacate(&mut self, name: &Name) -> Result<(), Error> {
-        if self.is_under_suspension(name) {
+        if self.ledger.is_under_suspension(name) {
             self.push(Change::Suspend { subject: name.clone() })?;
         }
         self.push(Change::RevokeAll { subject: name.clone() })
@@ -94,20 +104,6 @@ impl<'a> Access<'a> {
             self.push(Change::Suspend { subject: new.clone() })?;
         }
         self.vacate(old)
-    }
-
-    /// Whether an administrator has suspended `subject` or a group above it. Unlike a check's walk
-    /// this one has no bound, so it always has an answer.
-    fn is_under_suspension(&self, subject: &Name) -> bool {
-        let mut seen = BTreeSet::from([subject.clone(), deactivated()]);
-        let mut unvisited = vec![subject.clone()];
-        while let Some(next) = unvisited.pop() {
-            if self.ledger.is_suspended(&next) {
-                return true;
-            }
-            unvisited.extend(self.ledger.groups_of(&next).filter(|it| seen.insert(it.clone())));
-        }
-        false
     }
 
     fn push(&mut self, change: Change) -> Result<(), Error> {

@@ -5,6 +5,7 @@
 
 use imbl::OrdMap;
 use inforce_api::Name;
+use inforce_ledger::Edition;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +21,8 @@ pub struct Turn {
     pub position: Position,
     /// When the leader appended it.
     pub unix_ms: u64,
+    /// The rules that it was committed under.
+    pub edition: Edition,
 }
 
 /// A way in that a provider can close.

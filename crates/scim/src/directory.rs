@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use inforce_api::{Change, Name, TypedId};
-use inforce_ledger::Ledger;
+use inforce_api::{Change, DEACTIVATED, Name, TypedId};
+use inforce_ledger::{Edition, Ledger, Op};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
@@ -57,8 +57,50 @@ pub struct Provisioned {
 }
 
 impl Directory {
-    /// Judges an operation by the state just before it.
+    /// Judges an operation by the state just before it. A deactivation is never refused: if the
+    /// rest of its request cannot be done, such as a rename to a name that is taken, it is done alone.
     pub fn apply(
+        &self,
+        operation: &Operation,
+        ledger: &Ledger,
+        turn: Turn,
+    ) -> Result<Provisioned, Error> {
+        self.apply_whole(operation, ledger, turn).or_else(|error| match *operation {
+            Operation::Revise(id, ref revision)
+                if turn.edition >= Edition::Second && revision.active() == Some(false) =>
+            {
+                self.apply_whole(&Operation::Revise(id, Revision::deactivation()), ledger, turn)
+            }
+            _ => Err(error),
+        })
+    }
+
+    /// Whether `subject` is one of the provider's users.
+    pub fn has_user(&self, subject: &str) -> bool {
+        self.user(subject).is_some()
+    }
+
+    /// Shows as inactive the users whom an administrator's `changes` have deactivated, as they do
+    /// when they are repeated after a restore. A provider that sends back what it read then lets
+    /// nobody in.
+    pub fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        for change in changes {
+            if let Op::Join { subject, group: DEACTIVATED } = *change
+                && let Some((id, record)) = self.user(subject)
+                && ledger.is_member(subject, DEACTIVATED)
+            {
+                let record = record.deactivated();
+                self.records[Kind::User as usize].insert(id, record.into());
+            }
+        }
+    }
+
+    fn user(&self, subject: &str) -> Option<(Id, &Record)> {
+        let named = self.called(Kind::User, TypedId::of_subject(subject)?.id);
+        named.filter_map(|id| Some((id, &**self.record(id)?))).find(|it| *it.1.subject == *subject)
+    }
+
+    fn apply_whole(
         &self,
         operation: &Operation,
         ledger: &Ledger,
@@ -109,9 +151,21 @@ impl Directory {
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let old = self.take(id);
-        let attributes =
+        let mut attributes =
             revision.apply(old.as_deref().map(Record::attributes).unwrap_or_default())?;
         let subject = self.free_subject(id.kind, &attributes)?;
+        if id.kind == Kind::User && turn.edition >= Edition::Second {
+            let before = old.as_ref().map(|old| &old.subject);
+            if before != Some(&subject) && access.is_group(&subject) {
+                return Err(Error::Taken(id.kind.named_by().to_owned()));
+            }
+            // The stored `active` may be older than the ledger's word, and so lets nobody in.
+            let is_locked = before.is_some_and(|it| access.is_deactivated(it))
+                || access.withholds_access(&subject);
+            if is_locked && revision.active().is_none() {
+                attributes.insert(ACTIVE.to_owned(), false.into());
+            }
+        }
         let active = attributes.get(ACTIVE).and_then(Value::as_bool);
         let record = Record {
             subject: subject.clone(),
@@ -244,6 +298,13 @@ impl Directory {
 impl Record {
     pub(crate) fn attributes(&self) -> Object {
         serde_json::from_str(&self.attributes).expect("it was written from an object")
+    }
+
+    /// Parsing 250,000 records would hold up the log. A quote within a string is escaped, so this
+    /// text can only be the attribute.
+    fn deactivated(&self) -> Self {
+        let attributes = self.attributes.replace(r#""active":true"#, r#""active":false"#).into();
+        Self { subject: self.subject.clone(), attributes, ..*self }
     }
 
     fn keys(&self, id: Id) -> Vec<(u64, Id)> {

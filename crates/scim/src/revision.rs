@@ -58,6 +58,19 @@ impl Revision {
         Ok(attributes)
     }
 
+    /// What the request itself says of `active`, whatever is stored.
+    pub(crate) fn active(&self) -> Option<bool> {
+        match self.edits.iter().rfind(|(name, _)| name == ACTIVE)? {
+            (_, Edit::Set(value)) => value.as_bool(),
+            _ => None,
+        }
+    }
+
+    /// A patch that only sets `active` to false.
+    pub(crate) fn deactivation() -> Self {
+        Self { edits: vec![(ACTIVE.to_owned(), Edit::Set(false.into()))], ..Self::default() }
+    }
+
     fn push_operation(&mut self, kind: Kind, operation: &Object) -> Result<(), Error> {
         let word = field(operation, "op").and_then(Value::as_str).unwrap_or_default();
         let op = match word.to_ascii_lowercase().as_str() {

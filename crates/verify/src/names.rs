@@ -50,6 +50,7 @@ pub(crate) fn request(request: &Request, clock: Clock) -> WriteRequest {
         id: format!("{ID_PREFIX}{}", request.id).parse().expect("a valid id"),
         reason: None,
         preconditions: request.precondition.into_iter().map(precondition).collect(),
+        refuse: Default::default(),
         changes: request.changes.iter().map(|(ward, op)| change(*ward, op, clock)).collect(),
     }
 }

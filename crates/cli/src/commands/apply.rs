@@ -1,15 +1,16 @@
 //! `inforce apply`: a file of changes, at one position or not at all.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use inforce_api::{Change, MAX_CHANGES, Precondition, Reason, RequestId, WriteRequest};
+use inforce_api::{Change, MAX_CHANGES, Precondition, Reason, RequestId, Safeguard, WriteRequest};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 
-use super::change::Write;
+use super::change::Guarded;
 use crate::failure::BadInput;
 use crate::output::Output;
 
@@ -27,7 +28,7 @@ pub(crate) struct Args {
     /// The changes, or - for standard input.
     file: PathBuf,
     #[command(flatten)]
-    write: Write,
+    write: Guarded,
 }
 
 /// A request whose id may be left out.
@@ -39,6 +40,8 @@ struct Draft {
     reason: Option<Reason>,
     #[serde(default)]
     preconditions: Vec<Precondition>,
+    #[serde(default)]
+    refuse: BTreeSet<Safeguard>,
     changes: Vec<Change>,
 }
 
@@ -67,8 +70,8 @@ fn parse(text: &str) -> Result<WriteRequest> {
     let first: Glance =
         Deserializer::from_str(text).into_iter().next().context("it is empty")??;
     if first.changes.is_some() {
-        let Draft { id, reason, preconditions, changes } = serde_json::from_str(text)?;
-        return Ok(WriteRequest { id, reason, preconditions, changes });
+        let Draft { id, reason, preconditions, refuse, changes } = serde_json::from_str(text)?;
+        return Ok(WriteRequest { id, reason, preconditions, refuse, changes });
     }
     Ok(WriteRequest::new(Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?))
 }

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Timestamp, WriteReply,
-    WriteRequest, client,
+    Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, Timestamp,
+    WriteReply, WriteRequest, client,
 };
 
 use crate::connection::Connection;
@@ -83,7 +83,7 @@ pub(crate) struct Subject {
     /// A person, a service or a group.
     subject: Name,
     #[command(flatten)]
-    write: Write,
+    write: Guarded,
 }
 
 #[derive(clap::Args)]
@@ -93,7 +93,7 @@ pub(crate) struct Membership {
     /// The group.
     group: Name,
     #[command(flatten)]
-    write: Write,
+    write: Guarded,
 }
 
 #[derive(clap::Args)]
@@ -119,13 +119,26 @@ pub(crate) struct Write {
     pub(super) connection: Connection,
 }
 
+// The flags of every command that could miss a lock-out, or lift one as a side effect.
+#[derive(clap::Args)]
+pub(crate) struct Guarded {
+    /// Lock out a name even if nothing mentions it yet.
+    #[arg(long)]
+    allow_unknown: bool,
+    /// Go ahead even if somebody who is locked out gets back in as a side effect.
+    #[arg(long)]
+    lift_lockout: bool,
+    #[command(flatten)]
+    write: Write,
+}
+
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
-    let (change, write) = match command {
+    let (change, write): (_, Guarded) = match command {
         Command::Grant { grant: Names { subject, action, resource }, expires, write } => {
-            (Change::Grant { subject, action, resource, expires_at: expires }, write)
+            (Change::Grant { subject, action, resource, expires_at: expires }, write.into())
         }
         Command::Revoke { grant: Names { subject, action, resource }, write } => {
-            (Change::Revoke { subject, action, resource }, write)
+            (Change::Revoke { subject, action, resource }, write.into())
         }
         Command::RevokeAll(Subject { subject, write }) => (Change::RevokeAll { subject }, write),
         Command::Suspend(Subject { subject, write }) => (Change::Suspend { subject }, write),
@@ -137,21 +150,36 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             (Change::Leave { subject, group }, write)
         }
         Command::DefineRole { role, actions, write } => {
-            (Change::DefineRole { role, actions }, write)
+            (Change::DefineRole { role, actions }, write.into())
         }
         Command::SetParent(Parentage { resource, parent, write }) => {
-            (Change::SetParent { resource, parent }, write)
+            (Change::SetParent { resource, parent }, write.into())
         }
         Command::UnsetParent(Parentage { resource, parent, write }) => {
-            (Change::UnsetParent { resource, parent }, write)
+            (Change::UnsetParent { resource, parent }, write.into())
         }
     };
     write.send(WriteRequest::new(vec![change]), output).await
 }
 
+impl From<Write> for Guarded {
+    fn from(write: Write) -> Self {
+        Self { allow_unknown: false, lift_lockout: false, write }
+    }
+}
+
+impl Guarded {
+    /// Sends `request` with every safeguard that no flag waives.
+    pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
+        request.refuse.extend((!self.allow_unknown).then_some(Safeguard::UnknownSubject));
+        request.refuse.extend((!self.lift_lockout).then_some(Safeguard::LiftsLockout));
+        self.write.send(request, output).await
+    }
+}
+
 impl Write {
     /// Sends `request`, with the id and reason of the flags if given, and says that it is in force.
-    pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
+    async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
         request.id = self.id.unwrap_or(request.id);
         request.reason = self.reason.or(request.reason);
         conclude(self.connection.client()?.write(&request).await, &request.id, output)

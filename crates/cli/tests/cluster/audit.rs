@@ -24,7 +24,7 @@ impl Cluster {
         lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    async fn run_all(&self, lines: &[&str]) {
+    pub(crate) async fn run_all(&self, lines: &[&str]) {
         for line in lines {
             self.inforce(line).run().await.succeeded();
         }
@@ -317,6 +317,12 @@ async fn a_watch_shows_only_what_applied_and_ends_with_its_watchers_dismissal() 
     let second = cluster.write([reader("cy").grant()]).await;
     assert_eq!(watch.next().await.unwrap().position, first.position);
     assert_eq!(watch.next().await.unwrap().position, second.position);
+
+    cluster.run_all(&["admin appoint eve --change", "admin dismiss eve"]).await;
+    for deed in ["appoint", "dismiss"] {
+        let shown = json!(watch.next().await.unwrap().administration);
+        assert_eq!(shown["rights"][deed]["name"], "eve");
+    }
 
     cluster.run_all(&["admin dismiss auditor", "grant secret read ward/4"]).await;
     assert_eq!(watch.next().await.unwrap_err().kind(), Some(ProblemKind::Unauthenticated));

@@ -17,6 +17,7 @@ mod formats;
 mod harness;
 mod import;
 mod limits;
+mod lockouts;
 mod main_job;
 mod manners;
 mod model;

@@ -125,6 +125,31 @@ async fn a_deactivation_returns_only_once_no_server_allows() {
 }
 
 #[tokio::test]
+async fn a_deactivation_that_is_repeated_by_hand_shows_and_outlasts_other_updates() {
+    let cluster = Cluster::start(1).await;
+    let (provider, mut worker) = (cluster.provider(), cluster.worker(0));
+    let (ana, _) = provider.create("Users", json!({"userName": "ana", "active": true})).await;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.run_all(&["suspend scim/deactivated", "join ana scim/deactivated"]).await;
+
+    let (_, read) = provider.get(&ana).await;
+    assert_eq!(read["active"], false);
+    assert_eq!(provider.send(Method::PUT, &ana, read).await.0, 200);
+    provider.patch(&ana, json!({"op": "replace", "path": "displayName", "value": "Ana"})).await;
+    assert_eq!(worker.check(&reader("ana")).await, Deny);
+}
+
+#[tokio::test]
+async fn a_name_is_a_providers_user_or_a_group_whichever_came_first() {
+    let cluster = Cluster::start(0).await;
+    let provider = cluster.provider();
+    cluster.run_all(&["join ana nurses"]).await;
+    assert_eq!(provider.send(Method::POST, "Users", json!({"userName": "nurses"})).await.0, 409);
+    provider.create("Users", json!({"userName": "porters"})).await;
+    cluster.inforce("join ana porters").run().await.ended(1, "cannot have members");
+}
+
+#[tokio::test]
 async fn a_provider_cannot_lift_an_administrators_suspension() {
     let cluster = Cluster::start(1).await;
     let (provider, mut worker) = (cluster.provider(), cluster.worker(0));

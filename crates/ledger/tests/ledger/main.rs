@@ -2,5 +2,6 @@
 
 mod cases;
 mod histories;
+mod lockouts;
 mod replica;
 mod twin;

@@ -10,8 +10,10 @@ use inforce_http::{Failures, Held};
 use inforce_ledger::Outcome;
 use inforce_protocol::{Census, Position};
 use inforce_rights::Need;
+use tokio::task::spawn_blocking;
 
 use super::admission::Caller;
+use super::problems::unavailable;
 use super::{Api, Shared};
 use crate::{Proposal, Written};
 
@@ -64,7 +66,8 @@ impl Api {
         arrived: Instant,
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
-        let Written { outcome, token, census } = self.node.write(proposal, committed).await?;
+        let Written { outcome, token, census } =
+            self.node.write(proposal.clone(), committed).await?;
         match outcome? {
             Outcome::Applied | Outcome::Repeated { .. } => {}
             Outcome::IdConflict => {
@@ -74,6 +77,10 @@ impl Api {
             Outcome::PreconditionFailed { index } => {
                 let detail = format!("precondition {index} does not hold");
                 return Err(Problem::new(ProblemKind::PreconditionFailed, detail));
+            }
+            Outcome::Refused(objection) => {
+                let explained = spawn_blocking(move || proposal.explain(objection)).await;
+                return Err(explained.unwrap_or_else(unavailable));
             }
         }
         let waited = arrived.elapsed();

@@ -1,7 +1,7 @@
 //! A directory and a ledger that move together, as they do in a node.
 
 use inforce_api::{Change, Grant, Verdict, WriteRequest};
-use inforce_ledger::{Ledger, Request};
+use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 use inforce_scim::{
     Directory, Error, Id, Kind, Operation, Projection, Query, Revision, Turn, View,
@@ -13,6 +13,7 @@ pub(crate) struct Hospital {
     directory: Directory,
     /// If set, requests were held up since this position.
     pub(crate) held_since: Option<Position>,
+    pub(crate) edition: Edition,
 }
 
 fn view(projection: Projection) -> View {
@@ -25,7 +26,12 @@ pub(crate) fn reader(subject: &str) -> Grant {
 
 impl Hospital {
     pub(crate) fn new() -> Self {
-        Self { ledger: Ledger::new().unwrap(), directory: Directory::default(), held_since: None }
+        Self {
+            ledger: Ledger::new().unwrap(),
+            directory: Directory::default(),
+            held_since: None,
+            edition: Edition::CURRENT,
+        }
     }
 
     /// An administrator's change.
@@ -66,8 +72,12 @@ impl Hospital {
     pub(crate) fn apply(&mut self, operation: &Operation) -> Result<(), Error> {
         let logged = Operation::decode(&operation.encode()).unwrap();
         let now = self.ledger.position();
-        let turn =
-            Turn { arrived: self.held_since.unwrap_or(now), position: now.next(), unix_ms: 0 };
+        let turn = Turn {
+            arrived: self.held_since.unwrap_or(now),
+            position: now.next(),
+            unix_ms: 0,
+            edition: self.edition,
+        };
         let provisioned = self.directory.apply(&logged, &self.ledger, turn)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);

@@ -1,0 +1,49 @@
+//! A mistake neither misses a lock-out nor lifts one. The ledger's own tests cover each case.
+
+use inforce_api::{AuditOutcome, AuditQuery};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Cluster, reader, reply};
+
+#[tokio::test]
+async fn a_command_that_would_miss_or_lift_a_lockout_needs_a_flag() {
+    let cluster = Cluster::start(1).await;
+    let mut worker = cluster.worker(0);
+    cluster.run_all(&["grant pat read ward/4", "join pat days", "join days firm"]).await;
+    for line in ["suspend frim", "revoke-all frim"] {
+        cluster.inforce(line).run().await.ended(1, r#"nothing mentions "frim""#);
+    }
+    cluster.run_all(&["suspend firm", "suspend starts-monday --allow-unknown"]).await;
+
+    for line in ["revoke-all days", "leave pat days --allow-unknown", "apply -"] {
+        let change = r#"{"op": "leave", "subject": "days", "group": "firm"}"#;
+        cluster.inforce(line).feed(change).await.ended(1, "add --lift-lockout");
+        assert_eq!(worker.check(&reader("pat")).await, Deny, "{line}");
+    }
+    let trail = cluster.client.audit(&AuditQuery::default()).await.unwrap();
+    assert_eq!(trail.entries[0].outcome, AuditOutcome::Rejected);
+    cluster.run_all(&["leave pat days --lift-lockout"]).await;
+    assert_eq!(worker.check(&reader("pat")).await, Allow);
+}
+
+#[tokio::test]
+async fn over_http_a_request_is_refused_only_if_it_asks_and_then_for_good() {
+    let cluster = Cluster::start(1).await;
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    let changes = ["ana", "typo"].map(|subject| json!({"op": "suspend", "subject": subject}));
+    let send = |request| reply(cluster.http(0, Method::POST, "/v1/changes").json(&request));
+
+    let guarded = json!({"id": "1", "refuse": ["unknown_subject"], "changes": changes});
+    let (status, problem) = send(guarded.clone()).await;
+    assert_eq!((status, &problem["type"]), (409, &json!("unknown_subject")));
+    assert_eq!(problem["outcome"], "not_applied");
+    assert_eq!(worker.check(&reader("ana")).await, Allow);
+
+    assert_eq!(send(json!({"id": "2", "changes": changes})).await.0, 200);
+    assert_eq!(worker.check(&reader("ana")).await, Deny);
+    // It was told that it would never apply, so a late copy must not, even if it now could.
+    assert_eq!(send(guarded).await, (409, problem));
+}

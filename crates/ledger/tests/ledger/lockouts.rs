@@ -1,0 +1,134 @@
+//! The safeguards: against what a request really does, and case by case.
+
+use inforce_api::{DEACTIVATED, MAX_CHANGES, Safeguard};
+use inforce_ledger::{Hazard, Ledger, Objection, Op, Outcome, Request};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const BOTH: [Safeguard; 2] = [Safeguard::UnknownSubject, Safeguard::LiftsLockout];
+
+fn request<'a>(id: &'a str, changes: &[Op<'a>]) -> Request<'a> {
+    Request {
+        id,
+        actor: "admin",
+        reason: None,
+        preconditions: Vec::new(),
+        changes: changes.to_vec(),
+    }
+}
+
+fn apply(ledger: &mut Ledger, changes: &[Op<'_>]) {
+    let position = ledger.position().next();
+    ledger.apply(position, 0, &request(&position.to_string(), changes)).unwrap();
+}
+
+fn objection(ledger: &Ledger, changes: &[Op<'_>]) -> Option<(Hazard, u32)> {
+    ledger.objection(changes, &BOTH, |name| name == "hired").map(|it| (it.hazard, it.change))
+}
+
+fn join<'a>(subject: &'a str, group: &'a str) -> Op<'a> {
+    Op::Join { subject, group }
+}
+
+fn leave<'a>(subject: &'a str, group: &'a str) -> Op<'a> {
+    Op::Leave { subject, group }
+}
+
+fn suspend(subject: &str) -> Op<'_> {
+    Op::Suspend { subject }
+}
+
+fn revoke_all(subject: &str) -> Op<'_> {
+    Op::RevokeAll { subject }
+}
+
+#[test]
+fn a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume() {
+    const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    let mut refusals = 0;
+    let mut ledger = Ledger::new().unwrap();
+    for seed in 0..2_000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut pick = || NAMES[random.random_range(0..NAMES.len())];
+        let clear =
+            NAMES.into_iter().flat_map(|subject| [revoke_all(subject), Op::Resume { subject }]);
+        let joins: Vec<_> = (0..7).map(|_| join(pick(), pick())).collect();
+        apply(&mut ledger, &clear.chain(joins).chain([suspend(pick())]).collect::<Vec<_>>());
+
+        let change = |_| match pick() {
+            "a" => revoke_all(pick()),
+            "b" | "c" => join(pick(), pick()),
+            _ => leave(pick(), pick()),
+        };
+        let mut changes: Vec<_> = (0..4).map(change).collect();
+        changes.push(suspend(pick()));
+        let refused = ledger.objection(&changes, &[Safeguard::LiftsLockout], |_| false).is_some();
+        let locked: Vec<_> = NAMES.iter().filter(|it| ledger.is_under_suspension(it)).collect();
+        apply(&mut ledger, &changes);
+        assert_eq!(refused, locked.iter().any(|it| !ledger.is_under_suspension(it)), "seed {seed}");
+        refusals += usize::from(refused);
+    }
+    assert!((100..1_900).contains(&refusals), "{refusals}");
+}
+
+#[test]
+fn a_request_is_judged_as_a_whole() {
+    use Hazard::{LiftsLockout, NotAGroup, UnknownSubject};
+    let mut ledger = Ledger::new().unwrap();
+    let firms = [join("pat", "days"), join("days", "firm"), suspend("firm"), join("bo", "agency")];
+    apply(&mut ledger, &firms);
+    apply(&mut ledger, &[join("cy", DEACTIVATED), suspend(DEACTIVATED)]);
+    let cases: [(&[Op], _); 15] = [
+        (&[revoke_all("days")], Some((LiftsLockout, 0))),
+        (&[leave("bo", "agency"), leave("pat", "days")], Some((LiftsLockout, 1))),
+        (&[revoke_all("firm")], None),
+        (&[leave("pat", "days"), join("pat", "new"), suspend("new")], None),
+        (&[leave("pat", "days"), Op::Resume { subject: "firm" }], None),
+        (&[suspend("agency"), revoke_all("bo")], Some((LiftsLockout, 1))),
+        (&[leave("bo", "agency"), suspend("agency")], None),
+        (&[revoke_all("cy")], None),
+        (&[revoke_all("cy"), leave("cy", DEACTIVATED)], None),
+        (&[Op::Resume { subject: DEACTIVATED }], Some((LiftsLockout, 0))),
+        (&[suspend("pat"), suspend("frim")], Some((UnknownSubject, 1))),
+        (&[revoke_all("frim")], Some((UnknownSubject, 0))),
+        (&[suspend("hired")], None),
+        (&[join("hired", "days")], None),
+        (&[join("bo", "hired")], Some((NotAGroup, 0))),
+    ];
+    for (changes, expected) in cases {
+        assert_eq!(objection(&ledger, changes), expected, "{changes:?}");
+    }
+}
+
+#[test]
+fn an_id_keeps_its_first_outcome_across_a_snapshot() {
+    let mut ledger = Ledger::new().unwrap();
+    let objection = Objection { hazard: Hazard::LiftsLockout, change: MAX_CHANGES as u32 - 1 };
+    let [refused, applied] = ["refused", "applied"].map(|id| request(id, &[suspend("ana")]));
+    ledger.refuse(ledger.position().next(), 0, &refused, objection);
+    let first = ledger.position().next();
+    ledger.apply(first, 0, &applied).unwrap();
+
+    let mut snapshot = Vec::new();
+    ledger.pin().write_snapshot(&mut snapshot).unwrap();
+    let mut ledger = Ledger::restore(&snapshot[..]).unwrap();
+    let late = ledger.apply(ledger.position().next(), 0, &refused).unwrap().0;
+    assert_eq!(late, Outcome::Refused(objection));
+    let again = ledger.refuse(ledger.position().next(), 0, &applied, objection);
+    assert_eq!(again, Outcome::Repeated { first });
+}
+
+#[test]
+fn the_largest_request_is_judged_but_not_one_that_reads_far_more_than_it_carries() {
+    let names: Vec<_> = (0..MAX_CHANGES).map(|number| number.to_string()).collect();
+    let mut ledger = Ledger::new().unwrap();
+    for group in ["days", "nights", "staff"] {
+        apply(&mut ledger, &names.iter().map(|name| join(name, group)).collect::<Vec<_>>());
+    }
+    apply(&mut ledger, &[suspend("staff")]);
+    let leavers: Vec<_> = names.iter().map(|name| leave(name, "days")).collect();
+    assert_eq!(objection(&ledger, &leavers), None);
+
+    apply(&mut ledger, &names.iter().map(|name| join("ana", name)).collect::<Vec<_>>());
+    assert_eq!(objection(&ledger, &[leave("ana", "0")]), Some((Hazard::MayLiftLockout, 0)));
+}

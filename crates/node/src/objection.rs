@@ -1,0 +1,41 @@
+//! Tells an administrator which change made the log refuse a request, and what to do instead.
+
+use inforce_api::{DEACTIVATED, Problem, ProblemKind};
+use inforce_ledger::{Hazard, Objection, Op};
+
+/// The problem with `op`, the change that the objection points to.
+pub(crate) fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Problem {
+    let name = match op {
+        Some(Op::Join { group, .. }) => group,
+        Some(Op::Suspend { subject } | Op::Resume { subject }) => subject,
+        Some(Op::Leave { subject, .. } | Op::RevokeAll { subject }) => subject,
+        _ => "",
+    };
+    let (kind, detail) = match hazard {
+        Hazard::UnknownSubject => (
+            ProblemKind::UnknownSubject,
+            format!("nothing mentions {name:?}, so nobody would be locked out; check the spelling"),
+        ),
+        Hazard::LiftsLockout if name == DEACTIVATED => (
+            ProblemKind::LiftsLockout,
+            "everyone whom the identity provider has deactivated would be let back in".to_owned(),
+        ),
+        Hazard::LiftsLockout => (
+            ProblemKind::LiftsLockout,
+            format!(
+                "{name:?} is locked out by a suspended group, and would be let back in with all its \
+                 members; to prevent that, suspend {name:?} first"
+            ),
+        ),
+        Hazard::MayLiftLockout => (
+            ProblemKind::LiftsLockout,
+            "there are too many memberships to tell whether a lock-out would end; split the request"
+                .to_owned(),
+        ),
+        Hazard::NotAGroup => (
+            ProblemKind::NotAGroup,
+            format!("{name:?} is a user of the identity provider, so it cannot have members"),
+        ),
+    };
+    Problem::new(kind, format!("change {change}: {detail}"))
+}
