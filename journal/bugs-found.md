@@ -79,6 +79,14 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | --- | --- | --- |
 | On starved cores the administrator held up its own connection to a node while it parsed an export, and seven attempts broke `Wait`. | [It parses on another thread.](judging-from-outside.md#a-wait-that-was-the-administrators-own) | None: it depends on how the runtime queues its tasks. |
 
+## By asking what one request can cost
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **A request of 3.5 MB took every node past 800 MB, again at each start.** Its audit record spelled out a role's name for each of 600,000 actions. | A large record keeps each name once, under the same hash. A page of the trail is limited in bytes. | `a_packed_record_is_small_and_has_the_hash_of_the_spelled_out_one` in `crates/audit/src/stored.rs` |
+| The roles of one request could list 16 million actions, and counted as a few changes in the queue of writes. | They may list 250,000, and each counts as a change there. | `the_roles_of_one_request_list_up_to_the_limit_of_actions` in `crates/api/tests/decoding.rs` |
+| A SCIM or AuthZEN body of 16 MiB could hold 2 million objects, of about 600 bytes each once parsed. | Values are counted before they are parsed. | `a_short_body_of_too_many_values_is_not_parsed` in `crates/http/src/body.rs` |
+
 ## By reading what the documents admitted
 
 Each test fails without its fix.

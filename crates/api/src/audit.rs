@@ -43,11 +43,19 @@ pub struct AuditEntry {
     /// Absent if that is exactly what was asked for. Shown like `changes`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub effects: Option<Vec<Effect>>,
+    /// The effects on roles that are left out, since the list passed 32 MiB. The `define_role`
+    /// changes still say what each role includes.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub role_effects_omitted: usize,
     /// What was asked for instead, if it was not a change to grants.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub administration: Option<Administration>,
     /// Covers this entry and every one before it, as 64 hexadecimal digits.
     pub hash: String,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// What became of a request at its position.

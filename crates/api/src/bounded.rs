@@ -1,7 +1,6 @@
 //! Lists that stop being read at their limit, so that a hostile body cannot grow in memory.
 
 use std::fmt;
-use std::marker::PhantomData;
 
 use serde::de::{Deserialize, Deserializer, Error, SeqAccess, Visitor};
 
@@ -14,12 +13,24 @@ where
     T: Deserialize<'de>,
     D: Deserializer<'de>,
 {
-    from.deserialize_seq(AtMost::<MAX, T>(PhantomData))
+    checked_list::<MAX, T, D>(from, |_| None)
 }
 
-struct AtMost<const MAX: usize, T>(PhantomData<T>);
+/// The same, but also stops at the first item for which `excess` names another limit.
+pub(crate) fn checked_list<'de, const MAX: usize, T, D>(
+    from: D,
+    mut excess: impl FnMut(&T) -> Option<String>,
+) -> Result<Vec<T>, D::Error>
+where
+    T: Deserialize<'de>,
+    D: Deserializer<'de>,
+{
+    from.deserialize_seq(AtMost::<MAX, T>(&mut excess))
+}
 
-impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<MAX, T> {
+struct AtMost<'a, const MAX: usize, T>(&'a mut dyn FnMut(&T) -> Option<String>);
+
+impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<'_, MAX, T> {
     type Value = Vec<T>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -31,6 +42,9 @@ impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<MAX, T>
         while let Some(item) = items.next_element()? {
             if list.len() == MAX {
                 return Err(Error::custom(format_args!("{TOO_MANY}: the limit is {MAX}")));
+            }
+            if let Some(limit) = (self.0)(&item) {
+                return Err(Error::custom(format_args!("{TOO_MANY}: {limit}")));
             }
             list.push(item);
         }

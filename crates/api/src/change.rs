@@ -80,6 +80,12 @@ pub enum Change {
     UnsetParent { resource: Name, parent: Name },
 }
 
+impl Change {
+    pub(crate) fn listed_actions(&self) -> usize {
+        if let Self::DefineRole { actions, .. } = self { actions.len() } else { 0 }
+    }
+}
+
 /// A change as JSON spells it. Serde's own reading of a tagged enum first copies the whole object,
 /// whatever it holds, which lets a hostile body take many times its size in memory.
 #[derive(Deserialize)]

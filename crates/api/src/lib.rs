@@ -50,8 +50,8 @@ pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status, 
 pub use time::{time, unix_ms};
 pub use typed::{BadTypedId, DEACTIVATED, TypedId};
 pub use write::{
-    MAX_CHANGES, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Safeguard, Spread, Stage, WriteReply,
-    WriteRequest,
+    MAX_CHANGES, MAX_LISTED_ACTIONS, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Safeguard, Spread,
+    Stage, WriteReply, WriteRequest,
 };
 
 /// The header that carries the position of an export, or the one that a watch starts after.

@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 
 use inforce_protocol::{Position, Token};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Change, Delay, Precondition, Problem, Reason, RequestId, bounded};
 
 /// The most changes in one request.
 pub const MAX_CHANGES: usize = 250_000;
+
+/// The most actions that all the `define_role` changes of one request may list. Each costs the log
+/// nearly as much as a grant does, and 64 MiB would hold 16 million.
+pub const MAX_LISTED_ACTIONS: usize = 250_000;
 
 /// The most preconditions in one request.
 pub const MAX_PRECONDITIONS: usize = 10_000;
@@ -35,12 +39,26 @@ pub struct WriteRequest {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub refuse: BTreeSet<Safeguard>,
     /// The changes. With none, the reply says that everything before it is in force.
-    #[serde(deserialize_with = "bounded::list::<MAX_CHANGES, _, _>")]
+    #[serde(deserialize_with = "changes")]
     #[schema(max_items = 250_000)]
     pub changes: Vec<Change>,
 }
 
+fn changes<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Change>, D::Error> {
+    let mut listed = 0;
+    bounded::checked_list::<MAX_CHANGES, _, _>(from, |change: &Change| {
+        listed += change.listed_actions();
+        (listed > MAX_LISTED_ACTIONS)
+            .then(|| format!("the roles of one request may list {MAX_LISTED_ACTIONS} actions"))
+    })
+}
+
 impl WriteRequest {
+    /// Its changes and the actions that they list, which together measure the work of applying it.
+    pub fn weight(&self) -> usize {
+        self.changes.iter().map(|change| 1 + change.listed_actions()).sum()
+    }
+
     /// An unconditional request under a fresh id.
     pub fn new(changes: Vec<Change>) -> Self {
         let (reason, preconditions, refuse) = Default::default();

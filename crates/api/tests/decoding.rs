@@ -43,6 +43,14 @@ fn a_request_holds_up_to_the_limit_of_changes() {
     assert_eq!(decode(&changes(MAX_CHANGES + 1)).unwrap_err().kind, ProblemKind::TooLarge);
 }
 
+#[test]
+fn the_roles_of_one_request_list_up_to_the_limit_of_actions() {
+    let role = json!({"op": "define_role", "role": "r", "actions": vec!["a"; 10_000]}).to_string();
+    let roles = |count| vec![role.as_str(); count].join(",");
+    assert_eq!(decode(&roles(25)).unwrap().weight(), 250_025);
+    assert_eq!(decode(&roles(26)).unwrap_err().kind, ProblemKind::TooLarge);
+}
+
 fn read(file: &[u8]) -> Result<Vec<Grant>, String> {
     GrantsReader::new(file).and_then(Iterator::collect).map_err(|bad| bad.to_string())
 }

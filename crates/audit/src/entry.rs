@@ -6,8 +6,15 @@ use inforce_ledger::{Fact, Op};
 use crate::filter::administrator;
 use crate::volume::Linked;
 
-/// The entry, if it has the query's actor, subject and resource.
-pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<AuditEntry> {
+/// Past this [`weight`] an entry shows no more facts about roles. Each repeats its role's name, so
+/// they can take hundreds of times the size of the `define_role` changes, which say the same.
+const ROLE_EFFECTS_BYTES: usize = 32 << 20;
+
+/// What a name takes in a reply besides its text.
+const NAME_OVERHEAD: usize = 32;
+
+/// The entry and its [`weight`], if it has the query's actor, subject and resource.
+pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
     let changes = || record.request.changes.iter().filter(|op| change_matches(op, query));
     let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query));
@@ -15,8 +22,21 @@ pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<AuditEntry
         && (names_match(query, administrator(&record).as_slice(), &[])
             || changes().next().is_some()
             || effects().next().is_some());
+    if !matches {
+        return None;
+    }
     let shown = query.changes_each.unwrap_or(usize::MAX);
-    matches.then(|| AuditEntry {
+    let (mut bytes, mut listed, mut role_effects_omitted) = (0, Vec::new(), 0);
+    for (fact, added) in effects().take(if record.did_as_asked() { 0 } else { shown }) {
+        if fact.kind != FactKind::Role || bytes < ROLE_EFFECTS_BYTES {
+            bytes += weight(fact.names());
+            listed.push(effect((fact, added)));
+        } else {
+            role_effects_omitted += 1;
+        }
+    }
+    bytes += changes().take(shown).map(weight_of_change).sum::<usize>();
+    let entry = AuditEntry {
         position: linked.link.position,
         time: time(linked.link.unix_ms),
         in_force_by: None,
@@ -27,10 +47,25 @@ pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<AuditEntry
         outcome: record.outcome,
         changes: changes().take(shown).map(change).collect(),
         change_count: record.request.changes.len(),
-        effects: (!record.did_as_asked()).then(|| effects().take(shown).map(effect).collect()),
+        effects: (!record.did_as_asked()).then_some(listed),
+        role_effects_omitted,
         administration: record.administration.clone(),
         hash: linked.link.hex(),
-    })
+    };
+    Some((entry, bytes + crate::stored::length(&record.administration)))
+}
+
+/// Roughly the bytes that these names take in a reply.
+fn weight<'a>(names: impl IntoIterator<Item = &'a str>) -> usize {
+    names.into_iter().map(|name| name.len() + NAME_OVERHEAD).sum()
+}
+
+fn weight_of_change(op: &Op<'_>) -> usize {
+    match op {
+        Op::RevokeAll { subject } => weight([*subject]),
+        Op::DefineRole { role, actions } => weight(actions.iter().chain([role]).copied()),
+        _ => op.fact().map_or(0, |(fact, _)| weight(fact.names())),
+    }
 }
 
 fn change_matches(op: &Op<'_>, query: &AuditQuery) -> bool {

@@ -14,6 +14,7 @@ mod record;
 mod scribe;
 mod search;
 mod shelf;
+mod stored;
 mod trail;
 mod volume;
 

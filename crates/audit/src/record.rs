@@ -10,6 +10,8 @@ use inforce_protocol::Position;
 use inforce_rights::{Act, EXPIRY_ACTOR};
 use serde::{Deserialize, Serialize};
 
+use crate::stored::Stored;
+
 /// A node saw `position` come into force at `unix_ms`.
 ///
 /// That happens after a request's record is made, and at another time on each node. So a node
@@ -107,7 +109,7 @@ impl Event {
             }
     }
 
-    pub(crate) fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Stored {
         let (request, effects, administration) = match &self.deed {
             Deed::Write(request, effects) => {
                 (Request::decode(request).expect("the ledger has read it"), Some(effects), None)
@@ -122,7 +124,7 @@ impl Event {
                 )
             }
         };
-        let implied: Vec<_> = effects.into_iter().flat_map(Effects::implied).collect();
+        let implied = effects.map(Effects::implied).unwrap_or_default();
         let record = Record {
             heading: Heading {
                 position: self.position,
@@ -133,13 +135,10 @@ impl Event {
             request,
             administration,
             effective: effects.map(|effects| effects.effective().to_vec()).unwrap_or_default(),
-            implied: implied.iter().map(|(fact, added)| (fact.borrowed(), *added)).collect(),
+            implied: Vec::new(),
         };
-        let bytes = match self.api_token.as_ref().filter(|_| self.edition > Edition::First) {
-            Some(token) => postcard::to_stdvec(&(record, token)),
-            None => postcard::to_stdvec(&record),
-        };
-        bytes.expect("a record is plain data").into_boxed_slice().into()
+        let token = self.api_token.as_ref().filter(|_| self.edition > Edition::First);
+        Stored::new(record, &implied, token)
     }
 }
 

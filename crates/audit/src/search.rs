@@ -10,8 +10,9 @@ use crate::reader::TIME_PER_REPLY;
 use crate::volume::{Spine, Volume};
 use crate::{ReadError, Reader, entry};
 
-/// A page ends, at the latest, with the entry that brings it to this many changes and effects.
-const CHANGES_PER_PAGE: usize = 50_000;
+/// A page ends, at the latest, with the entry that brings it to about this size: that of
+/// 50,000 ordinary grants.
+const PAGE_BYTES: usize = 6 << 20;
 
 impl Reader {
     /// One page of the entries that match `query`.
@@ -22,7 +23,7 @@ impl Reader {
             None => (Position::ZERO, self.position()),
         };
         let started = Instant::now();
-        let mut page = Page { query, entries: Vec::new(), changes: 0 };
+        let mut page = Page { query, entries: Vec::new(), bytes: 0 };
         for spine in in_order(self.spines(after, through), query) {
             if !self.may_match(spine, query) {
                 continue;
@@ -73,11 +74,11 @@ impl Reader {
             if !overlaps(query, time, time) {
                 continue;
             }
-            let Some(mut entry) = entry::matching(linked, query) else { continue };
+            let Some((mut entry, bytes)) = entry::matching(linked, query) else { continue };
             entry.in_force_by = volume.in_force_ms(position).map(inforce_api::time);
-            page.changes += entry.changes.len() + entry.effects.as_ref().map_or(0, Vec::len);
+            page.bytes += bytes;
             page.entries.push(entry);
-            if page.entries.len() == query.limit.get() || page.changes >= CHANGES_PER_PAGE {
+            if page.entries.len() == query.limit.get() || page.bytes >= PAGE_BYTES {
                 return Some(position);
             }
         }
@@ -88,7 +89,7 @@ impl Reader {
 struct Page<'a> {
     query: &'a AuditQuery,
     entries: Vec<AuditEntry>,
-    changes: usize,
+    bytes: usize,
 }
 
 fn in_order<T>(

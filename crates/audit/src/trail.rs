@@ -12,7 +12,7 @@ use crate::shelf::Shelf;
 use crate::volume::{ChainLink, Spine, Volume};
 
 /// The open volume is in memory and in every snapshot, and a search reads a volume whole.
-const FULL_BYTES: u64 = 8 << 20;
+pub(crate) const FULL_BYTES: u64 = 8 << 20;
 
 /// A volume also ends with the day, so that a quiet trail can be trimmed by age too.
 const DAY_MS: u64 = 86_400_000;
@@ -69,7 +69,8 @@ impl Trail {
         self.sealed.front().unwrap_or(&self.open.spine).after
     }
 
-    pub(crate) fn record(&mut self, mut event: Event, shelf: &Shelf) -> io::Result<()> {
+    /// Adds an event's record, and puts any volume that it fills on the `shelf`.
+    pub fn record(&mut self, mut event: Event, shelf: &Shelf) -> io::Result<()> {
         // A sighting that came alone covers every record so far, and was logged before this one's.
         if let Some(unix_ms) = self.open.spine.in_force_ms.take() {
             event.in_force = Sighting { position: self.open.spine.last.position, unix_ms };

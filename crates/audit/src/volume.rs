@@ -10,6 +10,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Heading, Record, Sighting};
+use crate::stored::Stored;
 
 /// One record's place in the chain. The default is where the chain starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub struct Spine {
     /// Leaders' clocks differ, so these need not be the first record's and the last's.
     pub(crate) earliest_ms: u64,
     pub(crate) latest_ms: u64,
-    /// The size of its records, uncompressed.
+    /// The size of its records, uncompressed and spelled out.
     pub(crate) bytes: u64,
     /// When all of it was in force, by a sighting that came after its last record.
     pub(crate) in_force_ms: Option<u64>,
@@ -56,7 +57,7 @@ impl Spine {
 #[derive(Clone)]
 pub(crate) struct Linked {
     pub(crate) link: ChainLink,
-    bytes: Bytes,
+    stored: Stored,
 }
 
 impl Linked {
@@ -65,8 +66,8 @@ impl Linked {
     }
 
     pub(crate) fn parts(&self) -> (Record<'_>, impl FnOnce() -> Option<ApiToken>) {
-        let parts = postcard::take_from_bytes(&self.bytes);
-        let (record, rest) = parts.expect("its hash shows that it is as it was encoded");
+        let (record, rest) =
+            self.stored.parts().expect("its hash shows that it is as it was encoded");
         (record, move || postcard::from_bytes(rest).ok())
     }
 }
@@ -97,30 +98,26 @@ impl Volume {
     pub(crate) fn read(spine: &Spine, mut bytes: Bytes) -> Option<Self> {
         let mut volume = Self::after(spine.after);
         while bytes.has_remaining() {
-            let length = usize::try_from(bytes.try_get_u64_le().ok()?).ok()?;
-            volume.push((length <= bytes.len()).then(|| bytes.split_to(length))?)?;
+            volume.push(Stored::take(&mut bytes)?)?;
         }
         volume.spine.in_force_ms = spine.in_force_ms;
         (volume.spine == *spine).then_some(volume)
     }
 
     pub(crate) fn write(&self, mut to: impl Write) -> io::Result<()> {
-        self.records.iter().try_for_each(|Linked { bytes, .. }| {
-            to.write_all(&(bytes.len() as u64).to_le_bytes())?;
-            to.write_all(bytes)
-        })
+        self.records.iter().try_for_each(|linked| linked.stored.write(&mut to))
     }
 
     /// Chains an encoded record to the last. Returns none if it does not even start like one.
-    pub(crate) fn push(&mut self, bytes: Bytes) -> Option<()> {
-        let Heading { position, unix_ms, in_force } = postcard::from_bytes(&bytes).ok()?;
+    pub(crate) fn push(&mut self, stored: Stored) -> Option<()> {
+        let Heading { position, unix_ms, in_force } = stored.heading()?;
         let spine = &mut self.spine;
-        let hash = blake3::keyed_hash(&spine.last.hash, &bytes).into();
+        let (hash, length) = stored.digest(&spine.last.hash)?;
         spine.last = ChainLink { position, unix_ms, hash };
         spine.earliest_ms = spine.earliest_ms.min(unix_ms);
         spine.latest_ms = spine.latest_ms.max(unix_ms);
-        spine.bytes += (size_of::<u64>() + bytes.len()) as u64;
-        self.records.push_back(Linked { link: spine.last, bytes });
+        spine.bytes += size_of::<u64>() as u64 + length;
+        self.records.push_back(Linked { link: spine.last, stored });
         if self.sightings.last().is_none_or(|last| last.position < in_force.position) {
             self.sightings.push_back(in_force);
         }

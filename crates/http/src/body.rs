@@ -23,9 +23,15 @@ const MIN_BYTES_PER_SECOND: u32 = 64 << 10;
 /// Large bodies that are parsed at once. More would take cores from the leases.
 const PARSERS: usize = 2;
 
+/// A parsed value takes up to 160 bytes, though its text may take 2. This many fit in 240 MB, and
+/// are enough for a list of 250,000 objects with 2 fields each.
+const MAX_VALUES: usize = 1_501_000;
+
 /// The reader of one kind of body, and the memory that such bodies share.
 pub struct Bodies {
     max_bytes: usize,
+    /// Whether bodies are parsed into trees of any shape, rather than into types with limits.
+    free_form: bool,
     /// For requests and the start of their bodies, so that large ones cannot keep an urgent
     /// revocation out.
     small: Arc<Semaphore>,
@@ -46,7 +52,12 @@ impl Bodies {
     pub fn new(max_bytes: usize, total_bytes: usize) -> Self {
         let [small, large, parsers] =
             [total_bytes, total_bytes, PARSERS].map(Semaphore::new).map(Arc::new);
-        Self { max_bytes, small, large, parsers }
+        Self { max_bytes, free_form: false, small, large, parsers }
+    }
+
+    /// For bodies that are parsed into [`serde_json::Value`]s: also limits the number of those.
+    pub fn free_form(self) -> Self {
+        Self { free_form: true, ..self }
     }
 
     /// Reads and parses a body.
@@ -65,7 +76,12 @@ impl Bodies {
     ) -> Result<(U, Held), Problem> {
         let (bytes, held) = self.bytes(body).await?;
         let small = bytes.len() <= SMALL_BYTES;
+        let free_form = self.free_form;
         let parse = move || {
+            if free_form && values_in(&bytes) > MAX_VALUES {
+                let detail = "this body has too many objects and items: send it in parts";
+                return Err(Problem::new(ProblemKind::TooLarge, detail));
+            }
             let value = serde_json::from_slice(&bytes)?;
             drop(bytes);
             Ok((prepare(value)?, held))
@@ -119,6 +135,16 @@ impl Bodies {
     }
 }
 
+/// At least the number of values in a JSON text. An object takes the memory of 4.
+fn values_in(json: &[u8]) -> usize {
+    let values = |byte: &u8| match byte {
+        b'{' => 4,
+        b'[' | b',' => 1,
+        _ => 0,
+    };
+    json.iter().map(values).sum()
+}
+
 struct Paced {
     body: Body,
     /// When the next bytes must have arrived.
@@ -145,5 +171,23 @@ impl Paced {
         {
             at_most = at_most.saturating_sub(chunk.len());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_short_body_of_too_many_values_is_not_parsed() {
+        let bodies = Bodies::new(16 << 20, 32 << 20).free_form();
+        let read = async |item, count| {
+            let body = format!("[{}]", vec![item; count].join(","));
+            bodies.json::<Value>(body.into()).await.err().map(|problem| problem.kind)
+        };
+        assert_eq!(read(r#"{"value":"a","display":"b"}"#, 250_000).await, None);
+        assert_eq!(read(r#"{"":0}"#, 400_000).await, Some(ProblemKind::TooLarge));
     }
 }

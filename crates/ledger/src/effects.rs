@@ -1,7 +1,8 @@
 //! What one position really added and removed, by name, for the audit trail.
 
+use foldhash::HashMap;
 use inforce_api::FactKind;
-use inforce_index::{Edge, Pinned, Relation, Space, View};
+use inforce_index::{Edge, Id, Pinned, Relation, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::names::mentioned_by;
@@ -21,6 +22,33 @@ pub struct Fact<S> {
     pub to: S,
 }
 
+/// Facts that share their names, since one long name may be in millions of them.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Implied<S> {
+    /// The names. The first is empty.
+    pub names: Vec<S>,
+    /// The facts that were added (true) or removed, by the places of their names.
+    pub facts: Vec<(Fact<u32>, bool)>,
+}
+
+impl<S> Implied<S> {
+    /// The facts with the `text` of their names, unless a name is missing.
+    pub fn spelled_out<'a, 'b>(
+        &'a self,
+        text: impl Fn(&'a S) -> &'b str,
+    ) -> Option<Vec<(Fact<&'b str>, bool)>> {
+        let name = |place: u32| self.names.get(place as usize).map(&text);
+        let mut facts = Vec::with_capacity(self.facts.len());
+        for &(Fact { kind, from, action, to }, added) in &self.facts {
+            facts.push((
+                Fact { kind, from: name(from)?, action: name(action)?, to: name(to)? },
+                added,
+            ));
+        }
+        Some(facts)
+    }
+}
+
 /// What one position did. Looking names up is left to whoever asks, on a thread of their own.
 #[derive(Default)]
 pub struct Effects {
@@ -36,13 +64,21 @@ impl Effects {
         &self.effective
     }
 
-    /// The other facts that were added (true) or removed, such as those that `revoke_all` took.
-    pub fn implied(&self) -> impl Iterator<Item = (Fact<String>, bool)> {
-        self.states.iter().flat_map(|[before, after]| {
-            self.implied.iter().map(move |&(edge, added)| {
-                (fact_of(if added { after } else { before }.view(), edge), added)
-            })
-        })
+    /// The other facts that were added or removed, such as those that `revoke_all` took.
+    pub fn implied(&self) -> Implied<String> {
+        let Some([before, after]) = &self.states else { return Implied::default() };
+        let (mut names, mut places) = (vec![String::new()], HashMap::default());
+        let facts = self.implied.iter().map(|&(edge, added)| {
+            let view = if added { after } else { before }.view();
+            let place = |(space, id)| {
+                *places.entry((space, id, added)).or_insert_with(|| {
+                    names.push(name_of(view, space, id));
+                    names.len() as u32 - 1
+                })
+            };
+            (fact_of(edge, place), added)
+        });
+        Implied { facts: facts.collect(), names }
     }
 
     /// The memory that it holds.
@@ -119,13 +155,13 @@ impl Pin {
         let (_, relation, space) =
             KINDS.into_iter().find(|it| it.0 == kind).expect("all are listed");
         let edges = view.id(space, from).into_iter().flat_map(move |id| view.edges(relation, id));
-        edges.map(move |edge| fact_of(view, edge))
+        edges.map(move |edge| fact_of(edge, |(space, id)| name_of(view, space, id)))
     }
 }
 
-fn fact_of(view: View<'_>, edge: Edge) -> Fact<String> {
+fn fact_of<S: Default>(edge: Edge, name: impl FnMut((Space, Id)) -> S) -> Fact<S> {
     let (kind, ..) = KINDS.into_iter().find(|it| it.1 == edge.relation).expect("it is no reverse");
-    let mut names = mentioned_by(edge).map(|(space, id)| name_of(view, space, id));
+    let mut names = mentioned_by(edge).map(name);
     let [from, to, action] = std::array::from_fn(|_| names.next().unwrap_or_default());
     Fact { kind, from, action, to }
 }

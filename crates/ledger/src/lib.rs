@@ -24,7 +24,7 @@ mod subjects;
 mod suspensions;
 
 pub use edition::Edition;
-pub use effects::{Effects, Fact};
+pub use effects::{Effects, Fact, Implied};
 pub use ledger::{Error, Ledger, Outcome};
 pub use lockouts::{Hazard, Objection};
 pub use pin::Pin;

@@ -31,7 +31,7 @@ pub struct Proposal {
 impl Proposal {
     /// Encodes `request`. For a large one that takes too long for an async thread.
     pub fn write(node: &Node, actor: &Actor, request: &WriteRequest) -> Self {
-        let changes = request.changes.len();
+        let changes = request.weight();
         let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
         Self { command, changes, repeatable: true }

@@ -82,7 +82,7 @@ pub fn router(node: Node, access: Access) -> Router {
         node,
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
-        documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES),
+        documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES).free_form(),
         pace: Pace::default(),
         exports: Arc::new(Semaphore::new(EXPORTS)),
         followers: Arc::new(Semaphore::new(follow::AT_ONCE)),

@@ -85,9 +85,11 @@ fn asked(entry: &AuditEntry) -> impl Iterator<Item = String> {
 }
 
 fn done(entry: &AuditEntry) -> impl Iterator<Item = String> {
-    entry.effects.iter().flatten().map(|Effect { added, fact, names }| {
+    let listed = entry.effects.iter().flatten().map(|Effect { added, fact, names }| {
         phrase(&format!("{} {}", if *added { "added" } else { "removed" }, word(fact)), names)
-    })
+    });
+    let omitted = entry.role_effects_omitted;
+    listed.chain((omitted > 0).then(|| format!("and {} on roles", count(omitted, "more effect"))))
 }
 
 /// A change as the command that would make it.

@@ -1,0 +1,142 @@
+//! A record's bytes, in memory and on disk.
+//!
+//! The chain hashes a record with every name spelled out in every fact. One long name in many facts
+//! makes that hundreds of times the size of the request, so such a record is kept *packed*, with
+//! each name once, and is spelled out only into the hash. Packing therefore changes no hash.
+
+use std::io::{self, BufWriter, Write};
+
+use bytes::{Buf, Bytes};
+use inforce_api::ApiToken;
+use inforce_ledger::Implied;
+use postcard::ser_flavors::Size;
+
+use crate::record::{Heading, Record};
+use crate::trail::FULL_BYTES;
+
+/// The bit of a record's length that says that it is packed.
+const PACKED: u64 = 1 << 63;
+
+/// BLAKE3 is several times faster on pieces of this size than on single names.
+const HASHED_AT_ONCE: usize = 64 << 10;
+
+/// An encoded [`Record`].
+#[derive(Clone)]
+pub(crate) struct Stored {
+    bytes: Bytes,
+    /// Whether the record's implied facts follow it, as an [`Implied`].
+    is_packed: bool,
+}
+
+impl Stored {
+    /// Encodes a record that has no implied facts yet, with these, and then its `token`.
+    ///
+    /// Only a record that fills a volume is packed. So the open volume holds none, and is as long
+    /// in a snapshot as its spine says.
+    pub(crate) fn new<'a>(
+        mut record: Record<'a>,
+        implied: &'a Implied<String>,
+        token: Option<&ApiToken>,
+    ) -> Self {
+        let spelled_out =
+            implied.spelled_out(String::as_str).expect("the ledger has listed every name");
+        let (packed_length, spelled_length) = (length(implied), length(&spelled_out));
+        let is_packed = spelled_length as u64 >= FULL_BYTES && packed_length < spelled_length;
+        let mut bytes = if is_packed {
+            drop(spelled_out);
+            encode(&(record, implied))
+        } else {
+            record.implied = spelled_out;
+            encode(&record)
+        };
+        bytes.extend(token.map(encode).unwrap_or_default());
+        Self { bytes: bytes.into_boxed_slice().into(), is_packed }
+    }
+
+    /// Takes what [`write`](Self::write) wrote off the front of `bytes`.
+    pub(crate) fn take(bytes: &mut Bytes) -> Option<Self> {
+        let prefix = bytes.try_get_u64_le().ok()?;
+        let length = usize::try_from(prefix & !PACKED).ok().filter(|&it| it <= bytes.len())?;
+        Some(Self { bytes: bytes.split_to(length), is_packed: prefix & PACKED != 0 })
+    }
+
+    pub(crate) fn write(&self, mut to: impl Write) -> io::Result<()> {
+        let flag = if self.is_packed { PACKED } else { 0 };
+        to.write_all(&(self.bytes.len() as u64 | flag).to_le_bytes())?;
+        to.write_all(&self.bytes)
+    }
+
+    pub(crate) fn heading(&self) -> Option<Heading> {
+        postcard::from_bytes(&self.bytes).ok()
+    }
+
+    /// The record, and the bytes that follow it.
+    pub(crate) fn parts(&self) -> Option<(Record<'_>, &[u8])> {
+        let (mut record, mut rest): (Record<'_>, _) =
+            postcard::take_from_bytes(&self.bytes).ok()?;
+        if self.is_packed {
+            let implied: Implied<&str>;
+            (implied, rest) = postcard::take_from_bytes(rest).ok()?;
+            record.implied = implied.spelled_out(|name| *name)?;
+        }
+        Some((record, rest))
+    }
+
+    /// The hash and the length of the record, spelled out.
+    pub(crate) fn digest(&self, key: &[u8; 32]) -> Option<([u8; 32], u64)> {
+        if !self.is_packed {
+            return Some((blake3::keyed_hash(key, &self.bytes).into(), self.bytes.len() as u64));
+        }
+        let hasher = BufWriter::with_capacity(HASHED_AT_ONCE, blake3::Hasher::new_keyed(key));
+        let (record, rest) = self.parts()?;
+        let mut hasher = postcard::to_io(&record, hasher).ok()?.into_inner().ok()?;
+        hasher.update(rest);
+        Some((hasher.finalize().into(), hasher.count()))
+    }
+}
+
+pub(crate) fn length(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("a record is plain data")
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    let bytes = postcard::to_extend(value, Vec::with_capacity(length(value)));
+    bytes.expect("a record is plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_api::AuditOutcome;
+    use inforce_ledger::{Edition, Ledger, Op, Request};
+    use inforce_protocol::Position;
+
+    use super::*;
+    use crate::{Deed, Event, Sighting};
+
+    #[test]
+    fn a_packed_record_is_small_and_has_the_hash_of_the_spelled_out_one() {
+        let (role, actions) =
+            ("r".repeat(1024), Vec::from_iter((0..10_000).map(|n| n.to_string())));
+        let actions = actions.iter().map(String::as_str).collect();
+        let request = inforce_api::WriteRequest::new(Vec::new());
+        let changes = vec![Op::DefineRole { role: &role, actions }];
+        let request = Request { changes, ..Request::new(&request, "root") };
+        let (mut ledger, position) = (Ledger::new().unwrap(), Position(1));
+        ledger.apply(position, 0, &request).unwrap();
+        let deed = Deed::Write(request.encode().into(), ledger.take_effects());
+        let (in_force, outcome) = (Sighting::default(), AuditOutcome::Applied);
+
+        let mut file = Vec::new();
+        let (edition, api_token) = (Edition::First, None);
+        Event { position, unix_ms: 0, in_force, outcome, deed, edition, api_token }
+            .encode()
+            .write(&mut file)
+            .unwrap();
+        assert!(file.len() < 200_000, "{} bytes", file.len());
+        let stored = Stored::take(&mut file.into()).unwrap();
+        let record = stored.parts().unwrap().0;
+        assert_eq!(record.effects().filter(|(fact, _)| fact.to == role).count(), 10_000);
+        let plain = Stored { bytes: encode(&record).into(), is_packed: false };
+        assert_eq!(stored.digest(&[7; 32]), plain.digest(&[7; 32]));
+    }
+}
