@@ -29,6 +29,7 @@ and trials that preceded the project, and is not in this repository.
 | [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
 | [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
 | [SCIM](scim-on-the-model.md) | How is an identity provider kept from letting somebody back in? |
+| [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |
 | [Bindings](bindings.md) | What do five languages over one reader cost? |
 | [Operating](operating.md) | How do you test deployment files that you cannot deploy? |

@@ -118,3 +118,12 @@ Each test fails without its fix.
 | **One server could use up a node's memory**, by asking for a snapshot every 20 s and reading each a frame at a time, for hours. | [A node keeps four at most.](sharing-snapshots.md#what-a-review-found) | `readers_that_never_finish_keep_only_a_few_snapshots_in_memory` in `crates/node/src/feed/snapshots/tests.rs` |
 | A wave that was restarted while the node kept its snapshot was all sent to one source, whose ticket was out of date, and so came back to the node. | A server keeps its place in the tree, with its new ticket. | `a_wave_that_starts_again_forms_the_same_tree_with_its_new_tickets` in `crates/protocol/src/sharing.rs` |
 | A node took a cache that did not need its digests yet for stalled, once they filled the link: 227 kB in one trial, or a snapshot of 450 MB. A slow source then cost the whole download. | Only the limit on standing by applies to digests. | `a_cache_with_a_slow_source_can_fall_back_though_its_digests_have_filled_the_link` in `crates/node/src/feed/snapshots/tests.rs` |
+
+## By reading how directories and regions are used
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **A revoked grant was allowed for good.** 2 agents with the same `--data` wrote one draft, and left a new head over an old state. Each half passed its own checksum. | [The directory is locked, each draft has its own name, and 1 checksum covers the whole checkpoint.](files-and-directories.md) | `a_new_head_over_an_old_state_is_not_loaded` in `crates/cache/src/checkpoint.rs`; `a_second_agent_with_the_same_data_directory_refuses_to_start` in `crates/cli/tests/cluster/directories.rs` |
+| A second node with the same `--data` deleted the first node's unfinished audit volume before it found the directory locked. | The audit directory is locked before it is tidied. | `a_second_node_with_the_same_data_directory_touches_nothing_in_it` in `crates/cli/tests/cluster/directories.rs` |
+| The authority's key and revocation list were not synced, and 2 revocations at once could lose one. | They are written like every other file, under the directory's lock. | `revocations_at_the_same_time_all_count` in `crates/link/tests/links.rs` |
+| Under the usual umask, any user could read a node's log and an agent's checkpoint. | Files are made 0600, and directories 0700. | `whatever_holds_names_is_private` in `crates/cli/tests/cluster/directories.rs` |

@@ -8,7 +8,9 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use inforce_files::AtomicFile;
 use inforce_protocol::Position;
 
 use crate::filter::{self, Probe};
@@ -19,25 +21,26 @@ const MAGIC: [u8; 8] = *b"infaudt\x01";
 const WORD: u64 = 8;
 const FILTER_START: u64 = 2 * WORD;
 const COMPRESSION_LEVEL: i32 = 1;
-const UNFINISHED: &str = "unfinished-";
 
 /// One node's sealed volumes.
 #[derive(Clone, Debug)]
-pub struct Shelf(PathBuf);
+pub struct Shelf {
+    dir: PathBuf,
+    _lock: Option<Arc<File>>,
+}
 
 impl Shelf {
-    /// Opens the folder, or makes it.
+    /// Opens the folder, or makes it, and locks it for as long as any clone lives.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        fs::create_dir_all(dir)?;
-        File::open(dir.join(".."))?.sync_all()?;
-        let shelf = Self(dir.to_owned());
-        shelf.discard(|name| name.starts_with(UNFINISHED))?;
-        Ok(shelf)
+        let lock = inforce_files::lock_dir(dir)?;
+        inforce_files::restrict_dir(dir)?;
+        inforce_files::remove_drafts(dir)?;
+        Ok(Self { dir: dir.to_owned(), _lock: Some(Arc::new(lock)) })
     }
 
     /// A backup's folder, left as it is. To [`lend`](Self::lend), it need not exist or be writable.
     pub fn at(dir: &Path) -> Self {
-        Self(dir.to_owned())
+        Self { dir: dir.to_owned(), _lock: None }
     }
 
     /// A volume's file, unchecked, to send to a node that lacks it.
@@ -56,14 +59,12 @@ impl Shelf {
     }
 
     pub(crate) fn put(&self, volume: &Volume) -> io::Result<()> {
-        let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(&self.0)?;
+        let mut file = AtomicFile::create(&self.path(&volume.spine))?;
         file.write_all(&preamble(volume))?;
         let mut records = BufWriter::new(zstd::Encoder::new(&mut file, COMPRESSION_LEVEL)?);
         volume.write(&mut records)?;
         records.into_inner()?.finish()?;
-        file.as_file().sync_all()?;
-        file.persist(self.path(&volume.spine))?;
-        File::open(&self.0)?.sync_all()
+        file.commit()
     }
 
     /// Reads a volume and checks its chain, so that nothing altered is ever shown.
@@ -115,12 +116,9 @@ impl Shelf {
 
     pub(crate) fn discard_through(&self, position: Position) -> io::Result<()> {
         let last = |name: &str| name.split_once('-')?.0.parse().ok().map(Position);
-        self.discard(|name| last(name).is_some_and(|last| last <= position))
-    }
-
-    fn discard(&self, unwanted: impl Fn(&str) -> bool) -> io::Result<()> {
-        let mut names = self.names()?.into_iter().filter(|name| unwanted(name));
-        names.try_for_each(|name| fs::remove_file(self.0.join(name)))
+        let unwanted = |name: &String| last(name).is_some_and(|last| last <= position);
+        let mut names = self.names()?.into_iter().filter(unwanted);
+        names.try_for_each(|name| fs::remove_file(self.dir.join(name)))
     }
 
     /// Keeps a bad file as evidence. Its volume now counts as missing, and so gets fetched.
@@ -132,11 +130,11 @@ impl Shelf {
 
     fn names(&self) -> io::Result<HashSet<String>> {
         let name = |file: fs::DirEntry| file.file_name().to_string_lossy().into_owned();
-        fs::read_dir(&self.0)?.map(|file| file.map(name)).collect()
+        fs::read_dir(&self.dir)?.map(|file| file.map(name)).collect()
     }
 
     fn path(&self, spine: &Spine) -> PathBuf {
-        self.0.join(spine.file_name())
+        self.dir.join(spine.file_name())
     }
 }
 

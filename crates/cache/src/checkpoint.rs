@@ -1,22 +1,24 @@
 //! A copy of the state on local disk, so that a restart fetches only the log after it.
 //!
-//! It is never synced. Everything in it is checksummed, so the worst that a power cut, an old disk
-//! or a damaged one can cost is a download.
+//! It is never synced. One checksum covers the head and the state together, so the worst that a
+//! power cut, an old disk or a damaged one can cost is a download. With a checksum for each, a new
+//! head over an old state would pass, and the revocations between the two would never be fetched.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use inforce_files::AtomicFile;
 use inforce_index::{Pinned, Writer};
 use inforce_protocol::Head;
 use tokio::task::{JoinHandle, spawn_blocking};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::state::State;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"infckpt1";
+const MAGIC: [u8; 8] = *b"infckpt2";
 
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 
@@ -30,28 +32,42 @@ const RANGE_OVERHEAD: usize = 64;
 /// After a checkpoint, the next waits this many times as long as that one took.
 const REST_FACTOR: u32 = 4;
 
-/// One incarnation's checkpoints.
+/// The checkpoint in one data directory, which this process owns.
+#[derive(Default)]
 pub(crate) struct Checkpoints {
     file: Option<PathBuf>,
+    _lock: Option<File>,
+    /// Set once a checkpoint has proved useless: on a read-only disk it is still there.
+    discarded: bool,
     bytes_until_due: usize,
     /// Ends when the last checkpoint is written and the rest after it is over.
     busy: Option<JoinHandle<()>>,
 }
 
 impl Checkpoints {
-    /// Without a folder there are none. Unless one is loaded, the first is due at once.
-    pub(crate) fn new(folder: Option<&Path>) -> Self {
-        Self {
-            file: folder.map(|folder| folder.join("checkpoint")),
-            bytes_until_due: 0,
-            busy: None,
+    /// Without a directory there are none. Unless one is loaded, the first is due at once.
+    ///
+    /// Sharing the directory is a mistake, and fails. A bad disk is no reason to refuse checks.
+    pub(crate) fn open(directory: Option<&Path>) -> io::Result<Self> {
+        let Some(directory) = directory else { return Ok(Self::default()) };
+        match inforce_files::lock_dir(directory) {
+            Ok(lock) => {
+                inforce_files::remove_drafts(directory).ok();
+                let file = Some(directory.join("checkpoint"));
+                Ok(Self { file, _lock: Some(lock), ..Self::default() })
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
+            Err(error) => {
+                tracing::warn!(%error, ?directory, "no checkpoints: a restart will take longer");
+                Ok(Self::default())
+            }
         }
     }
 
     /// Loads the checkpoint into a new region, if there is a sound one.
     pub(crate) async fn load(&mut self, place: Option<&Path>) -> Option<State> {
-        let (file, place) =
-            (self.file.clone().filter(|file| file.exists())?, place.map(Path::to_owned));
+        let file = self.file.clone().filter(|file| !self.discarded && file.exists())?;
+        let place = place.map(Path::to_owned);
         let loaded = spawn_blocking(move || read(&file, place.as_deref())).await.ok()?;
         let state =
             loaded.inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint")).ok()?;
@@ -79,12 +95,10 @@ impl Checkpoints {
         }));
     }
 
-    /// Removes the checkpoint, once any that is being written has landed.
-    pub(crate) async fn discard(self) {
-        if let Some(busy) = self.busy {
-            busy.await.ok();
-        }
-        self.file.and_then(|file| fs::remove_file(file).ok());
+    /// Gives the checkpoint up, and makes the next one due at once.
+    pub(crate) fn discard(&mut self) {
+        (self.discarded, self.bytes_until_due) = (true, 0);
+        self.file.as_ref().and_then(|file| fs::remove_file(file).ok());
     }
 
     fn postpone(&mut self) {
@@ -93,33 +107,86 @@ impl Checkpoints {
 }
 
 fn write(file: &Path, head: &Head, state: &Pinned) -> io::Result<()> {
-    let draft = file.with_extension("draft");
-    file.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let mut out = BufWriter::new(File::create(&draft)?);
+    let mut out = Checksummed(BufWriter::new(AtomicFile::create(file)?), Xxh3::new());
     let head = postcard::to_stdvec(head).map_err(io::Error::other)?;
-    for field in
-        [&MAGIC[..], &(head.len() as u64).to_le_bytes(), &xxh3_64(&head).to_le_bytes(), &head]
-    {
+    for field in [&MAGIC[..], &(head.len() as u64).to_le_bytes(), &head] {
         out.write_all(field)?;
     }
     state.write_snapshot(&mut out).map_err(io::Error::other)?;
-    out.flush()?;
-    fs::rename(draft, file)
+    let Checksummed(mut out, checksum) = out;
+    out.write_all(&checksum.digest().to_le_bytes())?;
+    out.into_inner()?.commit_unsynced()
 }
 
 fn read(file: &Path, place: Option<&Path>) -> io::Result<State> {
-    let mut from = BufReader::new(File::open(file)?);
-    let mut fields = [[0; 8]; 3];
-    from.read_exact(fields.as_flattened_mut())?;
-    let [magic, length, checksum] = fields;
-    if magic != MAGIC {
+    let mut from = Checksummed(BufReader::new(File::open(file)?), Xxh3::new());
+    if read_word(&mut from)? != MAGIC {
         return Err(io::Error::other("it is not a checkpoint, or one in another release's format"));
     }
+    let length = u64::from_le_bytes(read_word(&mut from)?);
     let mut head = Vec::new();
-    from.by_ref().take(u64::from_le_bytes(length).min(MAX_HEAD_BYTES)).read_to_end(&mut head)?;
-    if xxh3_64(&head).to_le_bytes() != checksum {
-        return Err(io::Error::other("its head is damaged"));
-    }
+    Read::take(&mut from, length.min(MAX_HEAD_BYTES)).read_to_end(&mut head)?;
     let head = postcard::from_bytes(&head).map_err(io::Error::other)?;
-    State::load(place, head, from).map_err(io::Error::other)
+    let state = State::load(place, head, &mut from).map_err(io::Error::other)?;
+    if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
+        return Err(io::Error::other("its head is damaged, or is not that of its state"));
+    }
+    Ok(state)
+}
+
+fn read_word(from: &mut impl Read) -> io::Result<[u8; 8]> {
+    let mut word = [0; 8];
+    from.read_exact(&mut word).map(|()| word)
+}
+
+/// A stream, and the checksum of all that has passed through it.
+struct Checksummed<T>(T, Xxh3);
+
+impl<T: Read> Read for Checksummed<T> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|&count| self.1.update(&buffer[..count]))
+    }
+}
+
+impl<T: Write> Write for Checksummed<T> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).inspect(|&count| self.1.update(&bytes[..count]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_index::{Delta, Id, Space};
+    use inforce_protocol::{Author, History, Incarnation};
+
+    use super::*;
+
+    /// A checkpoint of a state with one `name` in it, cut between its head and its state.
+    fn halves(file: &Path, entries: usize, name: &str) -> (Vec<u8>, Vec<u8>) {
+        let mut history = History::default();
+        (0..entries).for_each(|_| history.append(Author::Leader { term: 1, life: 1 }));
+        let mut writer = Writer::create(None, history.origin(), Incarnation([0; 16])).unwrap();
+        let mut delta = Delta::default();
+        delta.set_name(Space::Subject, Id(0), Some(name));
+        writer.apply(&delta.encode(), history.position()).unwrap();
+        write(file, &Head { history, membership: Default::default() }, &writer.pin()).unwrap();
+        assert!(read(file, None).is_ok());
+        let mut head = fs::read(file).unwrap();
+        let state = head.split_off(head.windows(8).position(|it| it == b"inforceS").unwrap());
+        (head, state)
+    }
+
+    #[test]
+    fn a_new_head_over_an_old_state_is_not_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("checkpoint");
+        let ((_, old_state), (new_head, _)) = (halves(&file, 1, "ana"), halves(&file, 2, "bo"));
+        fs::write(&file, [new_head, old_state].concat()).unwrap();
+        let error = read(&file, None).err().expect("it would skip the changes in between");
+        assert!(error.to_string().contains("is not that of its state"), "{error}");
+    }
 }

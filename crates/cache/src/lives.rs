@@ -34,9 +34,9 @@ impl Lives {
         if let Some(path) = self.config.layout.path() {
             self.leave_for_predecessor(path).await?;
         }
+        let mut checkpoints = Checkpoints::open(self.config.data.as_deref())?;
         let mut known = self.config.nodes.clone();
         loop {
-            let mut checkpoints = Checkpoints::new(self.config.data.as_deref());
             let loading = self.stop.run_until_cancelled(self.load(&mut checkpoints, &known));
             let Some(state) = loading.await.transpose()? else { return Ok(()) };
             match &self.config.layout {
@@ -55,7 +55,7 @@ impl Lives {
                 return Ok(());
             };
             tracing::warn!("loading the state again: {reload}");
-            checkpoints.discard().await;
+            checkpoints.discard();
         }
     }
 

@@ -26,7 +26,7 @@ pub enum CacheError {
     /// The region could not be made or written, most often for lack of shared memory.
     #[error(transparent)]
     Region(#[from] inforce_index::WriteError),
-    /// The cache's thread, runtime or timer could not be started.
+    /// The cache's thread or timer could not be started, or another cache owns its directory.
     #[error("cannot start the cache: {0}")]
     Start(#[from] io::Error),
     /// A bug.

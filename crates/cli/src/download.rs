@@ -1,12 +1,11 @@
 //! Writing out a file that a node sends.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use inforce_api::client::Export;
-use tempfile::NamedTempFile;
+use inforce_files::AtomicFile;
 
 /// Writes a file that only its owner can read, and that appears once it has passed `check`.
 pub(crate) async fn save(
@@ -15,13 +14,10 @@ pub(crate) async fn save(
     check: impl FnOnce(&Path) -> Result<()>,
 ) -> Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
-    let folder = std::path::absolute(path)?.with_file_name("");
-    let mut draft = NamedTempFile::new_in(&folder).with_context(cannot_write)?;
-    copy(&mut export, &mut draft).await?;
-    draft.as_file().sync_all()?;
-    check(draft.path())?;
-    draft.persist(path).with_context(cannot_write)?;
-    Ok(File::open(folder)?.sync_all()?)
+    let mut file = AtomicFile::create(path).with_context(cannot_write)?;
+    copy(&mut export, &mut file).await?;
+    check(file.draft_path())?;
+    file.commit().with_context(cannot_write)
 }
 
 pub(crate) async fn copy(export: &mut Export, out: &mut impl Write) -> Result<()> {

@@ -1,17 +1,17 @@
 //! A fleet's folder, and what it remembers in order to be resumed.
 //!
 //! ```text
-//! ca/  tls/NAME/  data/NAME/  logs/NAME.log  token  fleet.json  cluster.json  lock
+//! ca/  tls/NAME/  data/NAME/  logs/NAME.log  token  fleet.json  cluster.json
 //! ```
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use inforce_files::{create_dir, lock_dir};
 use inforce_link::{Authority, CA_FILE, Identity};
 use serde::{Deserialize, Serialize};
 
@@ -45,10 +45,9 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub(crate) fn open(path: &Path, nodes: usize) -> Result<Self> {
-        fs::create_dir_all(path.join("logs"))
+        create_dir(&path.join("logs"))
             .with_context(|| format!("cannot make {}", path.display()))?;
-        let lock = File::create(path.join("lock"))?;
-        with_patience(|| Ok(lock.try_lock()?))
+        let lock = lock_dir(path)
             .with_context(|| format!("a cluster is running in {} already", path.display()))?;
         let memory = Memory::read(path, nodes)?;
         ensure!(memory.nodes == nodes, "the cluster in {path:?} has {} nodes", memory.nodes);
@@ -84,7 +83,7 @@ impl Folder {
 
     pub(crate) fn data(&self, name: &str) -> Result<PathBuf> {
         let data = self.path.join("data").join(name);
-        fs::create_dir_all(&data)?;
+        create_dir(&data)?;
         Ok(data)
     }
 
@@ -159,12 +158,5 @@ fn with_patience<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
 
 /// Replaces a file in one step, with one that only its owner can read.
 pub(crate) fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
-    let write = || {
-        let mut draft = tempfile::NamedTempFile::new_in(path.parent().context("no folder")?)?;
-        draft.write_all(contents)?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        anyhow::Ok(())
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    inforce_files::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
 }

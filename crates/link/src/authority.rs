@@ -1,11 +1,12 @@
 //! A small certificate authority, for operators who have none of their own.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use inforce_files::AtomicFile;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
@@ -57,6 +58,7 @@ impl Authority {
 
     /// Makes a new authority in `folder`.
     pub fn create(folder: &Path) -> Result<Self, AuthorityError> {
+        let _lock = lock(folder)?;
         if folder.join(CA_FILE).exists() {
             return Err(AuthorityError::Exists(folder.to_owned()));
         }
@@ -109,6 +111,7 @@ impl Authority {
         if self.serials(&pem).next().is_none() {
             return Err(AuthorityError::Foreign(certificate.to_owned()));
         }
+        let _lock = lock(&self.folder)?;
         let revoked = read_if_there(&self.folder.join(REVOKED_FILE))?.unwrap_or_default() + &pem;
         let now = OffsetDateTime::now_utc();
         let entry = |serial_number| RevokedCertParams {
@@ -178,14 +181,20 @@ fn read_if_there(path: &Path) -> Result<Option<String>, AuthorityError> {
     path.exists().then(|| read(path)).transpose()
 }
 
+/// Two commands that rewrote the authority's files at once would lose a key or a revocation.
+fn lock(folder: &Path) -> Result<File, AuthorityError> {
+    inforce_files::lock_dir(folder).map_err(|error| AuthorityError::File(folder.to_owned(), error))
+}
+
 /// Replaces a file in one step, since a running member may be reading it.
 fn write(folder: &Path, name: &str, text: &str, mode: u32) -> Result<(), AuthorityError> {
-    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.new")));
-    fs::create_dir_all(folder)
-        .and_then(|()| {
-            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)
-        })
-        .and_then(|mut file| file.write_all(text.as_bytes()))
-        .and_then(|()| fs::rename(&draft, &path))
-        .map_err(|error| AuthorityError::File(path, error))
+    let path = folder.join(name);
+    let replace = || {
+        fs::create_dir_all(folder)?;
+        let mut file = AtomicFile::create(&path)?;
+        file.file().set_permissions(Permissions::from_mode(mode))?;
+        file.write_all(text.as_bytes())?;
+        file.commit()
+    };
+    replace().map_err(|error| AuthorityError::File(path, error))
 }

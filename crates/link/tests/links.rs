@@ -177,3 +177,17 @@ async fn a_silent_dialer_is_given_up_on() {
     let accepted = acceptor.accept(listener.accept().await.unwrap().0).await;
     assert!(matches!(accepted, Err(LinkError::TimedOut)));
 }
+
+#[test]
+fn revocations_at_the_same_time_all_count() {
+    let world = &World::new();
+    let names: Vec<_> = (0..8).map(|number| format!("web-{number}.cache.inforce")).collect();
+    names.iter().for_each(|name| drop(world.member(name)));
+    std::thread::scope(|scope| {
+        for certificate in names.iter().map(|name| world.tls(name).join(CERT_FILE)) {
+            scope.spawn(move || world.authority.revoke(&certificate).unwrap());
+        }
+    });
+    let revoked = std::fs::read_to_string(world.folder.path().join("ca/revoked.pem")).unwrap();
+    assert_eq!(revoked.matches("BEGIN CERTIFICATE").count(), names.len());
+}

@@ -26,7 +26,7 @@ pub(crate) struct Args {
     /// The server's credentials, which name it.
     #[arg(long, value_name = "DIR")]
     tls: PathBuf,
-    /// The folder for its checkpoint.
+    /// The folder for its checkpoint, which no other agent may use.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where workers find the cache. It should be in shared memory.

@@ -11,6 +11,7 @@ use inforce_link::{Credentials, NodeAddress};
 use inforce_node::http::{self, Access};
 use inforce_node::{Config, Node};
 use inforce_rights::{Provider, ProviderConfig};
+use rustix::fs::Mode;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
@@ -93,6 +94,8 @@ impl Admission {
 
 pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
+    // The log's library makes its files by the umask, and they hold names.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     // Threads inherit this, so it comes before any is started.
     if let Err(error) = rustix::process::nice(NICENESS) {
         tracing::debug!(%error, "running at the usual priority");

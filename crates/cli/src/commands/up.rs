@@ -110,7 +110,7 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
         demo::fill(&fleet).await?;
         shape.imported.push(HOSPITAL.to_owned());
     }
-    fs::write(args.dir.join(SHAPE_FILE), serde_json::to_vec_pretty(&shape)?)?;
+    inforce_files::write(&args.dir.join(SHAPE_FILE), serde_json::to_vec_pretty(&shape)?)?;
     fleet.add_servers(shape.servers.into()).await?;
     Ok(fleet)
 }

@@ -11,6 +11,7 @@ mod bad_input;
 mod bench;
 mod certificates;
 mod diagnosis;
+mod directories;
 mod disks;
 mod expiry;
 mod formats;

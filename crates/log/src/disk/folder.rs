@@ -6,15 +6,16 @@
 //! damaged-1798773609123/           a log that failed its checksums, kept for the operator (D3)
 //! ```
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
+use inforce_files::{create_dir, lock_dir, sync_dir};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Disk, damaged, sync_folder};
+use super::{Disk, damaged};
 use crate::Stopped;
 use crate::error::Halt;
 
@@ -23,7 +24,6 @@ const FORMAT: &str = "inforce log 2";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_FOLDER: &str = "copy";
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A data folder, locked against other processes. All its methods block.
 #[derive(Clone)]
@@ -36,7 +36,7 @@ pub(crate) struct Folder {
 impl Folder {
     /// Opens the folder and the log in it. A missing or damaged log opens as an empty one (D3).
     pub(crate) fn open(path: PathBuf, halt: Halt) -> Result<(Self, Disk), Stopped> {
-        let opened = lock(&path).and_then(|lock| {
+        let opened = lock_dir(&path).and_then(|lock| {
             let folder = Self { path: path.clone(), halt, _lock: Arc::new(lock) };
             folder.open_or_create().map(|disk| (folder, disk))
         });
@@ -52,10 +52,8 @@ impl Folder {
     pub(crate) fn begin_copy(&self) -> io::Result<Disk> {
         let path = self.path.join(COPY_FOLDER);
         remove(&path)?;
-        fs::create_dir(&path)?;
-        let mut format = File::create(path.join(FORMAT_FILE))?;
-        format.write_all(sealed(FORMAT).as_bytes())?;
-        format.sync_all()?;
+        create_dir(&path)?;
+        inforce_files::write(&path.join(FORMAT_FILE), sealed(FORMAT))?;
         Disk::open(path, self.halt.clone())
     }
 
@@ -64,7 +62,7 @@ impl Folder {
         copy.close();
         let number = self.numbers()?.last().map_or(1, |last| last + 1);
         fs::rename(self.path.join(COPY_FOLDER), self.log(number))?;
-        sync_folder(&self.path)?;
+        sync_dir(&self.path)?;
         self.tidy()?;
         Disk::open(self.log(number), self.halt.clone())
     }
@@ -79,7 +77,7 @@ impl Folder {
 
     fn open_or_create(&self) -> io::Result<Disk> {
         // A rename that a killed process left unsynced must not be undone later.
-        sync_folder(&self.path)?;
+        sync_dir(&self.path)?;
         self.tidy()?;
         if let Some(path) = self.numbers()?.pop().map(|number| self.log(number)) {
             match check_format(&path).and_then(|()| Disk::open(path.clone(), self.halt.clone())) {
@@ -114,26 +112,6 @@ impl Folder {
     fn log(&self, number: u64) -> PathBuf {
         self.path.join(format!("{LOG_PREFIX}{number}"))
     }
-}
-
-fn lock(path: &Path) -> io::Result<File> {
-    let absolute = std::path::absolute(path)?;
-    let missing = absolute.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(path)?;
-    absolute.ancestors().skip(1).take(missing).try_for_each(sync_folder)?;
-    let folder = File::open(path)?;
-    // A node that was killed a moment ago holds the lock until the kernel has freed its memory.
-    let started = Instant::now();
-    while folder.try_lock().is_err() && started.elapsed() < LOCK_PATIENCE {
-        std::thread::sleep(LOCK_PATIENCE / 200);
-    }
-    folder.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => {
-            io::Error::new(io::ErrorKind::WouldBlock, "another node is running in it")
-        }
-        TryLockError::Error(error) => error,
-    })?;
-    Ok(folder)
 }
 
 /// With a checksum, so that a flipped bit cannot pass for another version.

@@ -11,9 +11,8 @@ mod snapshot;
 mod tests;
 mod wal;
 
-use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -47,12 +46,13 @@ impl Disk {
     /// Reads and verifies everything under `path`, and syncs it: a killed process may have left
     /// writes that only the page cache holds. Blocks.
     fn open(path: PathBuf, halt: Halt) -> io::Result<Self> {
-        snapshot::remove_drafts(&path)?;
+        inforce_files::restrict_dir(&path)?;
+        inforce_files::remove_drafts(&path)?;
         let snapshot = Snapshot::open(path.join(SNAPSHOT_FILE))?;
         snapshot.as_ref().map(Snapshot::verify).transpose()?;
         let header = snapshot.map(|snapshot| snapshot.header).unwrap_or_default();
         let (wal, contents) = Wal::open(&path.join(WAL_FOLDER), header, halt.clone())?;
-        sync_folder(&path)?;
+        inforce_files::sync_dir(&path)?;
         let contents = Mutex::new(contents);
         Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing: Mutex::default() })))
     }
@@ -109,15 +109,14 @@ impl Disk {
 
     /// Begins a new snapshot file. Blocks.
     pub(crate) fn draft(&self) -> io::Result<Draft> {
-        Draft::create(&self.0.path)
+        Draft::create(&self.0.path.join(SNAPSHOT_FILE))
     }
 
     /// Makes a finished draft the current snapshot, durably, unless that is as recent. Blocks.
     pub(crate) fn publish(&self, snapshot: &Snapshot) -> io::Result<()> {
         let _publishing = self.0.publishing.lock();
         if snapshot.header.last > self.contents().snapshot().last {
-            fs::rename(snapshot.path(), self.0.path.join(SNAPSHOT_FILE))?;
-            sync_folder(&self.0.path)?;
+            snapshot.commit()?;
             self.contents().set_snapshot(snapshot.header.clone());
         }
         Ok(())
@@ -147,10 +146,6 @@ pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Sen
         // The runtime is shutting down, and is about to drop the caller.
         Err(Err(_)) => std::future::pending().await,
     }
-}
-
-fn sync_folder(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 fn damaged(what: impl ToString) -> io::Error {

@@ -1,16 +1,17 @@
 //! Snapshot files: a mark with the version, a header, the machine's bytes, and a checksum of all.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use inforce_files::AtomicFile;
 use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
+use parking_lot::Mutex;
 use raft_log::codeq::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, TempPath};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::damaged;
@@ -20,7 +21,6 @@ use crate::{Founding, WriteSnapshot};
 
 const MARK: &[u8] = b"inforce snapshot 2\n";
 const CHECKSUM_BYTES: u64 = size_of::<u128>() as u64;
-const DRAFT_PREFIX: &str = "draft-";
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// One sync at the end would make the log's own syncs wait for the whole file.
@@ -68,26 +68,20 @@ pub(crate) struct Snapshot {
     file: File,
     /// Where the machine's bytes are. The checksum follows.
     body: Range<u64>,
-    place: Place,
-}
-
-#[derive(Debug)]
-enum Place {
-    Published(PathBuf),
-    /// Removed on drop, unless it has been renamed by then.
-    Draft(TempPath),
+    /// Set until a new snapshot is committed, and removes its file if it never is.
+    draft: Mutex<Option<AtomicFile>>,
 }
 
 impl Snapshot {
     /// Opens the file at `path`, if there is one, and reads its header only.
     pub(crate) fn open(path: PathBuf) -> io::Result<Option<Self>> {
-        match File::open(&path) {
+        match File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => Self::read(file?, Place::Published(path)).map(Some),
+            file => Self::read(file?, None).map(Some),
         }
     }
 
-    fn read(file: File, place: Place) -> io::Result<Self> {
+    fn read(file: File, draft: Option<AtomicFile>) -> io::Result<Self> {
         let end = file.metadata()?.len().saturating_sub(CHECKSUM_BYTES);
         let mut head = Span { file: &file, range: 0..end };
         let mut mark = [0; MARK.len()];
@@ -96,7 +90,7 @@ impl Snapshot {
             return Err(damaged("it is no snapshot, or one of another version"));
         }
         let Record(header) = Record::decode(&mut head)?;
-        Ok(Self { header, body: head.range, file, place })
+        Ok(Self { header, body: head.range, file, draft: Mutex::new(draft) })
     }
 
     /// Reads the whole file and compares its checksum.
@@ -125,11 +119,9 @@ impl Snapshot {
         Ok(bytes)
     }
 
-    pub(super) fn path(&self) -> &Path {
-        match &self.place {
-            Place::Published(path) => path,
-            Place::Draft(path) => path,
-        }
+    /// Puts a finished draft in the place of the log's snapshot, durably.
+    pub(super) fn commit(&self) -> io::Result<()> {
+        self.draft.lock().take().ok_or_else(|| io::Error::other("it is not a draft"))?.commit()
     }
 }
 
@@ -150,15 +142,14 @@ impl Read for Span<'_> {
 
 /// A snapshot file that is being written. All its methods block.
 pub(crate) struct Draft {
-    file: NamedTempFile,
+    file: AtomicFile,
     hash: Xxh3,
     unsynced: usize,
 }
 
 impl Draft {
-    pub(super) fn create(folder: &Path) -> io::Result<Self> {
-        let file = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?;
-        Ok(Self { file, hash: Xxh3::new(), unsynced: 0 })
+    pub(super) fn create(target: &Path) -> io::Result<Self> {
+        Ok(Self { file: AtomicFile::create(target)?, hash: Xxh3::new(), unsynced: 0 })
     }
 
     /// Writes a whole snapshot of a machine's state.
@@ -182,9 +173,9 @@ impl Draft {
 
     /// Syncs the bytes written, which must be those of a whole snapshot file.
     pub(crate) fn finish(self) -> io::Result<Snapshot> {
-        let (file, path) = self.file.into_parts();
+        let file = self.file.file().try_clone()?;
         file.sync_all()?;
-        Snapshot::read(file, Place::Draft(path))
+        Snapshot::read(file, Some(self.file))
     }
 }
 
@@ -195,7 +186,7 @@ impl Write for Draft {
         self.hash.update(&bytes[..count]);
         self.unsynced = (self.unsynced + count) % SYNC_EVERY_BYTES;
         if count == room {
-            self.file.as_file().sync_data()?;
+            self.file.file().sync_data()?;
         }
         Ok(count)
     }
@@ -203,15 +194,4 @@ impl Write for Draft {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-/// Removes what a crash left half written.
-pub(super) fn remove_drafts(folder: &Path) -> io::Result<()> {
-    for file in fs::read_dir(folder)? {
-        let file = file?;
-        if file.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
-            fs::remove_file(file.path())?;
-        }
-    }
-    Ok(())
 }

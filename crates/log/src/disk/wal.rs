@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use std::{fs, io, iter};
+use std::{io, iter};
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
@@ -47,7 +47,7 @@ impl Wal {
     /// A torn last record is cut off. Damage can look the same and cut off more, which leaves an
     /// old disk; the repair that follows every start sees to that.
     pub(super) fn open(path: &Path, snapshot: Header, halt: Halt) -> io::Result<(Self, Contents)> {
-        fs::create_dir_all(path)?;
+        inforce_files::create_dir(path)?;
         let mut files = Files(RaftLog::open(Arc::new(config(path)?))?);
         let mut contents = files.read(snapshot)?;
         for edit in contents.edits_to_meet_snapshot() {

@@ -3,9 +3,8 @@
 //! Reading a year of trail takes hours, so a backup reads the files that have changed, and then
 //! as many of the others as it has time for, going on from where the last backup stopped.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -62,7 +61,6 @@ impl Folder {
 
     /// Saves `file`, or fails with `InvalidData` if it is not the volume that `spine` names. Blocks.
     pub(super) fn keep(&self, spine: &Spine, file: &[u8]) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
         Shelf::at(&self.0).accept(spine, file)
     }
 

@@ -3,11 +3,13 @@
 //! It is kept in the user's state folder, since the file's own may be read-only. It may lag by the
 //! batches in flight: those are sent again under the ids that they had, and so apply once.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result};
 use inforce_api::RequestId;
+use inforce_files::AtomicFile;
 use inforce_protocol::Origin;
 use serde::{Deserialize, Serialize};
 
@@ -61,10 +63,10 @@ impl Bookmark {
     }
 
     fn save(&self) -> io::Result<()> {
-        let draft = self.path.with_extension("new");
-        fs::create_dir_all(state_folder())?;
-        fs::write(&draft, serde_json::to_vec(self)?)?;
-        fs::rename(draft, &self.path)
+        inforce_files::create_dir(&state_folder())?;
+        let mut file = AtomicFile::create(&self.path)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.commit_unsynced()
     }
 }
 

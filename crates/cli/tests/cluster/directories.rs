@@ -1,0 +1,60 @@
+//! Every directory has one owner, and what it holds is for that owner's eyes.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use crate::harness::Answer::Allow;
+use crate::harness::{Cluster, eventually, reader};
+
+const IN_USE: &str = "another process is using";
+
+/// `path` and all below it that its owner's group, or anybody, may use.
+fn exposed(path: &Path) -> Vec<PathBuf> {
+    let is_exposed = fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o077 != 0);
+    let below = fs::read_dir(path).into_iter().flatten().flatten();
+    below.flat_map(|it| exposed(&it.path())).chain(is_exposed.then(|| path.to_owned())).collect()
+}
+
+#[tokio::test]
+async fn a_second_agent_with_the_same_data_directory_refuses_to_start() {
+    let cluster =
+        Cluster::start_with(|config| (config.servers, config.server.http) = (1, false)).await;
+    let server = cluster.server(0);
+    let twin = server.argv()[1..].join(" ").replace(server.cache.to_str().unwrap(), "other-cache");
+    cluster.inforce(&twin).run().await.ended(1, IN_USE);
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+}
+
+#[tokio::test]
+async fn a_second_node_with_the_same_data_directory_touches_nothing_in_it() {
+    let cluster = Cluster::start(0).await;
+    let node = &cluster.nodes()[0];
+    let being_written = node.data.join("audit/draft-a1b2c3");
+    fs::write(&being_written, "").unwrap();
+    let twin = cluster.inforce("node --listen 127.0.0.1:0 --http 127.0.0.1:0 --token-file token");
+    twin.arg("--tls").arg(&node.tls).arg("--data").arg(&node.data).run().await.ended(1, IN_USE);
+    assert!(being_written.exists());
+}
+
+#[tokio::test]
+async fn whatever_holds_names_is_private() {
+    let cluster = Cluster::start(1).await;
+    let (node, server) = (&cluster.nodes()[0], cluster.server(0));
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
+    // As an earlier release left them.
+    node.stop().await;
+    for directory in fs::read_dir(&node.data).unwrap() {
+        fs::set_permissions(directory.unwrap().path(), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    node.start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+
+    for name in ["data", "monday"] {
+        assert_eq!(exposed(&cluster.dir().join(name)), [] as [PathBuf; 0]);
+    }
+    assert_eq!(fs::metadata(&server.cache).unwrap().permissions().mode() & 0o777, 0o640);
+}

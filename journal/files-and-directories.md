@@ -1,0 +1,27 @@
+# Files and directories
+
+**The problem.** A review found that 2 agents with the same `--data` could leave a checkpoint whose head was newer than
+its state. The agent that loaded it never fetched the revocations in between. Three things had to go wrong together:
+no lock, a draft with a fixed name, and a separate checksum for each half. Write-then-rename existed in 7 copies,
+of which 3 had a fixed draft name and no sync.
+
+## One way to replace a file
+
+| option | verdict |
+| --- | --- |
+| the `atomic-write-file` crate | Does not give the draft's path, and a backup must be verified before it gets its name. Has no unsynced commit, which a 357 MB checkpoint wants. |
+| a thin layer over `tempfile`, which 4 of the copies used already | Chosen: `inforce-files`. |
+
+Locks are `flock` on the directory itself, which works on a read-only disk and leaves no file for a cleaner to delete.
+A directory that an operator names keeps its mode, since it may be `.` or `/tmp`. The files in it are private regardless.
+
+## What each checksum vouches for
+
+| stored | checksum | was it bound? |
+| --- | --- | --- |
+| checkpoint | 1 for the head, and a chain over the state's frames | **No.** Now 1 covers the whole file. |
+| node snapshot, backup | 1 over the mark, the header and the state | Yes |
+| shared snapshot | the node's hash of each frame, in order, from the head on | Yes |
+| audit volume | the hash chain, whose end is in the replicated state | Yes |
+
+A private cache stores nothing, and so has nothing to lock.
