@@ -109,6 +109,15 @@ Each test fails without its fix.
 | **A lone revocation could look hours late in the audit trail**: its `in_force_by` was the time of a later read, and differed between nodes. | [Reads move no sighting, and the leader logs the last one alone.](audit-trail.md#what-to-record) | `a_lone_revocation_keeps_the_time_when_it_came_into_force` in `crates/cli/tests/cluster/audit.rs` |
 | **One new name could make every server refuse at once.** If it made a large table grow, that was done on the thread that renews leases, because the range was short. While 12 million names grew to 18 by small writes, 225 of 120,587 checks were refused (one run). | A range that might make a large table grow goes to a spare thread. The same trial refused none; a write still waited 0.8 s. | `a_small_delta_is_quick_unless_it_might_make_a_large_table_grow` in `crates/index/tests/index/memory.rs` |
 
+## By attacking the log and its operation
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **A leader whose `fsync` hung stayed leader and ready**, and all writes stopped once 256 MB waited for the audit trail. | [A probe times each disk, and a stalled leader hands over.](../docs/nodes.md#a-disk-that-hangs) | `a_leader_whose_disk_hangs_hands_over_says_so_and_recovers` in `crates/cli/tests/cluster/disks/stalls.rs` |
+| `init` succeeded without forming a cluster, if the nodes had no `--peer`. | The founder introduces the members. `init` and `restore` fail unless all join and one leads. | `init_forms_a_cluster_of_nodes_that_were_given_no_peers` in `crates/log/tests/cluster/members.rs` |
+| **One `roster add` under the wrong name stopped all writes**, by moving a voter to where nothing listened. | The leader first hears that voter at the new address, and no other process at the old one. | `a_voter_is_not_moved_to_an_address_where_it_does_not_answer` in `crates/cli/tests/cluster/roster.rs` |
+| `roster replace` called a member "not a member", by the status of a node that had just restarted. | The command reads the members behind a barrier. | `a_node_that_has_just_restarted_calls_no_member_a_stranger` in `crates/cli/tests/cluster/roster.rs` |
+
 ## By reviewing how snapshots are shared
 
 Each test fails without its fix.

@@ -69,6 +69,8 @@ pub enum NodeState {
     Serving,
     /// The answering node does not hear from it.
     Unreachable,
+    /// Its disk hangs, so it leaves writes to the other nodes.
+    Stalled,
 }
 
 /// One incarnation of a cache.

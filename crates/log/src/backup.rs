@@ -11,17 +11,22 @@ use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::Position;
 use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
 use crate::life::Life;
 use crate::net::{BATCH_BYTES, Request};
-use crate::operate::{await_first_leader, command, founder, line, report, unreachable};
+use crate::operate::{
+    FORMATION_TIMEOUT, await_formation, command, founder, line, report, unreachable,
+};
 use crate::order::unix_ms;
 use crate::types::{Addresses, Membership, Types, Vote, addresses, log_id, node_address, position};
 use crate::{OperateError, Stopped};
 
 const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
+
+/// After an upload, every member copies the state and loads it, which takes longer the larger it is.
+const LOADS_PER_UPLOAD: u32 = 100;
 
 /// The whole state at one position. Clones share the open file.
 #[derive(Clone, Debug)]
@@ -80,7 +85,7 @@ pub async fn restore(
 
     let (members_named, header) = (addresses(members), backup.0.header.clone());
     command(&founder, Request::BeginRestore { members: members_named, header }).await?;
-    let mut state = backup.0.body();
+    let (mut state, started) = (backup.0.body(), Instant::now());
     loop {
         let mut bytes = Vec::with_capacity(BATCH_BYTES);
         let read = state.by_ref().take(BATCH_BYTES as u64).read_to_end(&mut bytes);
@@ -90,8 +95,7 @@ pub async fn restore(
         command(&founder, Request::Restore(bytes.into())).await?;
     }
     command(&founder, Request::EndRestore).await?;
-    await_first_leader(dialer, members).await;
-    Ok(())
+    await_formation(dialer, members, FORMATION_TIMEOUT + started.elapsed() * LOADS_PER_UPLOAD).await
 }
 
 impl Life {

@@ -18,6 +18,7 @@ impl Life {
             runtime.block_on(async {
                 tokio::select! {
                     reason = self.halt.stopped() => reason,
+                    never = self.respond_to_stalls() => match never {},
                     Err(reason) = self.run(&mut folder, machine) => reason,
                 }
             })

@@ -42,6 +42,9 @@ pub enum ChangeError {
     /// The leader would not do it, for this reason.
     #[error("{0}")]
     Refused(String),
+    /// A voter cannot be given that address, for this reason. Nothing has changed.
+    #[error("{0}")]
+    BadAddress(String),
 }
 
 /// Why [`init`](crate::init), [`restore`](crate::restore) or [`excuse`](crate::excuse) did nothing.
@@ -58,6 +61,12 @@ pub enum OperateError {
     /// D3.
     #[error("{0} has a log already, so a cluster exists; to grow it, add a node instead")]
     NotEmpty(NodeName),
+    /// The cluster exists on the founder's disk, but does not work yet.
+    #[error(
+        "the cluster was created, but {0}. Check that each node reaches the others at the \
+         addresses given; their logs say whom they cannot reach"
+    )]
+    NotFormed(String),
     /// A node of the cluster that was backed up may still be granting leases.
     #[error("{0} of the old cluster is still running with its log; stop every old node first")]
     StillRunning(NodeName),

@@ -14,6 +14,7 @@ mod course;
 mod disk;
 mod engine;
 mod error;
+mod health;
 mod life;
 mod log;
 mod machine;
@@ -23,6 +24,7 @@ mod order;
 mod repair;
 mod status;
 mod types;
+mod watchdog;
 
 pub use backup::{Backup, restore};
 pub use config::{Config, MAX_COMMAND_BYTES};

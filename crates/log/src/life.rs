@@ -17,7 +17,8 @@ use crate::error::Halt;
 use crate::net::Line;
 use crate::order::Router;
 use crate::repair::Report;
-use crate::types::{node_address, position, settled_voters};
+use crate::types::{Addresses, node_address, position, settled_voters};
+use crate::watchdog::Watchdog;
 use crate::{Config, Members, Phase, Status};
 
 /// One run of the log, from its start until it stops.
@@ -42,6 +43,9 @@ pub(crate) struct Life {
     /// Held from seeing that every log is empty until this one no longer is (D3).
     pub(crate) founding: tokio::sync::Mutex<()>,
     pub(crate) leader_hung_up: Notify,
+    /// The members that `init` or `restore` has named, to be asked like the seeds (D3).
+    pub(crate) introduced: Mutex<Addresses>,
+    pub(crate) watchdog: Watchdog,
     phase: Mutex<Phase>,
 }
 
@@ -64,6 +68,8 @@ impl Life {
             changing: Arc::default(),
             founding: tokio::sync::Mutex::default(),
             leader_hung_up: Notify::new(),
+            introduced: Mutex::default(),
+            watchdog: Watchdog::default(),
             phase: Mutex::default(),
         })
     }

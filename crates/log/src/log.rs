@@ -1,6 +1,7 @@
 //! The handle that a node holds.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -45,6 +46,7 @@ impl Log {
             .enable_all()
             .build()?;
         let life = Arc::new(Life::new(config, runtime.handle().clone())?);
+        life.watchdog.watch(life.config.data.clone())?;
         let (alive, running) = watch::channel(());
         let owner = Owner { life: life.clone(), running };
         std::thread::Builder::new().name("log-raft".into()).spawn(move || {
@@ -112,6 +114,16 @@ impl Log {
         Ok(self.0.life.backup(self.barrier().await?).await?)
     }
 
+    /// Watches the disk under another folder that the machine writes to, like the log's own.
+    pub fn watch_disk(&self, folder: PathBuf) -> io::Result<()> {
+        self.0.life.watchdog.watch(folder)
+    }
+
+    /// A folder whose disk hangs. Meanwhile this node leads only if no other can.
+    pub fn stalled_disk(&self) -> Option<PathBuf> {
+        self.0.life.watchdog.stalled()
+    }
+
     /// This node's view of the log. Cheap.
     pub fn status(&self) -> Status {
         self.0.life.status()
@@ -131,7 +143,9 @@ impl Log {
     async fn append(&self, command: Option<Bytes>) -> Result<Done, ProposeError> {
         self.0.life.route(Order::Append(command)).await.map_err(|error| match error {
             ChangeError::Unanswered(error) => error,
-            ChangeError::Refused(_) | ChangeError::Overtaken => ProposeError::NotApplied,
+            ChangeError::Refused(_) | ChangeError::BadAddress(_) | ChangeError::Overtaken => {
+                ProposeError::NotApplied
+            }
         })
     }
 }

@@ -16,15 +16,14 @@ use crate::repair::Report;
 use crate::types::{Addresses, Entry, Membership, addresses, log_id, node_address};
 use crate::{OperateError, Phase};
 
-/// How long `init` lingers to see the first leader. The cluster exists either way.
-const FIRST_LEADER_PATIENCE: Duration = Duration::from_secs(10);
-const FIRST_LEADER_POLL: Duration = Duration::from_millis(20);
+/// How long the members of a new cluster get to find each other and elect a leader.
+pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
+const FORMATION_POLL: Duration = Duration::from_millis(20);
 
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
 pub async fn init(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
     command(&line(dialer, founder(members)?), Request::Found(addresses(members))).await?;
-    await_first_leader(dialer, members).await;
-    Ok(())
+    await_formation(dialer, members, FORMATION_TIMEOUT).await
 }
 
 /// Always the same one, so that of two commands at once the second is refused.
@@ -33,15 +32,26 @@ pub(crate) fn founder(members: &[NodeAddress]) -> Result<&NodeAddress, OperateEr
     founder.ok_or(OperateError::BadMembers)
 }
 
-pub(crate) async fn await_first_leader(dialer: &Dialer, members: &[NodeAddress]) {
+/// Waits until every member has the log, and one of them leads.
+pub(crate) async fn await_formation(
+    dialer: &Dialer,
+    members: &[NodeAddress],
+    patience: Duration,
+) -> Result<(), OperateError> {
     let lines: Vec<_> = members.iter().map(|member| line(dialer, member)).collect();
-    let deadline = Instant::now() + FIRST_LEADER_PATIENCE;
-    while Instant::now() < deadline {
+    let deadline = Instant::now() + patience;
+    loop {
         let reports = join_all(lines.iter().map(report)).await;
-        if reports.into_iter().flatten().any(|report| report.leads) {
-            break;
+        let has_log = |report: &Result<Report, _>| report.as_ref().is_ok_and(|r| r.last.is_some());
+        let lack = match reports.iter().position(|report| !has_log(report)) {
+            Some(index) => format!("{} has not joined it", members[index].name),
+            None if reports.iter().flatten().any(|report| report.leads) => return Ok(()),
+            None => "it has elected no leader".to_owned(),
+        };
+        if Instant::now() >= deadline {
+            return Err(OperateError::NotFormed(lack));
         }
-        sleep(FIRST_LEADER_POLL).await;
+        sleep(FORMATION_POLL).await;
     }
 }
 
@@ -121,9 +131,11 @@ impl Life {
         };
         empty_disk()?;
         for member in members.iter().filter(|(name, _)| **name != self.name) {
-            if report(&self.line(node_address(member))).await?.last.is_some() {
+            let line = self.line(node_address(member));
+            if report(&line).await?.last.is_some() {
                 return Err(OperateError::NotEmpty(*member.0));
             }
+            command(&line, Request::Introduce(members.clone())).await?;
         }
         // The repair may have found a cluster meanwhile.
         empty_disk()

@@ -6,6 +6,7 @@ mod tally;
 mod waits;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use inforce_link::Dialer;
@@ -29,6 +30,8 @@ pub(crate) struct Leases {
     /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
     tally: Mutex<Tally>,
     newsroom: Newsroom,
+    /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
+    pub(crate) stalled: AtomicBool,
     membership: watch::Sender<Arc<Membership>>,
 }
 
@@ -39,6 +42,7 @@ pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases
         grantor: Mutex::new(Grantor::new(clock::now())),
         tally: Mutex::default(),
         newsroom: Newsroom::default(),
+        stalled: AtomicBool::new(false),
         membership: watch::Sender::default(),
     });
     lane.spawn(Arc::clone(&leases).keep_time());
@@ -122,7 +126,8 @@ impl Leases {
     fn service(&self) -> Service {
         let grantor = self.grantor.lock();
         let (granting, vouching) = (grantor.is_granting(), grantor.is_vouching(clock::now()));
-        Service { granting, vouching, leaseholders: grantor.leaseholders() }
+        let stalled = self.stalled.load(Ordering::Relaxed);
+        Service { granting, vouching, stalled, leaseholders: grantor.leaseholders() }
     }
 
     /// Changes the grantor and vouches for what then can be, in one step (N1). The clock is read

@@ -6,6 +6,7 @@ use std::num::NonZeroU64;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use inforce_audit::Scribe;
@@ -118,7 +119,8 @@ impl Node {
         let state = Arc::new(Mutex::new(state));
         let leases = leases::start(name, dialer.clone(), &lanes.vouches);
         let (feed, cutter) = Feed::start(leases.watch_in_force())?;
-        let (scribe, archive) = Scribe::start(&data.join(AUDIT_FOLDER))?;
+        let audit_folder = data.join(AUDIT_FOLDER);
+        let (scribe, archive) = Scribe::start(&audit_folder)?;
         let audit = Audit::new(archive);
         let next_expiry = NextExpiry::none();
         let machine = Machine {
@@ -134,6 +136,7 @@ impl Node {
             inforce_log::Config { data, dialer: dialer.clone(), seeds: peers, snapshot_every },
             machine,
         )?;
+        log.watch_disk(audit_folder)?;
 
         let (snapshots, room) = (Snapshots::new(state.clone()), Room::default());
         let node = Self(Arc::new(Parts {
@@ -159,6 +162,7 @@ impl Node {
         tokio::spawn(node.clone().note_sightings());
         tokio::spawn(node.clone().log_last_sightings());
         tokio::spawn(node.clone().keep_vigil());
+        tokio::spawn(node.clone().report_stalls());
         tokio::spawn(node.clone().mend_shelf(dialer));
         Ok(node)
     }
@@ -196,6 +200,14 @@ impl Node {
         };
         self.leases.confirm_read_index(read_index);
         tokio::spawn(self.inspect_shelf(read_index));
+    }
+
+    /// Lets the other nodes show that this one's disk hangs.
+    async fn report_stalls(self) {
+        loop {
+            self.leases.stalled.store(self.log.stalled_disk().is_some(), Ordering::Relaxed);
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// R1: records in the log that a roster change is in force. Every node that sees it so may say

@@ -48,6 +48,12 @@ impl Node {
         self.pursue(None, |view| view.step_to_drain(drain)).await
     }
 
+    /// The voters and learners, by a state that is known to be current.
+    pub(crate) async fn members(&self) -> Result<Vec<NodeName>, RosterError> {
+        self.catch_up().await?;
+        Ok(self.log.status().members.nodes.iter().map(|node| node.name).collect())
+    }
+
     /// Whether the roster is known, and this node is joining it or has left it.
     pub(crate) fn is_off_the_roster(&self) -> bool {
         let Roster(roster) = &self.leases.membership().roster;

@@ -80,6 +80,7 @@ impl Node {
 
     fn state_of(&self, node: &NodeName) -> NodeState {
         match self.leases.service_of(node) {
+            Some(service) if service.stalled => NodeState::Stalled,
             Some(service) if service.granting && service.vouching => NodeState::Serving,
             Some(_) => NodeState::Starting,
             None => NodeState::Unreachable,

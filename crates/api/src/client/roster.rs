@@ -9,6 +9,11 @@ impl Client {
         self.post("/v1/roster", change).await
     }
 
+    /// The voters and learners, with every change that was made before the call.
+    pub async fn members(&self) -> Result<Vec<inforce_protocol::NodeName>, Error> {
+        self.get("/v1/roster", &()).await
+    }
+
     /// Once this waits for nothing, the node may be stopped. Call again until then.
     pub async fn drain(&self, drain: &Drain) -> Result<Progress, Error> {
         self.post("/v1/drain", drain).await

@@ -9,7 +9,8 @@ use crate::output::Output;
 /// Create a cluster out of running nodes whose logs are all empty
 ///
 /// A node never makes a cluster by itself, since an empty disk may just be a lost one. Run this
-/// once, after starting the nodes. It is refused if any of them has a log.
+/// once, after starting the nodes. It is refused if any of them has a log, and succeeds once
+/// all of them have joined and one leads.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   inforce init --tls tls/operator \\

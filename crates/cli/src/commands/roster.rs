@@ -20,7 +20,8 @@ pub(crate) enum Command {
     /// Add a node, or change a member's address
     ///
     /// Start it first, with a certificate of its own, an empty folder, and members as --peer. It
-    /// counts once it has caught up and the caches hold its leases.
+    /// counts once it has caught up and the caches hold its leases. A member must already answer at
+    /// its new address.
     #[command(after_help = "Example:\n  inforce roster add node-4=10.0.0.4:7400 --cluster demo")]
     Add {
         /// The node, at the address that the other nodes and the caches reach it at.
@@ -93,8 +94,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     let client = options.connection.client()?;
     if let Some(name) = remove {
         // Nodes take a removal that is already done as a success, and so would a misspelt one.
-        let members = client.status().await?.nodes;
-        ensure!(members.iter().any(|node| node.name == name), "{name} is not a member");
+        ensure!(client.members().await?.contains(&name), "{name} is not a member");
     }
     let change = RosterChange { add, remove, force: options.force };
     let done = pursue(&options, output, async || client.change_roster(&change).await).await?;

@@ -1,5 +1,6 @@
 //! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D4).
 
+mod stalls;
 mod syncs;
 
 use std::fs;

@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, LEASE, eventually, reply};
+use crate::harness::{Cluster, LEASE, eventually, reader, reply};
 
 async fn start(nodes: usize, spare_nodes: usize) -> Cluster {
     Cluster::start_with(|config| {
@@ -199,4 +199,28 @@ async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
     .await;
     cluster.network().heal();
     assert_eq!(roster(&cluster, &format!("add {}", new.address)).await[3], "node-4");
+}
+
+#[tokio::test]
+async fn a_voter_is_not_moved_to_an_address_where_it_does_not_answer() {
+    let cluster = start(3, 1).await;
+    let nowhere = &cluster.nodes()[3].address.address;
+    cluster.nodes()[2].kill();
+    let moved =
+        cluster.inforce(&format!("roster add node-2={nowhere} --wait-up-to 5s")).run().await;
+    moved.ended(2, "node-2 does not answer at");
+    cluster.write([reader("ana").grant()]).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_just_restarted_calls_no_member_a_stranger() {
+    let cluster = start(3, 0).await;
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].start().unwrap();
+    eventually("it answers", async || cluster.client.only(0).status().await.is_ok()).await;
+    let alone = cluster.inforce("roster remove node-3 --timeout 1s").run().await;
+    assert_eq!(alone.code, Some(75), "{alone:#?}");
+    nodes[1..].iter().for_each(|node| node.start().unwrap());
+    assert_eq!(roster(&cluster, "remove node-3").await, json!(["node-1", "node-2"]));
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
+use tokio::time::timeout;
 
 use self::applier::{Applier, Raft};
 use self::compaction::Compaction;
@@ -85,7 +86,8 @@ async fn keep_house(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infallible,
             Ok(()) = changes.changed() => {}
             _ = ticks.tick() => {
                 // Raft's metrics stay healthy after its task has panicked; a question does not.
-                raft.is_initialized().await?;
+                // It goes unanswered while Raft waits for a hung disk, and the leader then expires.
+                timeout(LEADER_SILENCE, raft.is_initialized()).await.ok().transpose()?;
                 compaction.step(raft, disk).await?;
                 life.finish_abandoned_change(raft);
             }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::wire::Message;
 use crate::disk::Header;
+use crate::health::Health;
 use crate::order::{Done, Order};
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
@@ -54,6 +55,9 @@ pub(crate) enum Request {
     },
     Restore(Bytes),
     EndRestore,
+    /// Names the members of a cluster that is being founded, to a node that may know no peer.
+    Introduce(Addresses),
+    Health,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,6 +79,7 @@ pub(crate) enum Reply {
     /// Empty at the end of the file.
     SnapshotBytes(Bytes),
     Operated(Result<(), OperateError>),
+    Health(Health),
 }
 
 impl Message for Request {

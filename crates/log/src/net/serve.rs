@@ -97,6 +97,11 @@ impl Connection {
         Some(match request {
             Request::Report => Reply::Report(life.report()?),
             Request::Found(members) => Reply::Operated(Box::pin(life.found(members)).await),
+            Request::Introduce(members) => {
+                *life.introduced.lock() = members;
+                Reply::Operated(Ok(()))
+            }
+            Request::Health => Reply::Health(life.health()),
             Request::Excuse(member) => Reply::Operated(life.excuse(member)),
             Request::BeginRestore { members, header } => {
                 Reply::Operated(Box::pin(self.upload.begin(life, members, header)).await)

@@ -1,13 +1,15 @@
 //! The leader's part in changing the members, and in handing over to another.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use inforce_link::NodeAddress;
 use inforce_protocol::{NodeName, Position};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, Precondition};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::obey::done;
 use super::{Change, Done};
@@ -15,11 +17,15 @@ use crate::ChangeError;
 use crate::ProposeError::{NotApplied, Unknown};
 use crate::engine::applier::Raft;
 use crate::life::Life;
-use crate::types::position;
+use crate::types::{node_address, position};
 
 /// A successor must have answered a heartbeat this recently.
 const SUCCESSOR_SILENCE: Duration = Duration::from_millis(500);
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long a voter that was just started at a new address gets to answer there.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
+const MOVE_POLL: Duration = Duration::from_millis(50);
 
 /// Former voters stay learners (R3).
 const RETAIN: bool = true;
@@ -41,6 +47,7 @@ impl Life {
         let turn = turn.ok_or(ChangeError::Overtaken)?;
         let change = match change {
             Change::AddLearner(node) => {
+                self.check_move(raft, &node).await?;
                 ChangeMembers::SetNodes(BTreeMap::from([(node.name, node.address)]))
             }
             Change::SetVoters(voters) => ChangeMembers::ReplaceAllVoters(voters),
@@ -74,28 +81,68 @@ impl Life {
         }
     }
 
-    pub(super) async fn hand_over(&self, raft: &Raft, from: NodeName) -> Result<Done, ChangeError> {
+    pub(crate) async fn hand_over(&self, raft: &Raft, from: NodeName) -> Result<Done, ChangeError> {
         if !raft.is_leader() {
             return Err(NotApplied.into());
         }
         if from == self.name {
             let refusal = || ChangeError::Refused("no other voter is up to take over".into());
-            let successor = successor(raft).ok_or_else(refusal)?;
+            let successor = self.successor(raft).await.ok_or_else(refusal)?;
             raft.trigger().transfer_leader(successor).await.map_err(|_| Unknown)?;
             let replaced = self.router.find(|leader| leader.node.name != from);
             timeout(HAND_OVER_PATIENCE, replaced).await.map_err(|_| NotApplied)?;
         }
         Ok(Done::default())
     }
+
+    /// The best of the candidates whose disk works.
+    async fn successor(&self, raft: &Raft) -> Option<NodeName> {
+        for node in candidates(raft)? {
+            if self.line(node.clone()).health().await.is_some_and(|health| !health.stalled) {
+                return Some(node.name);
+            }
+        }
+        None
+    }
+
+    /// A voter that is moved to where it does not listen is lost at once, and with it perhaps the
+    /// majority that could move it back.
+    async fn check_move(&self, raft: &Raft, new: &NodeAddress) -> Result<(), ChangeError> {
+        let members = raft.metrics().borrow_watched().membership_config.clone();
+        let is_voter = members.voter_ids().any(|voter| voter == new.name);
+        let Some(old) = members.get_node(&new.name).filter(|_| is_voter) else { return Ok(()) };
+        let (name, address) = (new.name, &new.address);
+        let (here, there) = (self.line(node_address((&name, old))), self.line(new.clone()));
+        let arrived = timeout(MOVE_TIMEOUT, async {
+            loop {
+                match there.health().await {
+                    Some(health) => break health,
+                    None => sleep(MOVE_POLL).await,
+                }
+            }
+        });
+        let arrived = arrived.await.ok();
+        let problem = match (here.health().await, arrived) {
+            (_, None) => format!("{name} does not answer at {address}; start it there first"),
+            (Some(before), Some(after)) if before.life != after.life => {
+                format!("another process still runs as {name} at {old}; stop it first")
+            }
+            _ => return Ok(()),
+        };
+        Err(ChangeError::BadAddress(problem))
+    }
 }
 
-/// The live voter whose log is longest.
-fn successor(raft: &Raft) -> Option<NodeName> {
+/// The other live voters, the one with the longest log first.
+fn candidates(raft: &Raft) -> Option<Vec<NodeAddress>> {
     let metrics = raft.metrics().borrow_watched().clone();
     let (heard, matched) = (metrics.heartbeat?, metrics.replication?);
     let is_live = |voter: &NodeName| {
         heard.get(voter).copied().flatten().is_some_and(|at| at.elapsed() < SUCCESSOR_SILENCE)
     };
     let others = metrics.membership_config.voter_ids().filter(|voter| *voter != metrics.id);
-    others.filter(is_live).max_by_key(|voter| matched.get(voter))
+    let address = |name| Some(node_address((&name, metrics.membership_config.get_node(&name)?)));
+    let mut live: Vec<_> = others.filter(is_live).filter_map(address).collect();
+    live.sort_by_key(|node| Reverse(matched.get(&node.name)));
+    Some(live)
 }

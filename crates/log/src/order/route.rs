@@ -35,6 +35,10 @@ impl Life {
         while Instant::now() < deadline {
             let leader = timeout_at(deadline, self.router.find(|_| true));
             let leader = leader.await.map_err(|_| NotApplied)?;
+            // The caller would wait for this node's disk to apply the entry. Another node is quicker.
+            if leader.node.name != self.name && self.watchdog.stalled().is_some() {
+                return Err(NotApplied.into());
+            }
             let outcome = tokio::select! {
                 biased;
                 outcome = self.deliver(&leader.node, order.clone()) => outcome,

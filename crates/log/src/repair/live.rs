@@ -134,6 +134,10 @@ impl World for Live<'_> {
         self.disk(side).sync().await
     }
 
+    fn introduced(&self) -> Addresses {
+        self.life.introduced.lock().clone()
+    }
+
     fn excused(&self) -> BTreeSet<NodeName> {
         self.life.excused.lock().clone()
     }

@@ -57,6 +57,11 @@ trait World {
     fn commit(&mut self, side: Side, id: LogId);
     async fn sync(&mut self, side: Side) -> io::Result<()>;
 
+    /// More peers to ask, which an operator has named since the start (D3).
+    fn introduced(&self) -> Addresses {
+        Addresses::new()
+    }
+
     /// D4.
     fn excused(&self) -> BTreeSet<NodeName>;
     fn announce(&mut self, phase: Phase);
@@ -88,6 +93,7 @@ impl<W: World> Repair<W> {
     async fn find_target(&mut self) -> Target {
         let mut survey = Survey::new(self.name, self.seeds.clone());
         loop {
+            survey.meet(self.world.introduced());
             let peers = survey.peers(&self.own_report());
             let heard = self.world.ask(&peers).await;
             let leaders = peers.iter().filter(|(name, _)| heard.get(name).is_some_and(|r| r.leads));

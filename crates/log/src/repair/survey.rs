@@ -44,6 +44,10 @@ impl Survey {
         Self { name, known: seeds, lives: BTreeMap::new() }
     }
 
+    pub(super) fn meet(&mut self, peers: Addresses) {
+        self.known.extend(peers);
+    }
+
     /// Whom to ask in the next round. The node's own disk may be old, so its addresses come last.
     pub(super) fn peers(&mut self, own: &Report) -> Addresses {
         for (name, address) in &own.electorate.voters {

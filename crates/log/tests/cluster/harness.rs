@@ -125,8 +125,12 @@ impl Cluster {
     }
 
     pub(crate) fn boot(&self, node: usize) {
+        self.boot_with(node, self.config(node));
+    }
+
+    pub(crate) fn boot_with(&self, node: usize, config: Config) {
         let list = List::default();
-        let log = Log::start(self.config(node), list.clone()).unwrap();
+        let log = Log::start(config, list.clone()).unwrap();
         let _listening = self.nodes[node].listen(log.clone());
         *self.nodes[node].running.lock() = Some(Running { log, list, _listening });
     }

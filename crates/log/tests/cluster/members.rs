@@ -113,3 +113,15 @@ async fn leadership_moves_on_request() {
     }
     cluster.agree(0..3).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_forms_a_cluster_of_nodes_that_were_given_no_peers() {
+    let cluster = Cluster::prepare(3, None).await;
+    for node in 0..3 {
+        cluster.boot_with(node, inforce_log::Config { seeds: Vec::new(), ..cluster.config(node) });
+    }
+    cluster.reaches(0..3, |phase| *phase == inforce_log::Phase::AwaitingInit).await;
+    inforce_log::init(&cluster.operator, &cluster.seeds()).await.unwrap();
+    cluster.write(2, 1).await;
+    cluster.agree(0..3).await;
+}

@@ -56,6 +56,9 @@ pub(super) async fn alive() -> &'static str {
     responses((status = OK, description = "It does.", body = String), Failures)
 )]
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
+    if let Some(folder) = api.node.log.stalled_disk() {
+        return Err(unavailable(format!("the disk under {} has stalled", folder.display())));
+    }
     match api.node.status() {
         Status { state: NodeState::Repairing, .. } => {
             Err(unavailable("the node is repairing its disk, or waiting for `inforce init`"))

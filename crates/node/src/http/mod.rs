@@ -97,7 +97,7 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(follow::follow))
         .routes(routes!(export::export))
         .routes(routes!(backup::backup))
-        .routes(routes!(roster::change))
+        .routes(routes!(roster::members, roster::change))
         .routes(routes!(roster::drain))
         .routes(routes!(questions::permissions))
         .routes(routes!(questions::holders))

@@ -1,15 +1,31 @@
-//! `POST /v1/roster` and `POST /v1/drain`.
+//! `/v1/roster` and `POST /v1/drain`.
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{Drain, Problem, ProblemKind, Progress, RosterChange};
 use inforce_http::Failures;
-use inforce_protocol::NodeAddress;
+use inforce_log::ChangeError;
+use inforce_protocol::{NodeAddress, NodeName};
 
 use super::Shared;
 use super::admission::Operator;
 use crate::roster::RosterError;
+
+/// List the names of the members
+///
+/// Unlike the status, this needs a majority, and includes every change made before the request.
+#[utoipa::path(
+    get,
+    path = "/v1/roster",
+    responses((status = OK, description = "Voters and learners.", body = Vec<String>), Failures)
+)]
+pub(super) async fn members(
+    State(api): Shared,
+    _: Operator,
+) -> Result<Json<Vec<NodeName>>, Problem> {
+    Ok(Json(api.node.members().await?))
+}
 
 /// Add, remove or replace a node
 ///
@@ -57,7 +73,9 @@ fn well_formed(change: RosterChange) -> Result<RosterChange, Problem> {
 impl From<RosterError> for Problem {
     fn from(error: RosterError) -> Self {
         match error {
-            RosterError::Refused(_) => Self::new(ProblemKind::BadRequest, error),
+            RosterError::Refused(_) | RosterError::Log(ChangeError::BadAddress(_)) => {
+                Self::new(ProblemKind::BadRequest, error)
+            }
             RosterError::Forbidden(refusal) => refusal.into(),
             RosterError::Log(_) | RosterError::Unavailable(_) => {
                 Self::unknown(ProblemKind::Unavailable, error)

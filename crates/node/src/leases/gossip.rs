@@ -38,6 +38,8 @@ const MAX_REPORTS: usize = 100_000;
 pub(crate) struct Service {
     pub(crate) granting: bool,
     pub(crate) vouching: bool,
+    /// One of its disks hangs.
+    pub(crate) stalled: bool,
     /// The caches that hold a lease from it.
     pub(crate) leaseholders: u32,
 }

@@ -126,6 +126,7 @@ impl View {
         let fleet = self.roster.reached_by_majority(holders);
         match self.services.get(node) {
             None => Some(format!("{node} to answer")),
+            Some(service) if service.stalled => Some(format!("the disk of {node} to recover")),
             Some(service) if !service.granting => Some(format!("{node} to catch up with the log")),
             Some(service) if !service.vouching => Some(format!("{node} to vouch")),
             Some(service) if service.leaseholders < fleet && !ignore_caches => {
@@ -140,7 +141,8 @@ impl View {
 mod tests {
     use super::*;
 
-    const FIT: Service = Service { granting: true, vouching: true, leaseholders: 8 };
+    const FIT: Service =
+        Service { granting: true, vouching: true, stalled: false, leaseholders: 8 };
 
     fn node(number: u64) -> NodeAddress {
         NodeAddress { name: number.into(), address: format!("host-{number}:1") }

@@ -1,19 +1,31 @@
 // Preloaded into a node, to see which of its bytes a power cut would spare, and to fail its syncs.
 //
 // After each sync, $SYNCS/INODE holds the length that the file had before it. While $SYNCS/fail
-// exists, every sync fails.
+// exists, every sync fails. While $SYNCS/hang exists, the syncs of files under the folder that it
+// links to hang. While $SYNCS/slow exists, every sync takes 800 ms.
 
 #include <errno.h>
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 // As slow as a modest disk, so that a cut is sure to find a sync in progress.
 #define SYNC_MICROSECONDS 5000
+
+#define SLOW_SYNC_MICROSECONDS 800000
+
+static int hangs(int fd) {
+    char link[4096], folder[4096] = {0}, file[4096] = {0};
+    snprintf(link, sizeof link, "%s/hang", getenv("SYNCS"));
+    if (readlink(link, folder, sizeof folder - 1) < 0) return 0;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, file, sizeof file - 1) > 0 && strncmp(file, folder, strlen(folder)) == 0;
+}
 
 static int sync_and_note(long call, int fd) {
     char path[4096];
@@ -24,7 +36,9 @@ static int sync_and_note(long call, int fd) {
         return -1;
     }
     if (fstat(fd, &before) != 0) return -1;
-    usleep(SYNC_MICROSECONDS);
+    while (hangs(fd)) usleep(SYNC_MICROSECONDS);
+    snprintf(path, sizeof path, "%s/slow", getenv("SYNCS"));
+    usleep(access(path, F_OK) == 0 ? SLOW_SYNC_MICROSECONDS : SYNC_MICROSECONDS);
     if (syscall(call, fd) != 0) return -1;
 
     uint64_t length = before.st_size;

@@ -2,8 +2,8 @@
 //! so without this no test would notice a missing sync.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use inforce_fleet::Node;
@@ -32,6 +32,19 @@ pub(super) async fn watch(cluster: &Cluster) {
 pub(super) fn set_failing(node: &Node, failing: bool) {
     let flag = notes(node).join("fail");
     if failing { fs::write(flag, "") } else { fs::remove_file(flag) }.unwrap();
+}
+
+/// Makes the syncs under `folder` hang, or with none lets them go on.
+pub(super) fn set_hanging(node: &Node, folder: Option<&Path>) {
+    let flag = notes(node).join("hang");
+    match folder {
+        Some(folder) => symlink(folder.canonicalize().unwrap(), flag).unwrap(),
+        None => fs::remove_file(flag).unwrap(),
+    }
+}
+
+pub(super) fn slow_down(node: &Node) {
+    fs::write(notes(node).join("slow"), "").unwrap();
 }
 
 /// Cuts each of a dead node's files back to what was synced, and returns how many bytes went.

@@ -7,6 +7,7 @@ const STATES = {
   serving: ["good", "Serving"],
   starting: ["info", "Starting"],
   repairing: ["warn", "Repairing"],
+  stalled: ["bad", "Disk stalled"],
   unreachable: ["bad", "Unreachable"],
 };
 

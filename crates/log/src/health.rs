@@ -1,0 +1,35 @@
+//! What a node says of its own condition, to a leader or an operator that is about to rely on it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::life::Life;
+use crate::net::{Line, Reply, Request};
+
+/// Enough to dial and ask across a busy network.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A node's condition at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub(crate) life: u64,
+    pub(crate) stalled: bool,
+}
+
+impl Life {
+    pub(crate) fn health(&self) -> Health {
+        Health { life: self.id, stalled: self.watchdog.stalled().is_some() }
+    }
+}
+
+impl Line {
+    /// The peer's health, if it answers promptly.
+    pub(crate) async fn health(&self) -> Option<Health> {
+        match timeout(HEALTH_TIMEOUT, self.call(Request::Health)).await {
+            Ok(Ok(Reply::Health(health))) => Some(health),
+            _ => None,
+        }
+    }
+}

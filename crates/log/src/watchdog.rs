@@ -1,0 +1,102 @@
+//! Notices a disk that hangs, and moves the leadership away from it.
+//!
+//! A hung disk returns no error, and its node goes on sending heartbeats. So a probe syncs one page
+//! at a steady beat. Timing the real writes instead would take a large one for a hang.
+
+use std::convert::Infallible;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::engine::applier::Raft;
+use crate::life::Life;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_BYTES: usize = 4096;
+
+/// Several times the sync of a disk that is merely overloaded.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The probes of one node's folders. Their threads end when this is dropped.
+#[derive(Default)]
+pub(crate) struct Watchdog(Mutex<Vec<(PathBuf, Arc<Mutex<Probe>>)>>);
+
+#[derive(Default)]
+struct Probe {
+    syncing_since: Option<Instant>,
+    /// A stall lasts until a sync is prompt again, so that it does not come and go with each sync.
+    last_timed_out: bool,
+}
+
+impl Probe {
+    fn is_overdue(&self) -> bool {
+        self.syncing_since.is_some_and(|since| since.elapsed() > STALL_TIMEOUT)
+    }
+}
+
+impl Watchdog {
+    pub(crate) fn watch(&self, folder: PathBuf) -> io::Result<()> {
+        let probe = Arc::default();
+        let (shared, path) = (Arc::downgrade(&probe), folder.clone());
+        let thread = std::thread::Builder::new().name("disk-probe".into());
+        thread.spawn(move || keep_probing(&path, &shared))?;
+        self.0.lock().push((folder, probe));
+        Ok(())
+    }
+
+    /// A folder whose disk hangs.
+    pub(crate) fn stalled(&self) -> Option<PathBuf> {
+        self.0.lock().iter().find_map(|(folder, probe)| {
+            let probe = probe.lock();
+            (probe.last_timed_out || probe.is_overdue()).then(|| folder.clone())
+        })
+    }
+}
+
+/// Errors are ignored: a disk that fails stops the node at its next real write.
+fn keep_probing(folder: &Path, probe: &Weak<Mutex<Probe>>) {
+    let mut file = None;
+    loop {
+        std::thread::sleep(PROBE_INTERVAL);
+        let Some(probe) = probe.upgrade() else { return };
+        probe.lock().syncing_since = Some(Instant::now());
+        file = file.or_else(|| tempfile::tempfile_in(folder).ok());
+        if let Some(file) = &file {
+            _ = file.write_all_at(&[0; PROBE_BYTES], 0).and_then(|()| file.sync_data());
+        }
+        let mut probe = probe.lock();
+        *probe = Probe { syncing_since: None, last_timed_out: probe.is_overdue() };
+    }
+}
+
+impl Life {
+    /// Logs each stall, and hands the leadership over for as long as it lasts.
+    pub(crate) async fn respond_to_stalls(&self) -> Infallible {
+        let mut was_stalled = false;
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let stalled = self.watchdog.stalled();
+            match &stalled {
+                Some(folder) if !was_stalled => tracing::error!(
+                    "the disk under {} has stalled: a sync has taken over {STALL_TIMEOUT:?}. \
+                     This node leaves writes to the others until the disk recovers",
+                    folder.display()
+                ),
+                None if was_stalled => tracing::info!("the disk has recovered"),
+                _ => {}
+            }
+            was_stalled = stalled.is_some();
+            let leading = self.raft.get().filter(|raft| Raft::is_leader(raft));
+            if let Some(raft) = leading.filter(|_| was_stalled) {
+                _ = timeout(STALL_TIMEOUT, self.hand_over(raft, self.name)).await;
+            }
+        }
+    }
+}
