@@ -121,6 +121,8 @@ pub enum Administration {
     Roster(RosterChange),
     /// A backup was begun. It holds this entry.
     Backup {},
+    /// The end of a certificate of `holder`. Its `id` is a digest of its issuer and serial number.
+    RevokeCertificate { holder: String, id: String },
 }
 
 /// `GET /v1/audit`: the entries that match every filter given.

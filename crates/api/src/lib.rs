@@ -42,8 +42,8 @@ pub use question::{
     Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };
 pub use rights::{
-    Administrator, Administrators, ApiToken, MAX_SCOPES, Rights, RightsChange, RightsRequest,
-    TokenReply, TokenRequest,
+    Administrator, Administrators, ApiToken, MAX_SCOPES, RevokeCertificateRequest, Rights,
+    RightsChange, RightsRequest, TokenReply, TokenRequest,
 };
 pub use roster::{Drain, Progress, RosterChange};
 pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status, Waits};

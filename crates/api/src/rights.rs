@@ -106,6 +106,17 @@ pub struct TokenRequest {
     pub reason: Option<Reason>,
 }
 
+/// `POST /v1/certificates/revocations`. It needs no id, since revoking twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeCertificateRequest {
+    /// The certificate, in PEM.
+    pub certificate: String,
+    /// Kept in the audit trail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+}
+
 /// A new API token. It has no `Debug`, so that it cannot end up in a log.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct TokenReply {

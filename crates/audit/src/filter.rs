@@ -81,6 +81,9 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
             Appoint { name, .. } | Dismiss { name } | RevokeToken { name, .. },
         )
         | Administration::IssueToken { name, .. } => Some(name),
-        Administration::Trim { .. } | Administration::Roster(_) | Administration::Backup {} => None,
+        Administration::Trim { .. }
+        | Administration::Roster(_)
+        | Administration::Backup {}
+        | Administration::RevokeCertificate { .. } => None,
     }
 }

@@ -110,6 +110,7 @@ impl<'a> Life<'a> {
         if self.linked.as_ref().is_some_and(|linked| Arc::ptr_eq(linked, membership)) {
             return;
         }
+        self.config.dialer.credentials().revoke(&membership.revoked);
         let is_member =
             |node: &&NodeAddress| membership.nodes.iter().any(|it| it.name == node.name);
         let others = self.config.nodes.iter().filter(|node| !is_member(node));

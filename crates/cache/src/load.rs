@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use inforce_link::{Acceptor, Dialer, LinkError, Purpose};
+use inforce_link::{Dialer, LinkError, Purpose};
 use inforce_protocol::{FromFeeder, Head, NodeAddress};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
@@ -45,7 +45,7 @@ pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<S
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
         let attempt = async {
             let supply = ask(&config.dialer, node, relay.as_ref(), failures).await?;
-            let loaded = load(supply, config.layout.path()).await;
+            let loaded = load(supply, config).await;
             // If another server has spoilt this attempt, it must not get to spoil the next.
             relay = None;
             loaded
@@ -65,7 +65,7 @@ pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<S
 /// A port that is taken is no reason to go on refusing checks.
 fn open_relay(config: &Config) -> Option<Relay> {
     let address = config.share?;
-    Relay::open(address, Acceptor::new(config.dialer.credentials().clone()))
+    Relay::open(address, config.dialer.credentials().clone())
         .inspect_err(|error| tracing::warn!(%address, %error, "cannot share the snapshot"))
         .ok()
 }
@@ -83,13 +83,17 @@ async fn ask(
     Supply::shared(link, dialer, offer, kept).await
 }
 
-async fn load(mut supply: Supply, place: Option<&Path>) -> Result<State, Failure> {
+async fn load(mut supply: Supply, config: &Config) -> Result<State, Failure> {
     let FromFeeder::Snapshot(head) = supply.next().await? else {
         return Err(Failure::NoSnapshot);
     };
+    // The share port is open already.
+    config.dialer.credentials().revoke(&head.membership.revoked);
     let (parts, arriving) = mpsc::channel(PARTS_AHEAD);
-    let (received, loaded) =
-        tokio::join!(receive_parts(supply, parts), load_parts(place, head, arriving));
+    let (received, loaded) = tokio::join!(
+        receive_parts(supply, parts),
+        load_parts(config.layout.path(), head, arriving)
+    );
     // A load that was cut short fails too, but the link's error says why.
     received?;
     Ok(loaded?)

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use axum::http::Version;
 use axum::http::request::Parts;
+use inforce_link::Pool;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 /// The time that a new connection has to finish its handshake and its first request's headers.
@@ -68,9 +69,9 @@ impl Activity {
     }
 
     /// Returns once the connection should go.
-    pub(crate) async fn unwelcome(&self, places: &Semaphore) {
+    pub(crate) async fn unwelcome(&self, places: &Pool) {
         while timeout(STAY_WHEN_CROWDED, self.overstayed().notified()).await.is_err() {
-            if self.seen().should_go(places.available_permits() == 0) {
+            if self.seen().should_go(places.is_full()) {
                 return;
             }
         }

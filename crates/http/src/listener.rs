@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, io};
 
+use inforce_link::FileBudget;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
 use tokio_util::either::Either;
 
@@ -99,7 +100,7 @@ impl Listener {
             }
         };
         let (endpoint, socket) = bound.map_err(|why| ListenError::Bind(endpoint.clone(), why))?;
-        Ok(Self { socket, endpoint, tls, max_connections: share_of_files() })
+        Ok(Self { socket, endpoint, tls, max_connections: FileBudget::of_this_process().http })
     }
 
     /// Serves at most this many connections at once.
@@ -119,13 +120,6 @@ impl Listener {
             Either::Right(socket) => Ok(Either::Right(socket.accept().await?.0)),
         }
     }
-}
-
-/// HTTP clients get a third of the process's files, so that they cannot starve its leases and log.
-fn share_of_files() -> usize {
-    const MAX_CONNECTIONS: u64 = 16_384;
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    files.map_or(MAX_CONNECTIONS, |files| MAX_CONNECTIONS.min(files / 3)) as usize
 }
 
 fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {

@@ -13,10 +13,12 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use inforce_link::{FIRST_BYTES_GRACE, Pool};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Semaphore;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 
 use crate::Listener;
 use crate::activity::Activity;
@@ -34,7 +36,7 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 struct Server {
     router: TowerToHyperService<Router>,
     http: Builder<TokioExecutor>,
-    places: Arc<Semaphore>,
+    places: Pool,
 }
 
 impl Listener {
@@ -43,9 +45,9 @@ impl Listener {
         let router = if self.tls.is_some() { router.layer(Extension(OverTls)) } else { router };
         let server = Arc::new(Server::new(router, self.max_connections));
         loop {
-            let place = Arc::clone(&server.places).acquire_owned().await;
             match self.accept().await {
                 Ok(stream) => {
+                    let place = server.places.place().await;
                     let (server, tls) = (Arc::clone(&server), self.tls.as_ref().map(Tls::acceptor));
                     tokio::spawn(async move {
                         server.greet(stream, tls).await;
@@ -66,15 +68,25 @@ impl Server {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEADER_BYTES as usize);
         http.http2().max_header_list_size(MAX_HEADER_BYTES).max_concurrent_streams(MAX_STREAMS);
-        let places = Arc::new(Semaphore::new(max_connections));
+        let places = Pool::new(max_connections);
         Self { router: TowerToHyperService::new(router), http, places }
     }
 
-    async fn greet<S>(&self, stream: S, tls: Option<TlsAcceptor>)
-    where
-        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    {
+    async fn greet(&self, stream: Either<TcpStream, UnixStream>, tls: Option<TlsAcceptor>) {
         let activity = Activity::new();
+        let first_bytes = async {
+            if let Either::Left(tcp) = &stream {
+                tcp.peek(&mut [0]).await.ok();
+            }
+        };
+        tokio::select! {
+            spoke = self.places.unless_evicted(FIRST_BYTES_GRACE, first_bytes) => {
+                if spoke.is_none() {
+                    return;
+                }
+            }
+            () = activity.unwelcome(&self.places) => return,
+        }
         let Some(tls) = tls else { return self.converse(stream, &activity).await };
         let stream = tokio::select! {
             stream = tls.accept(stream) => stream,

@@ -2,9 +2,8 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use parking_lot::Mutex;
+use inforce_link::Reloader;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -21,13 +20,7 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-type Modified = [Option<SystemTime>; 2];
-
 impl TlsFiles {
-    fn modified(&self) -> Modified {
-        [&self.cert, &self.key].map(|file| file.metadata().and_then(|file| file.modified()).ok())
-    }
-
     fn acceptor(&self) -> Result<TlsAcceptor, ListenError> {
         let bad = |file: &Path, why: &str| ListenError::Tls { file: file.into(), why: why.into() };
         let chain = CertificateDer::pem_file_iter(&self.cert)
@@ -48,24 +41,18 @@ impl TlsFiles {
 
 pub(crate) struct Tls {
     files: TlsFiles,
-    loaded: Mutex<(Modified, TlsAcceptor)>,
+    loaded: Reloader<TlsAcceptor>,
 }
 
 impl Tls {
     pub(crate) fn load(files: TlsFiles) -> Result<Self, ListenError> {
-        Ok(Self { loaded: Mutex::new((files.modified(), files.acceptor()?)), files })
+        let loaded =
+            Reloader::new(vec![files.cert.clone(), files.key.clone()], || files.acceptor())?;
+        Ok(Self { files, loaded })
     }
 
     /// The acceptor of the last files that made sense: a renewal replaces them one at a time.
     pub(crate) fn acceptor(&self) -> TlsAcceptor {
-        let modified = self.files.modified();
-        let (seen, acceptor) = &mut *self.loaded.lock();
-        if std::mem::replace(seen, modified) != modified {
-            match self.files.acceptor() {
-                Ok(renewed) => *acceptor = renewed,
-                Err(error) => tracing::warn!(%error, "keeping the previous HTTP certificate"),
-            }
-        }
-        acceptor.clone()
+        self.loaded.current(|| self.files.acceptor())
     }
 }

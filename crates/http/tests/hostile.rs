@@ -82,6 +82,17 @@ async fn connections_that_send_no_request_make_way_for_one_that_does() {
 }
 
 #[tokio::test]
+async fn a_crowd_of_silent_connections_does_not_keep_a_client_waiting_in_the_backlog() {
+    let address = serve();
+    let mut silent = Vec::new();
+    for _ in 0..30 * CONNECTIONS {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    let request = request("POST /length", "\"abc\"");
+    timeout(Duration::from_secs(15), exchange(address, &request)).await.unwrap();
+}
+
+#[tokio::test]
 async fn strangers_cannot_keep_their_places_by_keeping_busy() {
     let address = serve();
     for _ in 0..CONNECTIONS {

@@ -1,24 +1,25 @@
 //! A member's certificate, key and trust, kept in step with the folder that holds them.
-//!
-//! Renewing or revoking takes no restart, signal or thread: whoever uses the credentials looks at
-//! the files again if nobody has for [`RECHECK`].
 
 mod files;
+mod revocations;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use inforce_protocol::CertificateId;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, CommonState, ServerConfig};
-use webpki::EndEntityCert;
+use tokio_util::sync::CancellationToken;
 
+use self::files::Loaded;
 pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
-use self::files::{Loaded, Stamps};
-use crate::{Identity, LinkError};
-
-const RECHECK: Duration = Duration::from_secs(1);
+pub use self::revocations::Certificate;
+use self::revocations::Revocations;
+use crate::quota::Slot;
+use crate::reloader::RECHECK;
+use crate::{Identity, LinkError, Reloader};
 
 /// What a member proves itself with, and judges its peers by. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -28,25 +29,19 @@ pub struct Credentials(Arc<Folder>);
 struct Folder {
     path: PathBuf,
     identity: Identity,
-    seen: Mutex<Seen>,
-}
-
-#[derive(Debug)]
-struct Seen {
-    at: Instant,
-    stamps: Stamps,
-    loaded: Arc<Loaded>,
+    loaded: Reloader<Arc<Loaded>>,
+    revocations: Mutex<Revocations>,
 }
 
 impl Credentials {
     /// Reads [`CA_FILE`], [`CERT_FILE`], [`KEY_FILE`] and, if there is one, [`CRL_FILE`].
     pub fn load(folder: impl AsRef<Path>) -> Result<Self, CredentialsError> {
         let path = folder.as_ref().to_owned();
-        let stamps = Stamps::of(&path);
-        let loaded = Arc::new(Loaded::read(&path)?);
-        let identity = loaded.identity.clone();
-        let seen = Mutex::new(Seen { at: Instant::now(), stamps, loaded });
-        Ok(Self(Arc::new(Folder { path, identity, seen })))
+        let files = [CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| path.join(name));
+        let read = || Loaded::read(&path).map(Arc::new);
+        let loaded = Reloader::new(files.into(), read)?;
+        let identity = loaded.current(read).identity.clone();
+        Ok(Self(Arc::new(Folder { path, identity, loaded, revocations: Mutex::default() })))
     }
 
     /// The identity in the certificate. No renewal changes it.
@@ -57,6 +52,11 @@ impl Credentials {
     /// The certificate that it would present now.
     pub fn certificate(&self) -> CertificateDer<'static> {
         self.current().certificate.clone()
+    }
+
+    /// Ends every link to the holders of these certificates, and makes no more.
+    pub fn revoke(&self, certificates: &[CertificateId]) {
+        self.0.revocations.lock().add(certificates);
     }
 
     pub(crate) fn client_config(&self) -> Arc<ClientConfig> {
@@ -70,41 +70,27 @@ impl Credentials {
     /// Notes who is at the other end of a finished handshake.
     pub(crate) fn admit(&self, tls: &CommonState) -> Result<Admission, LinkError> {
         let leaf = tls.peer_certificates().and_then(<[_]>::first).ok_or(LinkError::NoIdentity)?;
-        let leaf = EndEntityCert::try_from(leaf).map_err(|_| LinkError::NoIdentity)?;
-        Ok(Admission {
-            credentials: self.clone(),
-            peer: Identity::of(&leaf).ok_or(LinkError::NoIdentity)?,
-            issuer: leaf.issuer().into(),
-            serial: leaf.serial().into(),
-            confirmed: Instant::now(),
-        })
+        let Certificate { id, holder: peer } =
+            Certificate::of(leaf).ok_or(LinkError::NoIdentity)?;
+        let revoked = self.0.revocations.lock().watch(id).ok_or(LinkError::Revoked)?;
+        let confirmed = Instant::now();
+        Ok(Admission { credentials: self.clone(), peer, revoked, confirmed, _slot: None })
+    }
+
+    /// Takes up changed files, and so ends the links that a new revocation list names.
+    pub(crate) fn refresh(&self) {
+        self.current();
     }
 
     fn current(&self) -> Arc<Loaded> {
-        let mut seen = self.0.seen.lock();
-        if seen.at.elapsed() >= RECHECK {
-            seen.at = Instant::now();
-            let stamps = Stamps::of(&self.0.path);
-            if std::mem::replace(&mut seen.stamps, stamps) != stamps {
-                self.reload(&mut seen.loaded);
+        self.0.loaded.current(|| {
+            let new = Loaded::read(&self.0.path).map_err(|error| error.to_string())?;
+            if new.identity != self.0.identity {
+                return Err(format!("{} now holds {}'s", self.0.path.display(), new.identity));
             }
-        }
-        seen.loaded.clone()
-    }
-
-    /// Files that are half replaced, or wrong, must not take a running member down.
-    fn reload(&self, loaded: &mut Arc<Loaded>) {
-        let folder = self.0.path.display();
-        match Loaded::read(&self.0.path) {
-            Ok(new) if new.identity == self.0.identity => {
-                tracing::info!(%folder, "reloaded the certificates");
-                *loaded = Arc::new(new);
-            }
-            Ok(new) => {
-                tracing::warn!(%folder, found = %new.identity, "ignoring another's certificate");
-            }
-            Err(error) => tracing::warn!(%error, "keeping the certificates loaded before"),
-        }
+            self.revoke(&new.revoked);
+            Ok(Arc::new(new))
+        })
     }
 }
 
@@ -113,9 +99,9 @@ impl Credentials {
 pub(crate) struct Admission {
     credentials: Credentials,
     peer: Identity,
-    issuer: Box<[u8]>,
-    serial: Box<[u8]>,
+    revoked: Arc<CancellationToken>,
     confirmed: Instant,
+    _slot: Option<Arc<Slot>>,
 }
 
 impl Admission {
@@ -127,14 +113,22 @@ impl Admission {
         &self.peer
     }
 
+    /// Keeps `slot` until both halves of the link are gone.
+    pub(crate) fn holding(self, slot: Slot) -> Self {
+        Self { _slot: Some(Arc::new(slot)), ..self }
+    }
+
     /// Links live for months, so judging only at the handshake would revoke nothing.
     pub(crate) fn confirm(&mut self) -> Result<(), LinkError> {
         if self.confirmed.elapsed() >= RECHECK {
-            if self.credentials.current().revokes(&self.issuer, &self.serial) {
-                return Err(LinkError::Revoked);
-            }
+            self.credentials.refresh();
             self.confirmed = Instant::now();
         }
-        Ok(())
+        if self.revoked.is_cancelled() { Err(LinkError::Revoked) } else { Ok(()) }
+    }
+
+    /// Cancelled once the peer's certificate is revoked, for a link that is waiting.
+    pub(crate) fn revoked(&self) -> Arc<CancellationToken> {
+        Arc::clone(&self.revoked)
     }
 }

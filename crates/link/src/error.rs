@@ -34,6 +34,12 @@ pub enum LinkError {
     /// The certificate of one of the two ends is on the other's revocation list.
     #[error("the certificate of one end has been revoked")]
     Revoked,
+    /// The listener holds as much as it will, of this member or of all.
+    #[error(
+        "over the limit on links or caches: see the node's --caches-per-server and its limit on \
+         open files"
+    )]
+    OverLimit,
     /// A frame is larger than its sender may send for this purpose.
     #[error("a frame of {bytes} bytes is over this link's limit of {limit}")]
     TooLarge {

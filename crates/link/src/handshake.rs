@@ -6,14 +6,23 @@ use std::time::Duration;
 use inforce_protocol::sharing::Source;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::{Credentials, Identity, Link, LinkError, NodeAddress, Purpose, socket};
+use crate::credentials::Admission;
+use crate::quota::Quota;
+use crate::{
+    Credentials, FIRST_BYTES_GRACE, Frame, Identity, Limits, Link, LinkError, NodeAddress, Pool,
+    Purpose, socket,
+};
 
 /// Long enough for a node that a whole fleet dials at once; a silent peer holds nothing longer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a dialer that has said hello keeps its place in a crowd: several round trips.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
 
 /// The acceptor's first frame. In TLS 1.3 a dialer finishes before its certificate has been
 /// judged, so without this it would learn of a refusal only as a mysteriously closed link.
@@ -21,6 +30,8 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 enum Verdict {
     Admitted,
     Forbidden,
+    Revoked,
+    OverLimit,
 }
 
 /// Opens links. Clones are cheap.
@@ -87,6 +98,8 @@ impl Dialer {
         let mut link = Link::new(socket, tls.into(), purpose, admission)?;
         match link.receive().await? {
             Verdict::Admitted => Ok(link),
+            Verdict::Revoked => Err(LinkError::Revoked),
+            Verdict::OverLimit => Err(LinkError::OverLimit),
             Verdict::Forbidden => {
                 Err(LinkError::Forbidden { identity: self.identity().clone(), purpose })
             }
@@ -94,16 +107,25 @@ impl Dialer {
     }
 }
 
-/// The listener's end of the handshake. Clones are cheap.
-#[derive(Clone, Debug)]
+/// The listener's end of the handshake.
+#[derive(Debug)]
 pub struct Acceptor {
     credentials: Credentials,
+    pub(crate) handshakes: Pool,
+    quota: Arc<Quota>,
 }
 
 impl Acceptor {
-    /// Accepts whoever has a certificate from the authorities in `credentials`.
+    /// Accepts whoever has a certificate from the authorities in `credentials`, without limit. A
+    /// port that others can reach needs a [`Listener`](crate::Listener).
     pub fn new(credentials: Credentials) -> Self {
-        Self { credentials }
+        let limits = Limits { handshakes: 1, links: usize::MAX, links_each: usize::MAX };
+        Self::with_limits(credentials, limits)
+    }
+
+    pub(crate) fn with_limits(credentials: Credentials, limits: Limits) -> Self {
+        let quota = Quota::new(limits.links_each, limits.links);
+        Self { credentials, handshakes: Pool::new(limits.handshakes), quota }
     }
 
     /// Learns who has dialed and what for, and refuses a role that may not use the purpose.
@@ -114,20 +136,36 @@ impl Acceptor {
 
     async fn handshake(&self, socket: TcpStream) -> Result<(Identity, Purpose, Link), LinkError> {
         socket::tune(&socket)?;
-        let acceptor = TlsAcceptor::from(self.credentials.server_config());
-        let (socket, tls) = acceptor.accept(socket).await?.into_inner();
+        socket::keep_alive(&socket)?;
+        let hello = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket);
+        let hello = self.handshakes.unless_evicted(FIRST_BYTES_GRACE, hello).await;
+        let rest = hello.ok_or(LinkError::TimedOut)??.into_stream(self.credentials.server_config());
+        let stream = self.handshakes.unless_evicted(HANDSHAKE_GRACE, rest).await;
+        let mut stream = stream.ok_or(LinkError::TimedOut)??;
+        let tls = stream.get_ref().1;
         let purpose = Purpose::ALL
             .into_iter()
             .find(|purpose| tls.alpn_protocol() == Some(&purpose.alpn()))
             .ok_or(LinkError::WireVersion)?;
-        let admission = self.credentials.admit(&tls)?;
-        let identity = admission.peer().clone();
-        let mut link = Link::new(socket, tls.into(), purpose, admission)?;
-        if !purpose.admits(&identity) {
-            link.send(&Verdict::Forbidden).await?;
-            return Err(LinkError::Forbidden { identity, purpose });
+        let admission = self.admit(tls, purpose);
+        let verdict = match admission {
+            Ok(_) => Verdict::Admitted,
+            Err(LinkError::Revoked) => Verdict::Revoked,
+            Err(LinkError::OverLimit) => Verdict::OverLimit,
+            Err(_) => Verdict::Forbidden,
+        };
+        stream.write_all(&Frame::encode(&verdict).0).await?;
+        stream.flush().await?;
+        let (admission, (socket, tls)) = (admission?, stream.into_inner());
+        Ok((admission.peer().clone(), purpose, Link::new(socket, tls.into(), purpose, admission)?))
+    }
+
+    fn admit(&self, tls: &rustls::CommonState, purpose: Purpose) -> Result<Admission, LinkError> {
+        let admission = self.credentials.admit(tls)?;
+        if !purpose.admits(admission.peer()) {
+            return Err(LinkError::Forbidden { identity: admission.peer().clone(), purpose });
         }
-        link.send(&Verdict::Admitted).await?;
-        Ok((identity, purpose, link))
+        let slot = self.quota.take(admission.peer(), purpose).ok_or(LinkError::OverLimit)?;
+        Ok(admission.holding(slot))
     }
 }

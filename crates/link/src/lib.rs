@@ -1,33 +1,44 @@
 //! Mutually authenticated, framed connections between nodes, caches and operators.
 //!
-//! A [`Dialer`] and an [`Acceptor`] make a [`Link`] for one [`Purpose`]. Each end has proven its
+//! A [`Dialer`] and a [`Listener`] make a [`Link`] for one [`Purpose`]. Each end has proven its
 //! [`Identity`] by then, and a role that may not use the purpose has been turned away. What the
 //! frames mean is no business of this crate.
 
 #[cfg(feature = "authority")]
 mod authority;
+mod budget;
 mod credentials;
 mod error;
 mod frame;
 mod handshake;
 mod identity;
 mod link;
+mod listener;
+mod pool;
 mod purpose;
+mod quota;
 mod receiver;
+mod reloader;
 mod sender;
 mod socket;
 mod spool;
 
 #[cfg(feature = "authority")]
 pub use authority::{Authority, AuthorityError};
-pub use credentials::{CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE};
+pub use budget::FileBudget;
+pub use credentials::{
+    CA_FILE, CERT_FILE, CRL_FILE, Certificate, Credentials, CredentialsError, KEY_FILE,
+};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};
 pub use identity::{BadIdentity, Identity};
 pub use inforce_protocol::NodeAddress;
 pub use link::Link;
+pub use listener::{Limits, Listener};
+pub use pool::{FIRST_BYTES_GRACE, Pool};
 pub use purpose::{MAX_FRAME_BYTES, Purpose, WIRE_VERSION};
 pub use receiver::Receiver;
+pub use reloader::Reloader;
 pub use sender::Sender;
 pub use spool::{Spool, Spooler};

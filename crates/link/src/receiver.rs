@@ -58,7 +58,9 @@ impl Receiver {
             if let Some(frame) = self.take_frame()? {
                 return Ok(frame);
             }
-            poll_fn(|context| self.poll_read(context)).await?;
+            let revoked = self.admission.revoked();
+            let read = revoked.run_until_cancelled(poll_fn(|context| self.poll_read(context)));
+            read.await.ok_or(LinkError::Revoked)??;
         }
     }
 

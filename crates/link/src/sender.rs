@@ -55,7 +55,9 @@ impl Sender {
         }
         self.admission.confirm()?;
         self.queued.extend(frames.iter().map(|frame| frame.0.clone()));
-        Ok(poll_fn(|context| self.poll_flush(context)).await?)
+        let revoked = self.admission.revoked();
+        let flushed = revoked.run_until_cancelled(poll_fn(|context| self.poll_flush(context)));
+        Ok(flushed.await.ok_or(LinkError::Revoked)??)
     }
 
     fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

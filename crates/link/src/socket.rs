@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use nix::sys::socket::setsockopt;
+use nix::sys::socket::{setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -18,6 +18,10 @@ const RESEND_AFTER: Duration = Duration::from_millis(20);
 
 /// No socket option hastens a lost SYN, so after this long a second connection races the first.
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// After this much silence the kernel probes the peer, and gives up after a few unanswered probes.
+const PROBE_AFTER_SECONDS: u32 = 10;
+const PROBES: u32 = 3;
 
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
@@ -41,6 +45,14 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     // An older kernel refuses, and the link is then only slower to get over a loss.
     setsockopt(socket, LeastResendMicros, &(RESEND_AFTER.as_micros() as usize)).ok();
     socket.set_nodelay(true)
+}
+
+/// The idle links of a machine that has lost its power must not count against its quota for ever.
+pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
+    setsockopt(socket, sockopt::TcpKeepIdle, &PROBE_AFTER_SECONDS)?;
+    setsockopt(socket, sockopt::TcpKeepInterval, &PROBE_AFTER_SECONDS)?;
+    setsockopt(socket, sockopt::TcpKeepCount, &PROBES)?;
+    Ok(setsockopt(socket, sockopt::KeepAlive, &true)?)
 }
 
 #[cfg(test)]

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_link::{
-    Acceptor, Authority, CERT_FILE, Credentials, Dialer, Frame, Identity, Link, LinkError,
-    NodeAddress, Purpose,
+    Acceptor, Authority, CERT_FILE, Certificate, Credentials, Dialer, Frame, Identity, Limits,
+    Link, LinkError, Listener, NodeAddress, Purpose,
 };
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 const NODE: &str = "a.node.inforce";
@@ -190,4 +191,86 @@ fn revocations_at_the_same_time_all_count() {
     });
     let revoked = std::fs::read_to_string(world.folder.path().join("ca/revoked.pem")).unwrap();
     assert_eq!(revoked.matches("BEGIN CERTIFICATE").count(), names.len());
+}
+
+const LIMITS: Limits = Limits { handshakes: 4, links: 5, links_each: 2 };
+
+async fn listen(credentials: Credentials) -> (Listener, NodeAddress) {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = format!("a={}", socket.local_addr().unwrap()).parse().unwrap();
+    (Listener::start(socket, credentials, LIMITS), node)
+}
+
+#[tokio::test]
+async fn strangers_that_stall_make_way_for_a_member_at_the_same_address() {
+    let world = World::new();
+    let (_listener, node) = listen(world.member(NODE)).await;
+    let mut hello = Vec::new();
+    let spy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let route = format!("a={}", spy.local_addr().unwrap()).parse().unwrap();
+    let overheard = Dialer::new(world.member(CACHE), vec![route]);
+    tokio::select! {
+        _ = overheard.dial(&node, Purpose::Lease) => unreachable!(),
+        _ = async { spy.accept().await.unwrap().0.read_buf(&mut hello).await } => {}
+    }
+    let dialer = Dialer::new(world.member(CACHE), Vec::new());
+    let mut strangers = Vec::new();
+    for said in [&hello[..0], &hello[..9], &hello] {
+        // Waiting for their timeouts would take longer than the dialer's own.
+        for _ in 0..2 * LIMITS.handshakes {
+            strangers.push(TcpStream::connect(&node.address).await.unwrap());
+            strangers.last_mut().unwrap().write_all(said).await.unwrap();
+        }
+    }
+    dialer.dial(&node, Purpose::Lease).await.unwrap();
+    let open = strangers.iter().filter(|it| it.try_read(&mut [0]).is_err()).count();
+    assert!(open <= LIMITS.handshakes, "{open} silent strangers are still connected");
+}
+
+#[tokio::test]
+async fn links_are_bounded_for_each_member_and_in_all_but_not_between_nodes() {
+    let world = World::new();
+    let (mut listener, node) = listen(world.member(NODE)).await;
+    let mut kept = Vec::new();
+    let members = [
+        (CACHE, Purpose::Lease, 2),
+        (CACHE, Purpose::Feed, 2),
+        ("b.cache.inforce", Purpose::Feed, 1),
+        ("b.node.inforce", Purpose::Raft, 3),
+    ];
+    for (name, purpose, room) in members {
+        let dialer = Dialer::new(world.member(name), Vec::new());
+        for nth in 0..3 {
+            match dialer.dial(&node, purpose).await {
+                Ok(_) if nth < room => kept.push(listener.next().await),
+                Err(LinkError::OverLimit) if nth >= room => {}
+                other => panic!("link {nth} of {name} for {purpose}: {other:?}"),
+            }
+        }
+    }
+    kept.clear();
+    Dialer::new(world.member(CACHE), Vec::new()).dial(&node, Purpose::Lease).await.unwrap();
+}
+
+#[tokio::test]
+async fn revoking_ends_an_idle_link_whether_the_log_or_a_file_says_so() {
+    let world = World::new();
+    let (host, file) = (world.member(NODE), world.tls(CACHE).join(CERT_FILE));
+    let (mut listener, node) = listen(host.clone()).await;
+    for by_file in [false, true] {
+        let dialer = Dialer::new(world.member(CACHE), Vec::new());
+        let _idle = dialer.dial(&node, Purpose::Feed).await.unwrap();
+        let mut link = listener.next().await.2;
+        let (heard, ()) = tokio::join!(biased; link.receive_within::<u8>(NOTICE * 20), async {
+            if by_file {
+                world.authority.revoke(&file).unwrap();
+                world.authority.publish_revocations(&world.tls(NODE)).unwrap();
+            } else {
+                let pem = std::fs::read_to_string(&file).unwrap();
+                host.revoke(&[Certificate::from_pem(&pem).unwrap().id]);
+            }
+        });
+        assert!(matches!(heard, Err(LinkError::Revoked)), "{heard:?}");
+        assert!(matches!(dialer.dial(&node, Purpose::Feed).await, Err(LinkError::Revoked)));
+    }
 }

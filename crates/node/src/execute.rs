@@ -43,6 +43,7 @@ impl State {
                 let context = Context { edition, now_ms: unix_ms, locked_out };
                 let done =
                     Arc::make_mut(&mut self.register).apply(position, &act, min_retention, context);
+                let done = done.and_then(|done| self.revoke_certificate(&act.deed).map(|()| done));
                 (done.map(outcome_of), Deed::Act(act), sighting)
             }
             Command::Expire => {

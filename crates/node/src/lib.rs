@@ -5,12 +5,14 @@
 //! write returns once a majority of the nodes has.
 
 mod audit;
+mod certificates;
 mod clock;
 mod command;
 mod execute;
 mod expiry;
 mod feed;
 pub mod http;
+mod incarnations;
 mod lanes;
 mod leases;
 mod listen;

@@ -1,44 +1,38 @@
 //! The node's one port for other nodes, caches and operators.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use inforce_link::{Acceptor, Identity, Link, LinkError, Purpose};
+use inforce_link::{Identity, Limits, Link, LinkError, Listener, Purpose};
 use inforce_protocol::{CacheName, ToFeeder};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::time::sleep;
 
 use crate::{Node, audit, feed, leases};
-
-/// Accepting fails when the process is out of files. Links that end meanwhile free some.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// A cache says what it wants as soon as its link is open.
 const FIRST_MESSAGE: Duration = Duration::from_secs(5);
 
 /// Accepts links for ever, and hands each to the lane for its purpose.
-pub(crate) async fn listen(node: Node, listener: TcpListener, acceptor: Acceptor) -> Infallible {
+pub(crate) async fn listen(node: Node, socket: TcpListener, limits: Limits) -> Infallible {
+    let mut listener = Listener::start(socket, node.credentials.clone(), limits);
     loop {
-        match listener.accept().await {
-            Ok((socket, from)) => {
-                let greeting = greet(node.clone(), acceptor.clone(), socket);
-                tokio::spawn(async move {
-                    greeting
-                        .await
-                        .unwrap_or_else(|error| tracing::debug!(%from, %error, "a link failed"));
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a link");
-                sleep(ACCEPT_PAUSE).await;
-            }
-        }
+        let (identity, purpose, link) = listener.next().await;
+        let greeting = greet(node.clone(), identity.clone(), purpose, link);
+        tokio::spawn(async move {
+            greeting
+                .await
+                .unwrap_or_else(|error| tracing::debug!(%identity, %error, "a link failed"));
+        });
     }
 }
 
-async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), LinkError> {
-    let (identity, purpose, mut link) = acceptor.accept(socket).await?;
+async fn greet(
+    node: Node,
+    identity: Identity,
+    purpose: Purpose,
+    mut link: Link,
+) -> Result<(), LinkError> {
     let lanes = node.lanes.clone();
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
@@ -50,8 +44,8 @@ async fn greet(node: Node, acceptor: Acceptor, socket: TcpStream) -> Result<(), 
             });
         }
         (Purpose::Lease, Identity::Cache(name)) => {
-            hand_over(&lanes.leases, link, move |link| {
-                leases::serve_cache(node.leases.clone(), name, link)
+            hand_over(&lanes.leases, link, async move |link| {
+                leases::serve_cache(&node.leases, &node.incarnations, name, link).await
             });
         }
         (Purpose::Feed, Identity::Cache(name)) => feed_cache(node, name, link).await?,
@@ -70,6 +64,7 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
         _ if !node.leases.is_granting() => {}
         ToFeeder::Load => node.snapshots.recent().send(link).await?,
         ToFeeder::Follow { incarnation, applied } => {
+            node.incarnations.admit(Instant::now(), name, incarnation)?;
             hand_over(&node.lanes.feeds.clone(), link, move |link| {
                 feed::serve_follower(node, leases::qualify(name, incarnation), applied, link)
             })

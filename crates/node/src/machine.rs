@@ -7,8 +7,12 @@ use bytes::Bytes;
 use inforce_audit::{News, Scribe, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
+use inforce_link::Credentials;
 use inforce_log::{Body, Committed, Founding, WriteSnapshot};
-use inforce_protocol::{Author, Head, History, Membership, Origin, Position, Roster, Rosters};
+use inforce_protocol::{
+    Author, CertificateId, Head, History, Membership, NodeAddress, Origin, Position, Roster,
+    Rosters,
+};
 use inforce_rights::{Issuers, Register};
 use inforce_scim::Directory;
 use parking_lot::Mutex;
@@ -35,6 +39,8 @@ pub(crate) struct State {
 pub(crate) struct Additions {
     /// Only in a snapshot: a running node has them in its register.
     issuers: Issuers,
+    /// Sorted.
+    pub(crate) revoked_certificates: Vec<CertificateId>,
 }
 
 /// What a batch of entries means for others.
@@ -71,6 +77,7 @@ pub(crate) type SharedState = Arc<Mutex<State>>;
 
 /// Applies the log to the state, and tells the leases, the feed and the audit trail.
 pub(crate) struct Machine {
+    pub(crate) credentials: Credentials,
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
     pub(crate) cutter: Cutter,
@@ -85,6 +92,7 @@ impl inforce_log::Machine for Machine {
         self.leases.expect(entries.last().map_or(Position::ZERO, |entry| entry.position));
         let mut state = self.state.lock();
         let mut consequences = Consequences::default();
+        let membership = state.head.membership.clone();
         let replies = entries
             .iter()
             .map(|entry| state.apply(entry, &mut consequences))
@@ -97,6 +105,9 @@ impl inforce_log::Machine for Machine {
                 standing.suspensions = state.ledger.suspensions();
             }
         });
+        if !Arc::ptr_eq(&membership, &state.head.membership) {
+            self.credentials.revoke(&state.head.membership.revoked);
+        }
         self.lookout.expect(consequences.last_event());
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
@@ -111,8 +122,9 @@ impl inforce_log::Machine for Machine {
         let (ledger, trail) = (state.ledger.pin(), self.scribe.copy());
         let mut additions = state.additions.clone();
         additions.issuers = state.register.issuers.clone();
+        let Membership { nodes, roster, .. } = &*state.head.membership;
         let rest = (
-            state.head.clone(),
+            (state.head.history.clone(), nodes.clone(), roster.clone()),
             state.rosters.clone(),
             state.register.clone(),
             state.directory.clone(),
@@ -131,7 +143,7 @@ impl inforce_log::Machine for Machine {
         let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let ((head, rosters, register, directory), rest) =
+        let (((history, nodes, roster), rosters, register, directory), rest) =
             postcard::take_from_bytes(&rest).map_err(io::Error::other)?;
         let additions = match rest {
             [] => Additions::default(),
@@ -139,8 +151,11 @@ impl inforce_log::Machine for Machine {
         };
 
         let mut state = self.state.lock();
+        let head = Head { history, ..Head::default() };
         *state = State { ledger, head, rosters, register, directory, additions };
         Arc::make_mut(&mut state.register).issuers = std::mem::take(&mut state.additions.issuers);
+        state.set_membership(nodes, roster);
+        self.credentials.revoke(&state.head.membership.revoked);
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
@@ -176,7 +191,13 @@ impl State {
         let roster = Roster(nodes.iter().map(|node| node.name).collect());
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());
-        self.head = Head { history, membership: Arc::new(Membership { nodes, roster }) };
+        self.head.history = history;
+        self.set_membership(nodes, roster);
+    }
+
+    pub(crate) fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
+        let revoked = self.additions.revoked_certificates.clone();
+        self.head.membership = Arc::new(Membership { nodes, roster, revoked });
     }
 
     /// Applies one entry, adds to the `consequences`, and returns the reply.
@@ -191,8 +212,7 @@ impl State {
                 if let Some(voters) = voters {
                     self.rosters.change(position, Roster(voters.clone()));
                 }
-                let roster = self.rosters.latest().clone();
-                self.head.membership = Arc::new(Membership { nodes: nodes.clone(), roster });
+                self.set_membership(nodes.clone(), self.rosters.latest().clone());
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, life: stamp.life });

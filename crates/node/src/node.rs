@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use inforce_audit::Scribe;
-use inforce_link::{Acceptor, Credentials, Dialer, Identity};
+use inforce_link::{Credentials, Dialer, FileBudget, Identity, Limits};
 use inforce_log::Log;
 use inforce_protocol::{NodeAddress, NodeName, Position};
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use crate::audit::Audit;
 use crate::command::Command;
 use crate::expiry::NextExpiry;
 use crate::feed::{Feed, Snapshots};
+use crate::incarnations::Incarnations;
 use crate::lanes::Lanes;
 use crate::leases::{self, Leases};
 use crate::listen::listen;
@@ -53,6 +54,8 @@ pub struct Config {
     pub snapshot_every: Option<NonZeroU64>,
     /// No trim that this node takes may delete a younger entry of the audit trail.
     pub min_retention: Duration,
+    /// The most caches that may run under one certificate's name.
+    pub caches_per_server: NonZeroU32,
 }
 
 /// Why a node could not start.
@@ -84,6 +87,7 @@ pub struct Parts {
     pub(crate) log: Log,
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
+    pub(crate) incarnations: Incarnations,
     pub(crate) feed: Arc<Feed>,
     pub(crate) snapshots: Snapshots,
     pub(crate) room: Room,
@@ -124,6 +128,7 @@ impl Node {
         let audit = Audit::new(archive);
         let next_expiry = NextExpiry::none();
         let machine = Machine {
+            credentials: credentials.clone(),
             next_expiry: next_expiry.clone(),
             state: state.clone(),
             leases: leases.clone(),
@@ -141,7 +146,8 @@ impl Node {
         let (snapshots, room) = (Snapshots::new(state.clone()), Room::default());
         let node = Self(Arc::new(Parts {
             name,
-            credentials: credentials.clone(),
+            credentials,
+            incarnations: Incarnations::new(config.caches_per_server),
             lanes,
             log,
             state,
@@ -155,7 +161,7 @@ impl Node {
             register,
             min_retention: config.min_retention,
         }));
-        node.lanes.arrivals.spawn(listen(node.clone(), listener, Acceptor::new(credentials)));
+        node.lanes.arrivals.spawn(listen(node.clone(), listener, limits(config.caches_per_server)));
         tokio::spawn(node.clone().confirm_read_index());
         tokio::spawn(node.clone().settle_roster_changes());
         tokio::spawn(node.clone().expire_grants());
@@ -220,6 +226,13 @@ impl Node {
             sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// A cache holds one link of each purpose at most.
+fn limits(caches_per_server: NonZeroU32) -> Limits {
+    let FileBudget { handshakes, links, .. } = FileBudget::of_this_process();
+    tracing::info!(links, "the limit on open files leaves room for this many links");
+    Limits { handshakes, links, links_each: caches_per_server.get() as usize }
 }
 
 fn bind(lanes: &Lanes, address: SocketAddr) -> io::Result<TcpListener> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Misfit, NodeAddress, Roster, Span};
+use crate::{CertificateId, History, Misfit, NodeAddress, Roster, Span};
 
 /// The nodes, as the log describes them at some position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct Membership {
     pub nodes: Vec<NodeAddress>,
     /// Those whose leases count.
     pub roster: Roster,
+    /// The certificates that nobody may hold a link with.
+    pub revoked: Vec<CertificateId>,
 }
 
 /// Says what a copy of the state is a copy of. Snapshots and checkpoints start with one.

@@ -29,7 +29,7 @@ pub use message::{
     Census, Condition, FromFeeder, Gossip, LeaseReply, LeaseRequest, Pause, Report, RequestId,
     ToFeeder, ToGrantor, Vouch, Withheld,
 };
-pub use name::{BadName, CacheName, Incarnation, NodeName};
+pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
 pub use position::Position;
 pub use reason::Reason;
 pub use roster::{Roster, Rosters};

@@ -225,9 +225,10 @@ impl Register {
                 let token = Issued { to: name.clone(), hash, expires_at: *expires_at };
                 self.issue(position, context, token, &act.actor)
             }
-            Administration::Trim { .. } | Administration::Roster(_) | Administration::Backup {} => {
-                Ok(())
-            }
+            Administration::Trim { .. }
+            | Administration::Roster(_)
+            | Administration::Backup {}
+            | Administration::RevokeCertificate { .. } => Ok(()),
         }
     }
 

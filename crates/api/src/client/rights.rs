@@ -1,7 +1,10 @@
 //! The calls about administrators.
 
 use super::{Client, Error};
-use crate::{Administrator, Administrators, RightsRequest, TokenReply, TokenRequest, WriteReply};
+use crate::{
+    Administrator, Administrators, RevokeCertificateRequest, RightsRequest, TokenReply,
+    TokenRequest, WriteReply,
+};
 
 impl Client {
     /// The administrator whom this client's token stands for.
@@ -17,6 +20,14 @@ impl Client {
     /// Appoints or dismisses an administrator, or revokes a token.
     pub async fn change_rights(&self, request: &RightsRequest) -> Result<WriteReply, Error> {
         self.post("/v1/administrators", request).await
+    }
+
+    /// Revokes the certificate of a server, a node or an operator.
+    pub async fn revoke_certificate(
+        &self,
+        request: &RevokeCertificateRequest,
+    ) -> Result<WriteReply, Error> {
+        self.post("/v1/certificates/revocations", request).await
     }
 
     /// Makes an API token.

@@ -5,16 +5,20 @@
 use std::io;
 use std::net::SocketAddr;
 
-use inforce_link::{Acceptor, Frame, HANDSHAKE_TIMEOUT, LinkError, Purpose, Spool, Spooler};
+use inforce_link::{
+    Credentials, Frame, HANDSHAKE_TIMEOUT, Identity, Limits, Link, LinkError, Listener, Purpose,
+    Spool, Spooler,
+};
 use inforce_protocol::sharing::{Offer, PASSED_ON_WITHIN, SHARED_FOR, Ticket};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-/// A node sends two caches here. The rest is room for those that were sent by an earlier attempt.
-const MAX_LINKS: usize = 8;
+/// A node sends two caches here. The rest is room for those that were sent by an earlier attempt,
+/// and for servers that come without a ticket.
+const LIMITS: Limits = Limits { handshakes: 128, links: 32, links_each: 2 };
 
 /// An open port. Once this is dropped, it stays open for as long as a node may send anyone there.
 pub(super) struct Relay {
@@ -29,12 +33,12 @@ pub(super) struct Offered {
 }
 
 impl Relay {
-    pub(super) fn open(address: SocketAddr, acceptor: Acceptor) -> io::Result<Self> {
+    pub(super) fn open(address: SocketAddr, credentials: Credentials) -> io::Result<Self> {
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let port = listener.local_addr()?.port();
         let (latest, offers) = watch::channel(None);
-        spawn_blocking(move || runtime()?.block_on(serve(listener, acceptor, offers)));
+        spawn_blocking(move || runtime()?.block_on(serve(listener, credentials, offers)));
         Ok(Self { port, latest })
     }
 
@@ -52,19 +56,19 @@ fn runtime() -> io::Result<Runtime> {
 
 pub(super) async fn serve(
     listener: std::net::TcpListener,
-    acceptor: Acceptor,
+    credentials: Credentials,
     offers: watch::Receiver<Option<Offered>>,
 ) -> io::Result<()> {
-    let listener = TcpListener::from_std(listener)?;
+    let mut listener = Listener::start(TcpListener::from_std(listener)?, credentials, LIMITS);
     let mut closing = std::pin::pin!(closing_time(offers.clone()));
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
             () = &mut closing => break,
             Some(_) = links.join_next() => {}
-            Ok((socket, _)) = listener.accept(), if links.len() < MAX_LINKS => {
+            arrival = listener.next() => {
                 if let Some(offered) = offers.borrow().clone() {
-                    links.spawn(timeout(PASSED_ON_WITHIN, pass_on(acceptor.clone(), socket, offered)));
+                    links.spawn(timeout(PASSED_ON_WITHIN, pass_on(arrival, offered)));
                 }
             }
         }
@@ -80,11 +84,9 @@ async fn closing_time(mut offers: watch::Receiver<Option<Offered>>) {
 }
 
 pub(super) async fn pass_on(
-    acceptor: Acceptor,
-    socket: TcpStream,
+    (identity, purpose, mut link): (Identity, Purpose, Link),
     offered: Offered,
 ) -> Result<(), LinkError> {
-    let (identity, purpose, mut link) = acceptor.accept(socket).await?;
     let shown = timeout(HANDSHAKE_TIMEOUT, link.receive_frame()).await;
     // By their hashes, so that the time this takes says nothing about the ticket.
     let has_ticket = shown.map_err(|_| LinkError::TimedOut)??.digest()

@@ -15,7 +15,7 @@ use super::supply::{Doubt, Peer};
 /// A cache that has a snapshot, and what another needs in order to load from it.
 struct Pair {
     listener: std::net::TcpListener,
-    acceptor: Acceptor,
+    credentials: Credentials,
     offered: Offered,
     spooler: Spooler,
     dialer: Dialer,
@@ -38,7 +38,7 @@ fn pair() -> Pair {
     let spooler = Spooler::default();
     Pair {
         listener,
-        acceptor: Acceptor::new(credentials.clone()),
+        credentials: credentials.clone(),
         offered: Offered { ticket, spool: spooler.spool() },
         spooler,
         dialer: Dialer::new(credentials, Vec::new()),
@@ -53,7 +53,8 @@ async fn time_given_to_a_source(interval: Duration) -> Duration {
     let mut pair = pair();
     let listener = TcpListener::from_std(pair.listener).unwrap();
     tokio::spawn(async move {
-        pass_on(pair.acceptor, listener.accept().await.unwrap().0, pair.offered).await
+        let socket = listener.accept().await.unwrap().0;
+        pass_on(Acceptor::new(pair.credentials).accept(socket).await?, pair.offered).await
     });
     let (mut peer, frame) = (Peer::new(pair.source, pair.dialer), Frame::encode(&"a part"));
     pair.spooler.push(&frame);
@@ -88,7 +89,7 @@ async fn a_reader_that_never_finishes_keeps_neither_the_port_open_nor_the_snapsh
     const STEP: Duration = Duration::from_secs(1);
     let mut pair = pair();
     let offers = watch::channel(Some(pair.offered)).1;
-    let relay = tokio::spawn(serve(pair.listener, pair.acceptor, offers));
+    let relay = tokio::spawn(serve(pair.listener, pair.credentials, offers));
     let mut link = pair.dialer.dial_source(&pair.source).await.unwrap();
     link.send(&pair.source.ticket).await.unwrap();
     let began = Instant::now();

@@ -4,14 +4,17 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use inforce_link::{Authority, CERT_FILE, CRL_FILE, Credentials, Identity};
+use anyhow::{Context, Result, anyhow};
+use inforce_api::{Reason, RevokeCertificateRequest};
+use inforce_link::{Authority, CERT_FILE, CRL_FILE, Certificate, Credentials, Identity};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 
+use crate::connection::Connection;
 use crate::failure::BadInput;
-use crate::output::{Output, word};
+use crate::output::{Output, count, word};
+use crate::runtime::block_on;
 
 /// Issue, renew and revoke certificates
 ///
@@ -53,19 +56,15 @@ pub(crate) enum Command {
         #[command(flatten)]
         issuer: Issuer,
     },
-    /// Revoke a certificate; members that are given the new list drop its links
-    #[command(after_help = "Example:
-  inforce cert revoke tls/web-17/cert.pem --ca ca --publish tls/node-*")]
-    Revoke {
-        /// The certificate.
-        certificate: PathBuf,
-        /// The authority's folder.
-        #[arg(long, value_name = "DIR")]
-        ca: PathBuf,
-        /// Members' folders to put the new revocation list in.
-        #[arg(long, value_name = "TLS", num_args = 1..)]
-        publish: Vec<PathBuf>,
-    },
+    /// Revoke a certificate, which closes its links
+    ///
+    /// Given a cluster, this is an entry in its log, which every node and every cache acts on. It
+    /// needs the right `operate`. Given --ca, the certificate goes on the authority's list, which
+    /// works without a cluster and outlasts a restore.
+    #[command(after_help = "Examples:
+  inforce cert revoke tls/web-17/cert.pem --reason stolen --ca ca --cluster demo
+  inforce cert revoke tls/node-3/cert.pem --ca ca --publish tls/node-1 tls/node-2")]
+    Revoke(Box<Revoke>),
     /// Say whose credentials a folder holds, and until when
     #[command(after_help = "Example:\n  inforce cert show tls/node-1")]
     Show {
@@ -96,6 +95,23 @@ pub(crate) struct Issuer {
     valid_for: Duration,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct Revoke {
+    /// The certificate.
+    certificate: PathBuf,
+    /// The authority's folder, to add the certificate to its revocation list.
+    #[arg(long, value_name = "DIR")]
+    ca: Option<PathBuf>,
+    /// Members' folders to put that list in.
+    #[arg(long, value_name = "TLS", num_args = 1.., requires = "ca")]
+    publish: Vec<PathBuf>,
+    /// Why, for the audit trail.
+    #[arg(long)]
+    reason: Option<Reason>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
 /// What a member's folder holds.
 #[derive(Serialize)]
 pub(super) struct Summary {
@@ -116,7 +132,7 @@ pub(crate) fn run(command: Command, output: Output) -> Result<()> {
         Command::Renew { members, issuer } => members
             .iter()
             .try_for_each(|tls| issuer.issue(Credentials::load(tls)?.identity(), tls, output)),
-        Command::Revoke { certificate, ca, publish } => revoke(&certificate, &ca, &publish, output),
+        Command::Revoke(args) => revoke(*args, output),
         Command::Show { tls } => show(&tls, output),
     }
 }
@@ -132,18 +148,35 @@ fn open(ca: &Path) -> Result<Authority> {
     Authority::open(ca).context("cannot open the authority; `inforce cert init` makes one")
 }
 
-fn revoke(certificate: &Path, ca: &Path, publish: &[PathBuf], output: Output) -> Result<()> {
-    let authority = open(ca)?;
-    authority.revoke(certificate)?;
-    publish.iter().try_for_each(|tls| authority.publish_revocations(tls))?;
-    let list = ca.join(CRL_FILE);
-    let text = format!(
-        "revoked, on the {} members given the new list. Copy {} into the folder of every other \
-         node and, if this was a node's certificate, of every cache.",
-        publish.len(),
-        list.display()
-    );
-    output.show(&json!({"list": list, "published": publish}), text)
+fn revoke(args: Revoke, output: Output) -> Result<()> {
+    let Revoke { certificate: file, ca, publish, reason, connection } = args;
+    let certificate = std::fs::read_to_string(&file).unwrap_or_default();
+    let Certificate { id, holder } = Certificate::from_pem(&certificate)
+        .ok_or_else(|| anyhow!("{} holds no certificate of a member", file.display()))
+        .context(BadInput)?;
+    let client =
+        (connection.is_given() || ca.is_none()).then(|| connection.client()).transpose()?;
+    let mut text = format!("revoked {holder}'s certificate {id}");
+    if let Some(ca) = &ca {
+        let authority = open(ca)?;
+        authority.revoke(&file)?;
+        publish.iter().try_for_each(|tls| authority.publish_revocations(tls))?;
+        text += &format!("\nthe authority's new list went to {}", count(publish.len(), "member"));
+    }
+    let request = RevokeCertificateRequest { certificate, reason };
+    let position = client
+        .map(|client| block_on(async { Ok(client.revoke_certificate(&request).await?.position) }))
+        .transpose()
+        .context("the log may not have the revocation; it is safe to repeat this")?;
+    text += &match position {
+        Some(position) => format!("\nin force in the whole cluster (position {position})"),
+        None => "\nall others still accept it: repeat this with --cluster or --url".to_owned(),
+    };
+    let list = ca.map(|ca| ca.join(CRL_FILE));
+    output.show(
+        &json!({"id": id.to_string(), "list": list, "published": publish, "position": position}),
+        text,
+    )
 }
 
 fn show(tls: &Path, output: Output) -> Result<()> {

@@ -52,6 +52,9 @@ pub(crate) struct Args {
     /// Let nobody, root included, trim a younger entry of the audit trail. Set it alike on all nodes.
     #[arg(long, value_name = "TIME", default_value = "366d", value_parser = humantime::parse_duration)]
     audit_min_retention: Duration,
+    /// The most caches that may run under one certificate's name: private ones, or agents.
+    #[arg(long, value_name = "N", default_value = "64")]
+    caches_per_server: NonZeroU32,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.
     #[arg(long, value_name = "ADDR")]
     http: Endpoint,
@@ -129,8 +132,17 @@ async fn serve(args: Args) -> Result<()> {
     wait_for_port(&http).await;
     wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
-    let min_retention = args.audit_min_retention;
-    let config = Config { credentials, data, listen, peers, routes, snapshot_every, min_retention };
+    let (min_retention, caches_per_server) = (args.audit_min_retention, args.caches_per_server);
+    let config = Config {
+        credentials,
+        data,
+        listen,
+        peers,
+        routes,
+        snapshot_every,
+        min_retention,
+        caches_per_server,
+    };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
     tokio::spawn(

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use inforce_index::Reader;
-use inforce_link::{Credentials, Dialer, LinkError, NodeAddress, Purpose};
+use inforce_link::{
+    Acceptor, Certificate, Credentials, Dialer, Frame, Link, LinkError, NodeAddress, Purpose,
+};
 use inforce_protocol::{
-    Condition, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId, ToFeeder,
-    ToGrantor,
+    Condition, FromFeeder, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId,
+    ToFeeder, ToGrantor,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -98,6 +100,117 @@ async fn a_revoked_server_is_shut_out_until_it_is_renewed_and_nobody_restarts() 
 
     cluster.inforce("cert renew tls/server-1 --ca ca").run().await.ended(0, "valid until");
     assert_eq!(revoked.check_patiently(&ana).await, Allow);
+}
+
+#[tokio::test]
+async fn a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_snapshot() {
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 2;
+        config.node_args = vec!["--snapshot-every=4".into()];
+    })
+    .await;
+    let (mut revoked, mut other, ana) = (cluster.worker(0), cluster.worker(1), reader("ana"));
+    let thief = dialer(&cluster.server(0).tls);
+    let idle = cluster.nodes().iter().map(|node| thief.dial(&node.address, Purpose::Lease));
+    let idle = join_all(idle).await;
+    cluster.inforce("cert revoke tls/server-1/cert.pem").run().await.ended(0, "in force");
+    assert_eq!((revoked.check(&ana).await, other.check_patiently(&ana).await), (Refused, Deny));
+    for link in idle {
+        let ended = link.unwrap().receive_within::<u8>(Duration::from_secs(10)).await;
+        assert!(matches!(ended, Err(LinkError::Closed)), "{ended:?}");
+    }
+    cluster.inforce("audit export").run().await.ended(0, "cert revoke server-1.cache.inforce");
+
+    // What a cache does with the list is the same for every certificate on it.
+    let pem = std::fs::read_to_string(cluster.server(0).tls.join("cert.pem")).unwrap();
+    let listed = [Certificate::from_pem(&pem).unwrap().id];
+    for _ in 0..12 {
+        cluster.write([ana.clone().grant()]).await;
+    }
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    for node in cluster.nodes() {
+        let head = async || {
+            let mut feed =
+                dialer(&cluster.server(1).tls).dial(&node.address, Purpose::Feed).await?;
+            feed.send(&ToFeeder::Load).await?;
+            feed.receive::<FromFeeder>().await
+        };
+        eventually("the node passes the list on", async || {
+            matches!(head().await, Ok(FromFeeder::Snapshot(it)) if it.membership.revoked == listed)
+        })
+        .await;
+        assert!(matches!(thief.dial(&node.address, Purpose::Feed).await, Err(LinkError::Revoked)));
+    }
+    cluster.inforce("cert renew tls/server-1 --ca ca").run().await.succeeded();
+    assert_eq!(revoked.check_patiently(&ana).await, Allow);
+}
+
+#[tokio::test]
+async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
+    let cluster = Cluster::start(1).await;
+    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let (node, stolen) = (&cluster.nodes()[2], Credentials::load(&cluster.nodes()[2].tls).unwrap());
+    node.kill();
+    cluster.inforce("cert revoke tls/node-3/cert.pem").run().await.ended(0, "in force");
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check_patiently(&ana).await, Allow);
+
+    let impostor = TcpListener::bind(&node.address.address).await.unwrap();
+    let acceptor = Acceptor::new(stolen);
+    let mut caches_seen = 0;
+    while caches_seen < 3 {
+        let socket = impostor.accept().await.unwrap().0;
+        if let Ok((_, Purpose::Lease, mut link)) = acceptor.accept(socket).await {
+            link.receive::<ToGrantor>().await.unwrap_err();
+            caches_seen += 1;
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 2;
+        config.node_args = vec!["--caches-per-server=2".into()];
+    })
+    .await;
+    cluster.server(1).kill();
+    let (rogue, node) = (dialer(&cluster.server(1).tls), &cluster.nodes()[0].address);
+    let dial = async |purpose| loop {
+        // The node may not have noticed yet that the last link has closed.
+        if let Ok(link) = rogue.dial(node, purpose).await {
+            break link;
+        }
+    };
+    let ask = async |link: &mut Link, id| {
+        let (incarnation, length) = (Incarnation([id; 16]), MAX_LEASE.try_into().unwrap());
+        let (id, applied, condition) = Default::default();
+        let request = LeaseRequest { incarnation, id, length, applied, condition };
+        link.send(&ToGrantor::Request(request)).await?;
+        link.receive::<LeaseReply>().await
+    };
+    let mut links = [dial(Purpose::Lease).await, dial(Purpose::Lease).await];
+    assert!(matches!(rogue.dial(node, Purpose::Lease).await, Err(LinkError::OverLimit)));
+    ask(&mut links[0], 0).await.unwrap();
+    ask(&mut links[0], 1).await.expect_err("a link speaks for one incarnation");
+    drop(links);
+
+    let mut answered = 0;
+    for id in 1..40 {
+        answered += usize::from(ask(&mut dial(Purpose::Lease).await, id).await.is_ok());
+    }
+    assert!((1..20).contains(&answered), "{answered}");
+    let applied = ask(&mut dial(Purpose::Lease).await, 0).await.unwrap().latest;
+
+    let mut feed = dial(Purpose::Feed).await;
+    feed.send(&ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied }).await.unwrap();
+    feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); 1_000]).await.unwrap();
+    let closed = async { while feed.receive_frame().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
+
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
 }
 
 #[tokio::test]

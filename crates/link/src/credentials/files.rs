@@ -1,10 +1,10 @@
 //! Reading a folder of PEM files into rustls configurations.
 
 use std::fmt::Display;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use inforce_protocol::CertificateId;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -12,8 +12,9 @@ use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKey
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
+use webpki::{BorrowedCertRevocationList, CertRevocationList, EndEntityCert};
 
+use super::revocations::certificate_id;
 use crate::{Identity, Purpose};
 
 /// The authorities whose certificates are trusted.
@@ -37,19 +38,6 @@ fn blame<E: Display>(path: &Path) -> impl Fn(E) -> CredentialsError {
     move |problem| CredentialsError { path: path.to_owned(), problem: problem.to_string() }
 }
 
-/// Differs after any of the files has been written or replaced.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Stamps([Option<(u64, i64, i64)>; 4]);
-
-impl Stamps {
-    pub(super) fn of(folder: &Path) -> Self {
-        Self([CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| {
-            let file = folder.join(name).metadata().ok()?;
-            Some((file.ino(), file.ctime(), file.ctime_nsec()))
-        }))
-    }
-}
-
 /// The folder as it was at one time.
 #[derive(Debug)]
 pub(super) struct Loaded {
@@ -57,7 +45,7 @@ pub(super) struct Loaded {
     pub(super) certificate: CertificateDer<'static>,
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
-    revoked: Vec<CertRevocationList<'static>>,
+    pub(super) revoked: Vec<CertificateId>,
 }
 
 impl Loaded {
@@ -68,11 +56,7 @@ impl Loaded {
         let crl_path = folder.join(CRL_FILE);
         let lists: Vec<CertificateRevocationListDer> =
             if crl_path.exists() { read_all(&crl_path)? } else { Vec::new() };
-        let revoked = lists
-            .iter()
-            .map(|list| OwnedCertRevocationList::from_der(list).map(Into::into))
-            .collect::<Result<_, _>>()
-            .map_err(blame(&crl_path))?;
+        let revoked = revoked_by(&lists).map_err(blame(&crl_path))?;
         let certificate = key.cert[0].clone();
         let (client, server) = configure(provider, roots, lists, key).map_err(blame(folder))?;
         Ok(Self {
@@ -83,11 +67,17 @@ impl Loaded {
             revoked,
         })
     }
+}
 
-    pub(super) fn revokes(&self, issuer: &[u8], serial: &[u8]) -> bool {
-        let mut lists = self.revoked.iter().filter(|list| list.issuer() == issuer);
-        lists.any(|list| matches!(list.find_serial(serial), Ok(Some(_))))
+fn revoked_by(lists: &[CertificateRevocationListDer]) -> Result<Vec<CertificateId>, webpki::Error> {
+    let mut revoked = Vec::new();
+    for der in lists {
+        let issuer = CertRevocationList::from(BorrowedCertRevocationList::from_der(der)?);
+        for entry in &BorrowedCertRevocationList::from_der(der)? {
+            revoked.push(certificate_id(issuer.issuer(), entry?.serial_number));
+        }
     }
+    Ok(revoked)
 }
 
 /// Only inforce is ever at the other end, so one cipher and one key exchange will do: the fastest.

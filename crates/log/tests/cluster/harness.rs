@@ -214,7 +214,7 @@ impl Node {
         socket.set_reuseport(true).unwrap();
         socket.bind(self.port.local_addr().unwrap()).unwrap();
         let listener = socket.listen(128).unwrap();
-        let acceptor = Acceptor::new(self.credentials.clone());
+        let acceptor = Arc::new(Acceptor::new(self.credentials.clone()));
         JoinSet::from_iter([async move {
             while let Ok((socket, _)) = listener.accept().await {
                 let (acceptor, log) = (acceptor.clone(), log.clone());

@@ -1,5 +1,7 @@
 //! One cache's feed link: ranges go out from its own position on, and reports come back.
 
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Frame, Link, LinkError, Receiver, Sender};
@@ -18,6 +20,9 @@ const RANGES_A_WRITE: usize = 256;
 /// A cache that takes nothing for this long asks again if it ever wakes.
 const STALLED: Duration = Duration::from_secs(30);
 
+/// A cache reports once for a range at most, and may still be applying what another feeder sent.
+const SPARE_REPORTS: isize = 16;
+
 /// Feeds the cache that has `applied` this much, until the link ends.
 pub(crate) async fn serve_follower(
     node: Node,
@@ -26,7 +31,12 @@ pub(crate) async fn serve_follower(
     link: Link,
 ) -> Result<(), LinkError> {
     node.leases.report(Report::Applied(incarnation, applied));
-    let follower = Follower { node, incarnation, stopwatch: Mutex::default() };
+    let follower = Follower {
+        node,
+        incarnation,
+        stopwatch: Mutex::default(),
+        reports_due: SPARE_REPORTS.into(),
+    };
     let (sender, receiver) = link.split();
     tokio::select! {
         ended = follower.send_ranges(applied.position, sender) => ended,
@@ -38,6 +48,7 @@ struct Follower {
     node: Node,
     incarnation: Incarnation,
     stopwatch: Mutex<Stopwatch>,
+    reports_due: AtomicIsize,
 }
 
 impl Follower {
@@ -50,6 +61,7 @@ impl Follower {
                 Next::Compacted => return link.send(&FromFeeder::Compacted).await,
                 Next::Nothing => window.changed().await.map_err(|_| LinkError::Closed)?,
                 Next::Frames { upto, cut_at } => {
+                    self.reports_due.fetch_add(frames.len() as isize, Relaxed);
                     self.stopwatch.lock().start(upto, cut_at);
                     timeout(STALLED, link.send_frames(&frames))
                         .await
@@ -61,7 +73,9 @@ impl Follower {
     }
 
     async fn hear_reports(&self, mut link: Receiver) -> Result<(), LinkError> {
-        while let ToFeeder::Applied(mark) = link.receive().await? {
+        while let ToFeeder::Applied(mark) = link.receive().await?
+            && self.reports_due.fetch_sub(1, Relaxed) > 0
+        {
             self.node.leases.report(Report::Applied(self.incarnation, mark));
             if let Some(queued) = self.stopwatch.lock().stop(mark.position, Instant::now()) {
                 self.node.feed.pacing.observe(queued, self.node.feed.followers());

@@ -4,6 +4,7 @@ mod admission;
 mod audit;
 mod authzen;
 mod backup;
+mod certificates;
 mod changes;
 mod download;
 mod export;
@@ -115,6 +116,7 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(rights::whoami))
         .routes(routes!(rights::list, rights::change_rights))
         .routes(routes!(rights::issue_token))
+        .routes(routes!(certificates::revoke_certificate))
         .merge(authzen::routes())
         .merge(scim::routes())
         .routes(routes!(health::status))

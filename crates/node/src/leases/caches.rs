@@ -1,13 +1,13 @@
 //! One cache's lease link.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_link::{Link, LinkError};
 use inforce_protocol::{CacheName, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor};
 use tokio::time::timeout;
 
 use super::Leases;
+use crate::incarnations::Incarnations;
 
 /// A cache that has said nothing for this long dials again if it ever wakes.
 const IDLE: Duration = Duration::from_secs(30);
@@ -24,12 +24,22 @@ pub(crate) fn qualify(server: CacheName, chosen: Incarnation) -> Incarnation {
 /// Answers a cache's requests until it leaves. If the link ends first, its leases stand: its
 /// workers may still be reading (C5).
 pub(crate) async fn serve_cache(
-    leases: Arc<Leases>,
+    leases: &Leases,
+    incarnations: &Incarnations,
     server: CacheName,
     mut link: Link,
 ) -> Result<(), LinkError> {
+    let mut permit = None;
     loop {
-        match link.receive_within(IDLE).await? {
+        let message = link.receive_within(IDLE).await?;
+        let (ToGrantor::Request(LeaseRequest { incarnation, .. }) | ToGrantor::Left(incarnation)) =
+            message;
+        let permit = match &permit {
+            Some(permit) => permit,
+            None => permit.insert(incarnations.admit(Instant::now(), server, incarnation)?),
+        };
+        permit.pass(incarnation).await?;
+        match message {
             ToGrantor::Request(asked) => {
                 let request =
                     LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };

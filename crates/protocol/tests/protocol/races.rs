@@ -104,7 +104,7 @@ fn a_cache_says_that_it_has_left_only_once_it_refuses_for_good() {
 fn a_new_roster_is_reported_only_after_the_old_one_s_deadline_is_gone() {
     let mut stage = Stage::new();
     stage.renew();
-    let strangers = Membership { nodes: Vec::new(), roster: roster(3..6) };
+    let strangers = Membership { roster: roster(3..6), ..Membership::default() };
 
     stage.effects.clear();
     stage.feed(Range { membership: Some(Arc::new(strangers)), ..stage.range(1, 2) });

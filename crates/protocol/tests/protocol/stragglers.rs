@@ -64,7 +64,11 @@ impl Cache {
 /// For a minute, no cache may be refused a lease, or refuse a check.
 fn play(size: usize, peers_take: Duration, straggler_takes: Duration, burst_every_ms: u64) {
     let nodes = (0..size).map(|it| NodeAddress { name: node(it), address: String::new() });
-    let membership = Arc::new(Membership { nodes: nodes.collect(), roster: roster(0..size) });
+    let membership = Arc::new(Membership {
+        nodes: nodes.collect(),
+        roster: roster(0..size),
+        revoked: Vec::new(),
+    });
     let (mut head, author) =
         (Head { membership, ..Head::default() }, Author::Leader { term: 1, life: 7 });
     head.history.append(author);

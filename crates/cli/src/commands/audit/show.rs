@@ -135,6 +135,7 @@ fn administration(deed: &Administration) -> String {
             format!("roster{}{}{force}", add.unwrap_or_default(), remove.unwrap_or_default())
         }
         Administration::Backup {} => "backup".to_owned(),
+        Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }
 }
 

@@ -51,6 +51,9 @@ function changed(it, { subject, action, resource, time }) {
 function administered(deed, { text, resource, time }) {
   const { rights, issue_token: issued, trim, roster, backup } = deed;
   if (backup) return ["Back up the cluster"];
+  if (deed.revoke_certificate) {
+    return ["Revoke a certificate of ", text(deed.revoke_certificate.holder)];
+  }
   if (roster) {
     const added = roster.add ? [["add ", text(roster.add.name)]] : [];
     const removed = roster.remove ? [["remove ", text(roster.remove)]] : [];

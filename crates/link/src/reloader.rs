@@ -1,0 +1,62 @@
+//! A value that is read from files, and read again when they change.
+//!
+//! Renewing a certificate takes no restart, signal or thread: whoever uses the value looks at the
+//! files again if nobody has for [`RECHECK`].
+
+use std::fmt::Display;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+pub(crate) const RECHECK: Duration = Duration::from_secs(1);
+
+/// What some files held when they last made sense.
+#[derive(Debug)]
+pub struct Reloader<T> {
+    files: Vec<PathBuf>,
+    seen: Mutex<Seen<T>>,
+}
+
+#[derive(Debug)]
+struct Seen<T> {
+    at: Instant,
+    stamps: Stamps,
+    value: T,
+}
+
+/// Differs after any of the files has been written or replaced.
+type Stamps = Vec<Option<(u64, i64, i64)>>;
+
+fn stamps(files: &[PathBuf]) -> Stamps {
+    let found = files.iter().map(|file| file.metadata().ok());
+    found.map(|file| file.map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))).collect()
+}
+
+impl<T: Clone> Reloader<T> {
+    /// Reads `files` for the first time.
+    pub fn new<E>(files: Vec<PathBuf>, read: impl FnOnce() -> Result<T, E>) -> Result<Self, E> {
+        let seen = Seen { at: Instant::now(), stamps: stamps(&files), value: read()? };
+        Ok(Self { files, seen: Mutex::new(seen) })
+    }
+
+    /// The value, which is `read` again if the files have changed. Files that are half replaced, or
+    /// wrong, must not take a running process down.
+    pub fn current<E: Display>(&self, read: impl FnOnce() -> Result<T, E>) -> T {
+        let mut seen = self.seen.lock();
+        if seen.at.elapsed() >= RECHECK {
+            seen.at = Instant::now();
+            if std::mem::replace(&mut seen.stamps, stamps(&self.files)) != seen.stamps {
+                match read() {
+                    Ok(value) => {
+                        tracing::info!(files = ?self.files, "reloaded the certificates");
+                        seen.value = value;
+                    }
+                    Err(error) => tracing::warn!(%error, "keeping the certificates loaded before"),
+                }
+            }
+        }
+        seen.value.clone()
+    }
+}

@@ -1,0 +1,31 @@
+//! Revoked certificates are part of the log's state, and reach every cache with the membership.
+
+use std::sync::Arc;
+
+use inforce_api::Administration;
+use inforce_protocol::{CertificateId, Membership};
+use inforce_rights::Refusal;
+
+use crate::machine::State;
+
+/// Every cache is sent the whole list, at 16 bytes each, whenever the membership changes.
+const MAX_REVOKED: usize = 10_000;
+
+impl State {
+    /// Does its part of an act that the register has allowed. Revoking twice changes nothing.
+    pub(crate) fn revoke_certificate(&mut self, deed: &Administration) -> Result<(), Refusal> {
+        let Administration::RevokeCertificate { id, .. } = deed else { return Ok(()) };
+        let id: CertificateId = id.parse().map_err(|_| Refusal::NoSuch("certificate".into()))?;
+        let revoked = &mut self.additions.revoked_certificates;
+        let Err(place) = revoked.binary_search(&id) else { return Ok(()) };
+        if revoked.len() == MAX_REVOKED {
+            return Err(Refusal::Invalid(format!(
+                "the log holds {MAX_REVOKED} revoked certificates, the most: publish crl.pem instead"
+            )));
+        }
+        revoked.insert(place, id);
+        let Membership { nodes, roster, .. } = Arc::unwrap_or_clone(self.head.membership.clone());
+        self.set_membership(nodes, roster);
+        Ok(())
+    }
+}
