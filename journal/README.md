@@ -28,6 +28,7 @@ and trials that preceded the project, and is not in this repository.
 | [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
 | [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
 | [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
+| [Administrators](administrators.md) | How is an operator kept from outlasting a lock-out, or erasing what he did? |
 | [SCIM](scim-on-the-model.md) | How is an identity provider kept from letting somebody back in? |
 | [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |

@@ -136,3 +136,18 @@ Each test fails without its fix.
 | A second node with the same `--data` deleted the first node's unfinished audit volume before it found the directory locked. | The audit directory is locked before it is tidied. | `a_second_node_with_the_same_data_directory_touches_nothing_in_it` in `crates/cli/tests/cluster/directories.rs` |
 | The authority's key and revocation list were not synced, and 2 revocations at once could lose one. | They are written like every other file, under the directory's lock. | `revocations_at_the_same_time_all_count` in `crates/link/tests/links.rs` |
 | Under the usual umask, any user could read a node's log and an agent's checkpoint. | Files are made 0600, and directories 0700. | `whatever_holds_names_is_private` in `crates/cli/tests/cluster/directories.rs` |
+## By reading the code about administrators
+
+[One page](administrators.md) has the reasons for these fixes.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **A suspended or deactivated administrator could resume himself.** | Whoever is locked out has no rights. | `whoever_is_locked_out_has_no_rights_but_root_always_has` in `crates/cli/tests/cluster/administrators.rs` |
+| **An operator could grant under another's name, and trim the evidence.** | Entries name their token and its issuers, the trail has a minimum retention, and `verify` says what was trimmed. | `an_operator_cannot_act_in_anothers_name_unseen_nor_erase_it` in `crates/cli/tests/cluster/administrators.rs` |
+| A dismissed operator kept the tokens that he had issued for others. | A token stops with any of its issuers. | `the_tokens_that_somebody_issued_stop_with_them_even_after_a_snapshot` in `crates/cli/tests/cluster/administrators.rs` |
+| Anybody with an account at the identity provider could add entries to the log. | Only an administrator causes a barrier. | `requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log` in `crates/cli/tests/cluster/provider.rs` |
+| An ID token was taken for an access token. | It is refused. | `only_a_current_token_that_the_provider_signed_for_this_service_gets_in` in `crates/cli/tests/cluster/provider.rs` |
+| An email counted as verified unless the token said `false`. | The token must say `true`. | `an_email_names_an_administrator_only_if_it_is_said_to_be_verified` in `crates/cli/tests/cluster/provider.rs` |
+| One entry stamped 30 years ahead stopped every later trim, which still exited 0. | Its volume goes with the next that is old enough. | `a_wrong_stamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it` in `crates/audit/tests/histories.rs` |
+| **A leader whose clock was years ahead revoked every grant that had an expiry.** | The other nodes' clocks outvote it. | `a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail` in `crates/cli/tests/cluster/expiry.rs` |
+| A token issued under such a clock lasted for years, and issuing it deleted all the others. | It is refused, and the others stay. | `a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others` in `crates/rights/src/register/tests.rs` |

@@ -252,3 +252,36 @@ fn a_trail_that_cannot_be_written_fails_the_snapshot_that_would_drop_its_log() {
     let failure = world.scribe.copy()().err().unwrap().to_string();
     assert!(failure.starts_with("cannot write the audit trail: No such file"), "{failure}");
 }
+
+/// Records an entry on each of `days`, and returns how many go in a trim up to day 105 on day 500.
+fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
+    const DAY_MS: u64 = 8 * STEP_MS;
+    let dir = tempfile::tempdir().unwrap();
+    let (scribe, archive) = Scribe::start(dir.path()).unwrap();
+    let deed = Administration::Trim { before: time(105 * DAY_MS) };
+    let act = Act { actor: Actor::root(), id: None, reason: None, deed, secret_hash: None };
+    let entries = days.iter().map(|&day| (day, Deed::Expiry(Default::default())));
+    for (position, (day, deed)) in (1..).zip(entries.chain([(500, Deed::Act(Box::new(act)))])) {
+        let (position, unix_ms) = (Position(position), day * DAY_MS);
+        let (in_force, outcome) = (Sighting::default(), AuditOutcome::Applied);
+        let event = Event { position, unix_ms, in_force, outcome, deed, edition, api_token: None };
+        scribe.record(vec![event.into()], position);
+    }
+    scribe.copy()().unwrap();
+    let trail = archive.latest();
+    trail.verify(Position::ZERO, trail.position()).unwrap().trimmed_through.0
+}
+
+#[test]
+fn a_wrong_stamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it() {
+    for (days, trimmed) in [
+        (&[100, 11_000, 101, 102, 106][..], 4),
+        (&[100, 300, 301, 101, 106], 4),
+        (&[11_000, 101, 106], 2),
+        (&[100, 106, 107, 0, 108], 1),
+        (&[106, 107, 0, 108], 0),
+    ] {
+        assert_eq!(trimmed_after(days, Edition::Second), trimmed, "{days:?}");
+    }
+    assert_eq!(trimmed_after(&[100, 11_000, 101, 102, 106], Edition::First), 1);
+}

@@ -13,13 +13,13 @@ use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::clock::WallClock;
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
 use crate::life::Life;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{
     FORMATION_TIMEOUT, await_formation, command, founder, line, report, unreachable,
 };
-use crate::order::unix_ms;
 use crate::types::{Addresses, Membership, Types, Vote, addresses, log_id, node_address, position};
 use crate::{OperateError, Stopped};
 
@@ -130,7 +130,7 @@ impl Upload {
         let disk = life.disk_to_found_on(&members).await?;
         // The time is a term higher than any that the old cluster reached. So should one of its
         // disks turn up, it is merely an old disk, and the repair replaces it (D2).
-        let term = unix_ms().max(backup.last.map_or(0, |id| id.leader_id.term) + 1);
+        let term = WallClock::local_ms().max(backup.last.map_or(0, |id| id.leader_id.term) + 1);
         let last = backup.last.map(|id| log_id(term, id.index));
         let header = Header {
             last,

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use inforce_link::{Dialer, NodeAddress};
 
+use crate::WallClock;
+
 /// The longest command: room for a request of 64 MiB and its envelope.
 pub const MAX_COMMAND_BYTES: usize = 80 << 20;
 
@@ -19,4 +21,6 @@ pub struct Config {
     pub seeds: Vec<NodeAddress>,
     /// Takes a snapshot after this many entries, instead of the usual quarter of a million.
     pub snapshot_every: Option<NonZeroU64>,
+    /// Stamps the entries that this node appends as leader.
+    pub clock: WallClock,
 }

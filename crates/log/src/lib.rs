@@ -9,6 +9,7 @@
 //! heartbeat. One runs Raft and the links, one writes to the disk, and one runs the machine.
 
 mod backup;
+mod clock;
 mod config;
 mod course;
 mod disk;
@@ -27,6 +28,7 @@ mod types;
 mod watchdog;
 
 pub use backup::{Backup, restore};
+pub use clock::WallClock;
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
 pub use log::Log;

@@ -72,6 +72,6 @@ pub enum Body {
 pub struct Stamp {
     /// Random for each start of the leader.
     pub life: u64,
-    /// The leader's wall clock, which may go back.
+    /// The leader's [`WallClock`](crate::WallClock), which may go back.
     pub unix_ms: u64,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_ledger::Ledger;
@@ -30,10 +30,9 @@ impl NextExpiry {
         self.0.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
     }
 
-    /// For how long a grant has been due to expire by this machine's clock, if any is.
-    pub(crate) fn overdue(&self) -> Option<Duration> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).ok()?;
-        now.checked_sub(Duration::from_millis(self.0.load(Relaxed)))
+    /// For how long a grant has been due to expire at `now_ms`, if any is.
+    pub(crate) fn overdue(&self, now_ms: u64) -> Option<Duration> {
+        now_ms.checked_sub(self.0.load(Relaxed)).map(Duration::from_millis)
     }
 }
 
@@ -42,7 +41,7 @@ impl Node {
     /// gets into the log first is safe from it, and a second such entry does no harm.
     pub(crate) async fn expire_grants(self) {
         loop {
-            if self.next_expiry.overdue().is_some()
+            if self.next_expiry.overdue(self.unix_ms()).is_some()
                 && self.log.status().leader == Some(self.name)
                 && let Err(error) = self.log.propose(self.expiry()).await
             {

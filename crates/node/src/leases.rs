@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use inforce_link::Dialer;
+use inforce_log::WallClock;
 use inforce_protocol::node::{CacheView, Grantor, InForce, SURVEY_EVERY};
 use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Report, Rosters};
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ pub(crate) struct Leases {
     newsroom: Newsroom,
     /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
     pub(crate) stalled: AtomicBool,
+    /// No lease depends on it. It is here because the bulletins carry the nodes' clocks.
+    pub(crate) wall_clock: WallClock,
     membership: watch::Sender<Arc<Membership>>,
 }
 
@@ -43,6 +46,7 @@ pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases
         tally: Mutex::default(),
         newsroom: Newsroom::default(),
         stalled: AtomicBool::new(false),
+        wall_clock: WallClock::default(),
         membership: watch::Sender::default(),
     });
     lane.spawn(Arc::clone(&leases).keep_time());

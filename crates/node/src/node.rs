@@ -138,7 +138,13 @@ impl Node {
             lookout: audit.lookout.clone(),
         };
         let log = Log::start(
-            inforce_log::Config { data, dialer: dialer.clone(), seeds: peers, snapshot_every },
+            inforce_log::Config {
+                data,
+                dialer: dialer.clone(),
+                seeds: peers,
+                snapshot_every,
+                clock: leases.wall_clock.clone(),
+            },
             machine,
         )?;
         log.watch_disk(audit_folder)?;

@@ -331,3 +331,6 @@ fn invalid(why: impl Into<String>) -> Refusal {
 fn no_such(what: &str) -> Refusal {
     Refusal::NoSuch(what.to_owned())
 }
+
+#[cfg(test)]
+mod tests;

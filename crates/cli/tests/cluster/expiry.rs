@@ -1,8 +1,9 @@
 //! Grants that end by themselves, with a leader and without one.
 
+use std::process::Command;
 use std::time::Duration;
 
-use inforce_api::{Change, Grant, Timestamp};
+use inforce_api::{Change, Grant, Timestamp, TrimRequest, WriteRequest};
 use inforce_fleet::Flow;
 use reqwest::Method;
 
@@ -17,9 +18,13 @@ fn until(time: Timestamp, Grant { subject, action, resource }: Grant) -> Change 
 }
 
 async fn overdue_seconds(cluster: &Cluster, node: usize) -> f64 {
+    metric(cluster, node, "inforce_expiry_overdue_seconds ").await
+}
+
+async fn metric(cluster: &Cluster, node: usize, prefix: &str) -> f64 {
     let metrics = cluster.http(node, Method::GET, "/metrics").send().await.unwrap();
     let metrics = metrics.text().await.unwrap();
-    let line = metrics.lines().find_map(|it| it.strip_prefix("inforce_expiry_overdue_seconds "));
+    let line = metrics.lines().find_map(|it| it.strip_prefix(prefix));
     line.unwrap().parse().unwrap()
 }
 
@@ -78,4 +83,35 @@ async fn an_expiry_outlives_compaction_and_the_restart_of_every_node() {
     let mut worker = cluster.worker(0);
     eventually("it expires", async || worker.check(&reader("locum")).await == Deny).await;
     assert_eq!(cluster.export().await.len(), 50);
+}
+
+#[tokio::test]
+async fn a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail() {
+    const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/expiry/clock.c");
+    let cluster = Cluster::start(0).await;
+    let library = cluster.dir().join("clock.so");
+    let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    let switch = |node: usize| cluster.nodes()[node].data.with_extension("ahead");
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        let preload = format!("LD_PRELOAD={}", library.display());
+        let prefix = ["env".to_owned(), preload, format!("AHEAD={}", switch(index).display())];
+        node.edit_argv(|argv| drop(argv.splice(..0, prefix)));
+        node.kill();
+        node.start().unwrap();
+        cluster.wait_for_node(index).await.unwrap();
+    }
+    let maria = cluster.client_with(&cluster.appoint("maria", "--change").await);
+    let next_week = Timestamp::now() + Duration::from_hours(7 * 24);
+    cluster.write([until(next_week, reader("locum"))]).await;
+
+    let leader = cluster.client.status().await.unwrap().leader;
+    let leader = cluster.nodes().iter().position(|it| Some(it.address.name) == leader).unwrap();
+    std::fs::write(switch(leader), "").unwrap();
+    let write = WriteRequest::new(vec![until(next_week, reader("visitor"))]);
+    maria.only(leader).write(&write).await.unwrap();
+    let trim = TrimRequest { before: next_week, reason: None };
+    cluster.client.only(leader).trim_audit(&trim).await.unwrap_err();
+    assert_eq!(cluster.export().await.len(), 2);
+    assert!(metric(&cluster, leader, "inforce_wall_clock_skew_seconds ").await > 9e8);
 }

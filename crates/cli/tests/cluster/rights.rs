@@ -164,8 +164,8 @@ async fn a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of
 }
 
 impl Cluster {
-    /// The reply to a write of Mallory's whose body is held back while she is dismissed.
-    async fn write_across_a_dismissal(&self, token: &str, request: &WriteRequest) -> String {
+    /// The reply to a write of Mallory's whose body is held back while the command `line` runs.
+    async fn write_across(&self, line: &str, token: &str, request: &WriteRequest) -> String {
         // The node asks for the body only once it has admitted the sender.
         let body = serde_json::to_string(request).unwrap();
         let head = format!(
@@ -179,7 +179,7 @@ impl Cluster {
         stream.read_exact(&mut admitted).await.unwrap();
         assert!(admitted.starts_with(b"HTTP/1.1 100"));
 
-        self.inforce("admin dismiss mallory").run().await.succeeded();
+        self.inforce(line).run().await.succeeded();
         stream.write_all(body.as_bytes()).await.unwrap();
         let mut reply = String::new();
         stream.read_to_string(&mut reply).await.unwrap();
@@ -193,7 +193,7 @@ async fn the_log_does_not_call_a_write_not_applied_because_its_sender_was_dismis
     let token = cluster.appoint("mallory", "--change").await;
     let request = WriteRequest::new(vec![reader("ana").grant()]);
     let first = cluster.client_with(&token).only(0).write(&request).await.unwrap().position;
-    let reply = cluster.write_across_a_dismissal(&token, &request).await;
+    let reply = cluster.write_across("admin dismiss mallory", &token, &request).await;
     assert!(reply.contains(&format!(r#""position":{first},"#)), "{reply}");
 }
 
@@ -204,11 +204,26 @@ async fn a_write_in_flight_does_not_land_after_its_senders_dismissal() {
     assert_eq!(cluster.status_for(&token, Method::GET, "/v1/whoami").await, 200);
 
     let request = WriteRequest::new(vec![reader("mallory").grant()]);
-    let reply = cluster.write_across_a_dismissal(&token, &request).await;
+    let reply = cluster.write_across("admin dismiss mallory", &token, &request).await;
     assert!(reply.starts_with("HTTP/1.1 401") && reply.contains("not_applied"), "{reply}");
     assert!(cluster.export().await.is_empty());
     let attempt = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries.remove(0);
     assert_eq!((attempt.actor.as_str(), attempt.outcome), ("mallory", AuditOutcome::Forbidden));
+}
+
+#[tokio::test]
+async fn a_write_in_flight_does_not_lift_its_senders_suspension() {
+    let cluster = Cluster::start(0).await;
+    let token = cluster.appoint("mallory", "--change").await;
+    cluster
+        .client
+        .only(0)
+        .write(&WriteRequest::new(vec![reader("mallory").grant()]))
+        .await
+        .unwrap();
+    let request = WriteRequest::new(vec![Change::Resume { subject: "mallory".parse().unwrap() }]);
+    let reply = cluster.write_across("suspend mallory", &token, &request).await;
+    assert!(reply.starts_with("HTTP/1.1 403") && reply.contains("locked out"), "{reply}");
 }
 
 #[tokio::test]

@@ -12,7 +12,6 @@ use inforce_link::NodeAddress;
 use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::obey::unix_ms;
 pub(crate) use self::router::{Leader, Router};
 use crate::types::LogId;
 

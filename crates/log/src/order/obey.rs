@@ -1,7 +1,5 @@
 //! Carries out an order on the node that is believed to lead. It is never passed on from here.
 
-use std::time::UNIX_EPOCH;
-
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use openraft::errors::{ClientWriteError, RaftError};
@@ -49,12 +47,8 @@ impl Life {
     }
 
     fn stamp(&self) -> Stamp {
-        Stamp { life: self.id, unix_ms: unix_ms() }
+        Stamp { life: self.id, unix_ms: self.config.clock.unix_ms() }
     }
-}
-
-pub(crate) fn unix_ms() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 pub(super) fn done(written: Written) -> Result<Done, ChangeError> {

@@ -121,6 +121,7 @@ impl Cluster {
             dialer: Dialer::new(self.nodes[node].credentials.clone(), Vec::new()),
             seeds: self.seeds(),
             snapshot_every: self.snapshot_every,
+            clock: inforce_log::WallClock::default(),
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use inforce_api::{Timestamp, unix_ms};
 use inforce_audit::Sighting;
 use inforce_protocol::Position;
 use parking_lot::Mutex;
@@ -33,10 +32,10 @@ impl Lookout {
     }
 
     /// Once every entry has been sighted the time stands, although reads go on taking positions.
-    fn sight(&self, in_force: Position) -> Sighting {
+    fn sight(&self, in_force: Position, unix_ms: u64) -> Sighting {
         let Watched { last_entry, sighting } = &mut *self.0.lock();
         if sighting.position < in_force.min(*last_entry) {
-            *sighting = Sighting { position: in_force, unix_ms: unix_ms(Timestamp::now()) };
+            *sighting = Sighting { position: in_force, unix_ms };
         }
         *sighting
     }
@@ -46,7 +45,7 @@ impl Node {
     /// When this node saw entries last come into force. It covers all that it has acknowledged.
     pub(crate) fn sighting(&self) -> Sighting {
         let in_force = *self.in_force().borrow();
-        self.audit.lookout.sight(in_force)
+        self.audit.lookout.sight(in_force, self.unix_ms())
     }
 
     pub(crate) async fn note_sightings(self) {
@@ -83,11 +82,11 @@ mod tests {
     fn only_an_entry_of_the_trail_moves_the_sighting() {
         let lookout = Lookout::default();
         lookout.expect(Some(Position(5)));
-        let first = lookout.sight(Position(5));
+        let first = lookout.sight(Position(5), 5);
         assert_eq!(first.position, Position(5));
         lookout.expect(None);
-        assert_eq!(lookout.sight(Position(7)), first);
+        assert_eq!(lookout.sight(Position(7), 7), first);
         lookout.expect(Some(Position(8)));
-        assert_eq!(lookout.sight(Position(8)).position, Position(8));
+        assert_eq!(lookout.sight(Position(8), 8).position, Position(8));
     }
 }

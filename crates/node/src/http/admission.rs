@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use inforce_api::{Name, Problem, ProblemKind, Rights, Timestamp, unix_ms};
+use inforce_api::{Name, Problem, ProblemKind, Rights};
 use inforce_http::Secret;
 use inforce_ledger::{Edition, Pin};
 use inforce_rights::{Actor, Context, Credential, Need, Presented, Provider, Refusal};
@@ -120,8 +120,7 @@ impl Api {
     /// Judges by the register as this node has applied it so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
         let Standing { register, suspensions, .. } = self.node.register.borrow().clone();
-        let (now_ms, locked_out) =
-            (unix_ms(Timestamp::now()), &|it: &str| suspensions.lock_out(it));
+        let (now_ms, locked_out) = (self.node.unix_ms(), &|it: &str| suspensions.lock_out(it));
         register
             .admit(actor, need, Context { edition: Edition::CURRENT, now_ms, locked_out })
             .cloned()

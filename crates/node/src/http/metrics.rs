@@ -64,7 +64,10 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
-    let overdue = api.node.next_expiry.overdue().unwrap_or_default();
+    let now_ms = api.node.unix_ms();
+    let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
+    scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);
+    let overdue = api.node.next_expiry.overdue(now_ms).unwrap_or_default();
     scrape.seconds(
         "expiry_overdue_seconds",
         "How long an expired grant has gone unrevoked",

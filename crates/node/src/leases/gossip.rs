@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose};
+use inforce_log::WallClock;
 use inforce_protocol::{Gossip, NodeAddress, NodeName, Position, Report, Vouch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ pub(crate) struct Service {
 struct Bulletin {
     gossip: Gossip,
     service: Service,
+    /// The sender's own wall clock.
+    unix_ms: u64,
 }
 
 /// What this node has yet to tell the others, and what they last said of themselves.
@@ -136,7 +139,11 @@ impl Leases {
 pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
     loop {
         leases.newsroom.await_news().await;
-        let bulletin = Bulletin { gossip: leases.newsroom.take(), service: leases.service() };
+        let bulletin = Bulletin {
+            gossip: leases.newsroom.take(),
+            service: leases.service(),
+            unix_ms: WallClock::local_ms(),
+        };
         leases.newsroom.bulletins.send(Frame::encode(&bulletin)).ok();
     }
 }
@@ -157,6 +164,7 @@ pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
     membership.mark_changed();
     while membership.changed().await.is_ok() {
         let nodes = membership.borrow_and_update().nodes.clone();
+        leases.wall_clock.retain(|peer| nodes.iter().any(|node| node.name == peer));
         listeners.retain(|peer, _| nodes.contains(peer));
         for peer in nodes.into_iter().filter(|peer| peer.name != leases.name) {
             listeners.entry(peer.clone()).or_insert_with(|| {
@@ -186,7 +194,8 @@ async fn hear(
     let dialing = timeout(2 * SILENCE, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Bulletin { gossip, service } = link.receive_within(SILENCE).await?;
+        let Bulletin { gossip, service, unix_ms } = link.receive_within(SILENCE).await?;
+        leases.wall_clock.hear(peer.name, unix_ms);
         if !gossip.reports.is_empty() {
             leases.update(|grantor, now| {
                 gossip.reports.iter().for_each(|&report| grantor.report(now, report))
