@@ -154,7 +154,7 @@ def test_a_bad_name_is_not_mended_into_one_that_is_allowed(sdk, cluster, ana):
             assert sdk.many([reading(ana), question], wait_ms=2 * LONG_MS)[1] == "bad_name"
 
 
-def test_too_long_a_walk_is_neither_a_denial_nor_a_refusal(sdk, cluster, ana):
+def test_a_walk_that_outgrows_the_stack_is_answered(sdk, cluster, ana):
     joins = [{"op": "join", "subject": ana, "group": f"{ana}/{number}"} for number in range(1100)]
-    cluster.write(grant(f"{ana}'s twin"), *joins)
-    assert sdk.answer(ana) == ["too_complex", "too_complex"]
+    cluster.write(grant(f"{ana}/1099"), *joins)
+    assert sdk.answer(ana)[0] == "allow"

@@ -146,8 +146,6 @@ func checkError(status C.inforce_status, failure C.inforce_error) error {
 		kind = ErrNotCurrent
 	case C.INFORCE_BAD_ARGUMENT:
 		kind = ErrBadArgument
-	case C.INFORCE_TOO_COMPLEX:
-		kind = ErrTooComplex
 	}
 	reason, message := C.GoString(&failure.reason[0]), C.GoString(&failure.message[0])
 	return &Error{Kind: kind, Reason: reason, Message: message}

@@ -9,8 +9,6 @@ var (
 	ErrNotCurrent = errors.New("inforce: not current")
 	// ErrBadArgument means that a name, a token or a setting is malformed.
 	ErrBadArgument = errors.New("inforce: bad argument")
-	// ErrTooComplex means that the permissions are nested beyond the bounds.
-	ErrTooComplex = errors.New("inforce: too complex")
 	// ErrInternal means a bug in this library.
 	ErrInternal = errors.New("inforce: internal error")
 	// ErrNotApplied means that a write changed nothing, and never will.

@@ -113,6 +113,5 @@ fn problem(error: CheckError) -> Problem {
     match error {
         CheckError::NotCurrent(refusal) => Problem::new(ProblemKind::NotCurrent, refusal),
         CheckError::BadName(_) => Problem::new(ProblemKind::BadRequest, error),
-        CheckError::WalkTooLong(_) => Problem::new(ProblemKind::TooComplex, error),
     }
 }

@@ -48,8 +48,6 @@ pub enum ProblemKind {
     PreconditionFailed,
     /// The request is past a limit on size.
     TooLarge,
-    /// The answer needs a longer walk through groups, roles or parents than is allowed.
-    TooComplex,
     /// Too many requests are waiting.
     Overloaded,
     /// The node cannot serve this now: no leader, no majority, or it is starting or stopping.
@@ -82,7 +80,6 @@ impl ProblemKind {
             Self::Gone => (410, "No longer kept"),
             Self::PreconditionFailed => (412, "Precondition failed"),
             Self::TooLarge => (413, "Request too large"),
-            Self::TooComplex => (422, "Too complex to answer"),
             Self::Overloaded => (429, "Too many requests"),
             Self::Internal => (500, "Internal error"),
             Self::Unavailable => (503, "Unavailable"),

@@ -38,7 +38,7 @@ impl Reader {
             starts = found.iter().flat_map(onward).filter(|it| !walked.contains(it)).collect();
             facts.extend(found);
         }
-        let mut explanation = ledger_of(&facts)?.pin().explain(check)?;
+        let mut explanation = ledger_of(&facts)?.pin().explain(check);
         explanation.position = position;
         Ok(explanation)
     }

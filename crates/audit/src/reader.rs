@@ -4,7 +4,6 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use inforce_api::{Problem, ProblemKind, Verification};
-use inforce_ledger::TooComplex;
 use inforce_protocol::Position;
 
 use crate::filter::Probe;
@@ -32,9 +31,6 @@ pub enum ReadError {
     /// The question reaches back past the retention.
     #[error("the audit trail has been trimmed up to position {0}")]
     Trimmed(Position),
-    /// A check at that time would have been an error too.
-    #[error(transparent)]
-    TooComplex(#[from] TooComplex),
     /// The state of that time could not be rebuilt.
     #[error(transparent)]
     Ledger(#[from] inforce_ledger::Error),
@@ -46,7 +42,6 @@ impl From<ReadError> for Problem {
             ReadError::Volume(..) => ProblemKind::Unavailable,
             ReadError::NoSuchVolume => ProblemKind::NotFound,
             ReadError::Trimmed(_) => ProblemKind::Gone,
-            ReadError::TooComplex(_) => ProblemKind::TooComplex,
             ReadError::Ledger(_) => ProblemKind::Internal,
         };
         Self::new(kind, error)

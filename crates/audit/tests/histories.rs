@@ -79,9 +79,7 @@ impl World {
             };
             world.record(step, deed);
             let now = world.ledger.pin();
-            world
-                .answers
-                .push(checks().map(|check| now.explain(&check).unwrap().decision).collect());
+            world.answers.push(checks().map(|check| now.explain(&check).decision).collect());
         }
         world
     }

@@ -2,25 +2,14 @@
 //!
 //! A subject may do an action on a resource if it, or a group that it is in, holds the action, or
 //! a role that includes it, on the resource or one of its ancestors; and neither it nor any of its
-//! groups is suspended. All three closures are walked to their ends before anything is decided, so
-//! whether a walk passes its bound never depends on the order of ids.
-
-use std::fmt;
-
-use arrayvec::ArrayVec;
+//! groups is suspended. No walk has a bound, so every question has an answer.
 
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::{Edge, Id, ReadError, Relation};
-
-/// The most subjects that a check considers: the one asked about, and its groups at every level.
-pub const MAX_GROUPS: usize = 1024;
-/// The most actions that a check considers: the one asked about, and the roles that include it.
-pub const MAX_ROLES: usize = 256;
-/// The most resources that a check considers: the one asked about, and its ancestors.
-pub const MAX_ANCESTORS: usize = 256;
+use crate::walk::{Reached, Walk};
+use crate::{Edge, Id, Relation, Space};
 
 /// May this subject do this action on this resource?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,35 +33,9 @@ pub enum Verdict {
     NotGranted,
 }
 
-/// A walk along this relation passed its bound. That is neither an allow nor a deny.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub struct WalkTooLong(pub Relation);
-
-impl fmt::Display for WalkTooLong {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let most = bound(self.0) - 1;
-        match self.0 {
-            Relation::Roles => write!(f, "the action is in more than {most} roles"),
-            Relation::Parents => write!(f, "the resource has more than {most} ancestors"),
-            _ => write!(f, "the subject is in more than {most} groups"),
-        }
-    }
-}
-
-const fn bound(relation: Relation) -> usize {
-    match relation {
-        Relation::Roles => MAX_ROLES,
-        Relation::Parents => MAX_ANCESTORS,
-        _ => MAX_GROUPS,
-    }
-}
-
-/// The ids that a walk has reached, nearest first. It lives on the stack: checks never allocate.
-pub(crate) type Reached = ArrayVec<Id, MAX_GROUPS>;
-
 /// Whether `question` is allowed. A name that the state does not know holds nothing.
 #[inline]
-pub(crate) fn allows(state: State, question: &Question) -> Result<bool, ReadError> {
+pub(crate) fn allows(state: State, question: &Question) -> Result<bool, Damaged> {
     let names = [question.subject, question.action, question.resource].map(str::as_bytes);
     match state.find_each(names)? {
         Some(found) => Ok(matches!(decide(state, found)?, Verdict::Granted(_))),
@@ -85,77 +48,127 @@ pub(crate) fn allows(state: State, question: &Question) -> Result<bool, ReadErro
 pub(crate) fn decide<'a>(
     state: State<'a>,
     [subject, action, resource]: [(Id, Record<'a>); 3],
-) -> Result<Verdict, ReadError> {
-    let (mut roles, mut ancestors, mut groups) = (Reached::new(), Reached::new(), Reached::new());
-    walk(state, Relation::Roles, action, &mut roles, |_, _| Ok(()))?;
-    walk(state, Relation::Parents, resource, &mut ancestors, |_, _| Ok(()))?;
-    roles.sort_unstable();
+) -> Result<Verdict, Damaged> {
+    let (mut ancestors, mut roles, mut groups) = (Reached::new(), Reached::new(), Reached::new());
+    let mut parents = Walk::new(state, Relation::Parents, resource, &mut ancestors)?;
+    while parents.next()?.is_some() {}
+    let ancestors = ancestors.ids();
+    ancestors.sort_unstable();
+    let mut roles = Roles::of(state, action, &mut roles)?;
+    let mut groups = Walk::new(state, Relation::Groups, subject, &mut groups)?;
 
+    let (mut holder, mut record) = subject;
     let mut verdict = Verdict::NotGranted;
-    walk(state, Relation::Groups, subject, &mut groups, |holder, record| {
-        if matches!(verdict, Verdict::Suspended(_)) {
-            return Ok(());
-        }
-        if record.set(Relation::Suspended)?.is_some() {
-            verdict = Verdict::Suspended(holder);
-        } else if verdict == Verdict::NotGranted
-            && let Some(key) = matching_grant(state, record, &roles, &ancestors)?
+    // A grant does not end the walk, since a farther group may be suspended.
+    while record.set(Relation::Suspended)?.is_none() {
+        if verdict == Verdict::NotGranted
+            && let Some(key) = matching_grant(state, record, &mut roles, ancestors)?
         {
             verdict = Verdict::Granted(Edge::with_key(Relation::Grants, holder, key));
         }
-        Ok(())
-    })?;
-    Ok(verdict)
-}
-
-/// Visits `start` and all that it leads to along `relation`, breadth first and once each.
-#[inline]
-pub(crate) fn walk<'a>(
-    state: State<'a>,
-    relation: Relation,
-    start: (Id, Record<'a>),
-    reached: &mut Reached,
-    mut visit: impl FnMut(Id, Record<'a>) -> Result<(), Damaged>,
-) -> Result<(), ReadError> {
-    let (mut id, mut record) = start;
-    reached.push(id);
-    for visited in 1.. {
-        visit(id, record)?;
-        if let Some(mut keys) = state.keys(record, relation, Key::FIRST)? {
-            while let Some(key) = keys.next()? {
-                if reached.contains(&key.to()) {
-                    continue;
-                }
-                if reached.len() == bound(relation) {
-                    return Err(WalkTooLong(relation).into());
-                }
-                reached.push(key.to());
-            }
-        }
-        let Some(&next) = reached.get(visited) else { break };
-        // Whatever an edge leads to has a record. Skipping a lost one could skip a suspension.
-        (id, record) = (next, state.record(relation.space(), next)?.ok_or(Damaged)?);
+        let Some(group) = groups.next()? else { return Ok(verdict) };
+        (holder, record) = (group, state.linked(Space::Subject, group)?);
     }
-    Ok(())
+    Ok(Verdict::Suspended(holder))
 }
 
-/// A grant in `holder`'s record of one of `roles`, which are sorted, on one of `resources`.
+/// A grant in `holder`'s record of one of `roles` on one of `resources`, which are sorted.
+///
+/// The grants skip ahead in the other two lists and those in the grants, so the shorter side sets
+/// the cost.
 #[inline]
 fn matching_grant(
     state: State,
     holder: Record,
-    roles: &[Id],
-    resources: &[Id],
+    roles: &mut Roles,
+    mut resources: &[Id],
 ) -> Result<Option<Key>, Damaged> {
-    let (lowest, highest) = (roles[0], roles[roles.len() - 1]);
-    for &resource in resources {
-        let first = Key::new(resource, lowest);
-        let Some(mut grants) = state.keys(holder, Relation::Grants, first)? else { break };
-        while let Some(key) = grants.next()?.filter(|&key| key <= Key::new(resource, highest)) {
-            if key.to() == resource && roles.binary_search(&key.action()).is_ok() {
-                return Ok(Some(key));
-            }
+    let mut lowest = Id(0);
+    while let Some(&resource) = resources.first() {
+        let Some(role) = roles.candidate_from(lowest) else {
+            (resources, lowest) = (&resources[1..], Id(0));
+            continue;
+        };
+        let first = Key::new(resource, role);
+        let Some(key) = state.seek(holder, Relation::Grants, first)? else { break };
+        if key < first {
+            // Keys rise, so the search cannot loop.
+            return Err(Damaged);
+        } else if key.to() > resource {
+            let passed = resources.partition_point(|&it| it < key.to());
+            (resources, lowest) = (&resources[passed..], Id(0));
+        } else if roles.contain(key.action())? {
+            return Ok(Some(key));
+        } else {
+            lowest = Id(key.action().0 + 1);
         }
     }
     Ok(None)
+}
+
+/// An action and the roles that include it. Thousands may, so they are found only as needed.
+struct Roles<'a, 'r> {
+    state: State<'a>,
+    action: Id,
+    upward: Walk<'a, 'r>,
+    /// Whether the walk has ended, and what it reached is sorted.
+    complete: bool,
+}
+
+impl<'a, 'r> Roles<'a, 'r> {
+    #[inline]
+    fn of(
+        state: State<'a>,
+        (action, record): (Id, Record<'a>),
+        reached: &'r mut Reached,
+    ) -> Result<Self, Damaged> {
+        let complete = record.set(Relation::Roles)?.is_none();
+        let upward = Walk::new(state, Relation::Roles, (action, record), reached)?;
+        Ok(Self { state, action, upward, complete })
+    }
+
+    /// The first id from `lowest` on that is not known to be none of them.
+    #[inline]
+    fn candidate_from(&mut self, lowest: Id) -> Option<Id> {
+        if !self.complete {
+            return Some(lowest);
+        }
+        let all = self.upward.reached.ids();
+        all.get(all.partition_point(|&id| id < lowest)).copied()
+    }
+
+    /// Whether `held` is the action, or includes it.
+    #[inline]
+    fn contain(&mut self, held: Id) -> Result<bool, Damaged> {
+        if self.upward.reached.contains(held) {
+            return Ok(true);
+        }
+        match self.upward.next()? {
+            Some(role) => Ok(role == held || self.search(held)?),
+            None => {
+                if !std::mem::replace(&mut self.complete, true) {
+                    self.upward.reached.ids().sort_unstable();
+                }
+                Ok(false)
+            }
+        }
+    }
+
+    /// Walks down from `held` and up from the action by turns. Either walk settles the question,
+    /// so the shorter one sets the cost.
+    #[inline(never)]
+    fn search(&mut self, held: Id) -> Result<bool, Damaged> {
+        let (state, mut parts) = (self.state, Reached::new());
+        let mut part = state.linked(Space::Action, held)?;
+        let mut downward = Walk::new(state, Relation::Actions, (held, part), &mut parts)?;
+        let action = Key::new(self.action, Id(0));
+        while state.seek(part, Relation::Actions, action)? != Some(action) {
+            match (self.upward.next()?, downward.next()?) {
+                (Some(role), _) if role == held => break,
+                (Some(_), Some(next)) => part = state.linked(Space::Action, next)?,
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
 }

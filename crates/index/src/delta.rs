@@ -85,11 +85,19 @@ impl Delta {
         for section in names.chunk_by(|a, b| a.0 == b.0) {
             encode_names(&mut out, section);
         }
-        let edges: Vec<_> = self.edges().collect();
+        let mut edges: Vec<_> = self.edges().collect();
+        edges.extend(self.reversed_roles());
         for section in edges.chunk_by(|a, b| a.0.relation == b.0.relation) {
             encode_edges(&mut out, section);
         }
         out
+    }
+
+    /// Checks walk roles both ways, so an encoding says of `Actions` whatever it says of `Roles`.
+    fn reversed_roles(&self) -> BTreeMap<Edge, bool> {
+        let onward = self.edges.range(Edge::link(Relation::Roles, Id(0), Id(0))..);
+        let roles = onward.take_while(|(edge, _)| edge.relation == Relation::Roles);
+        roles.filter_map(|(edge, &present)| Some((edge.reversed()?, present))).collect()
     }
 }
 

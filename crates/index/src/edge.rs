@@ -31,7 +31,8 @@ impl Space {
 /// For each space, a number above every id that has been used.
 pub(crate) type IdLimits = [u32; Space::ALL.len()];
 
-/// What an edge says. Checks follow the forward relations; only nodes keep the reverse ones.
+/// What an edge says. Checks follow the forward relations; only nodes keep the reverse ones,
+/// except for `Actions`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Relation {
     /// From a subject to a resource on which it holds an action.
@@ -48,7 +49,7 @@ pub enum Relation {
     Holders,
     /// The reverse of `Groups`.
     Members,
-    /// The reverse of `Roles`.
+    /// The reverse of `Roles`. A region that holds those holds these too, since checks need both.
     Actions,
     /// The reverse of `Parents`.
     Children,
@@ -77,7 +78,7 @@ impl Relation {
         }
     }
 
-    /// Whether caches hold it.
+    /// Whether it is a fact of its own, and not the reverse of one.
     pub const fn is_forward(self) -> bool {
         (self as u8) < Self::Holders as u8
     }

@@ -4,7 +4,7 @@ use std::io;
 
 use inforce_protocol::Position;
 
-use crate::{Reason, WalkTooLong};
+use crate::Reason;
 
 /// Words that make no sense: either the region is corrupt, or the reader was overtaken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,9 +108,6 @@ pub enum ReadError {
     /// Memory was reused under every attempt to read.
     #[error("the cache changed faster than this process could read it")]
     Overtaken,
-    /// The question has no answer within the bounds.
-    #[error(transparent)]
-    WalkTooLong(#[from] WalkTooLong),
 }
 
 impl From<Damaged> for ReadError {

@@ -15,6 +15,7 @@
 //! | `region` | the file, its header and the memory orderings; the only `unsafe` |
 //! | `layout` | how records, sets and tables are laid out in words, and how to read them safely |
 //! | `write` | allocation, and rewriting records |
+//! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
 
 mod changes;
@@ -30,10 +31,11 @@ mod reader;
 mod region;
 mod snapshot;
 mod view;
+mod walk;
 mod write;
 mod writer;
 
-pub use decide::{MAX_ANCESTORS, MAX_GROUPS, MAX_ROLES, Question, Verdict, WalkTooLong};
+pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 pub use error::{OpenError, ReadError, WriteError};

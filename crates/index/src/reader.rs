@@ -1,4 +1,4 @@
-//! Answering checks from a region, with no lock, no allocation and no store to shared memory.
+//! Answering checks from a region, with no lock and no store to shared memory.
 
 use std::fs::File;
 use std::io;

@@ -9,14 +9,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 use arrayvec::ArrayVec;
 use inforce_protocol::Position;
 
-use crate::decide::{self, Reached};
 use crate::edge::{IdLimits, Key};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
 use crate::region::{Address, Region};
-use crate::snapshot;
-use crate::{Edge, Id, ReadError, Relation, Space, Verdict, WalkTooLong, WriteError};
+use crate::walk::{Reached, Walk};
+use crate::{Edge, Id, Relation, Space, Verdict, WriteError, decide, snapshot};
 
 /// More than this would push the first out of the processor's nearest cache again.
 const MAX_PREFETCH: usize = 96;
@@ -146,45 +145,45 @@ impl<'a> View<'a> {
     }
 
     /// What a check would answer, and why. It runs the very code that workers run.
-    pub fn decide(self, subject: Id, action: Id, resource: Id) -> Result<Verdict, WalkTooLong> {
+    pub fn decide(self, subject: Id, action: Id, resource: Id) -> Verdict {
         let with_record = |space, id| Some((id, self.record(space, id)?));
         match (
             with_record(Space::Subject, subject),
             with_record(Space::Action, action),
             with_record(Space::Resource, resource),
         ) {
-            (Some(s), Some(a), Some(r)) => bounded(decide::decide(self.state, [s, a, r])),
-            _ => Ok(Verdict::NotGranted),
+            (Some(s), Some(a), Some(r)) => intact(decide::decide(self.state, [s, a, r])),
+            _ => Verdict::NotGranted,
         }
     }
 
     /// `from` and all that a check reaches from it along `Groups`, `Roles` or `Parents`, nearest
     /// first.
-    pub fn reach(self, relation: Relation, from: Id) -> Result<Vec<Id>, WalkTooLong> {
-        let Some(record) = self.record(relation.space(), from) else { return Ok(vec![from]) };
+    pub fn reach(self, relation: Relation, from: Id) -> Vec<Id> {
+        self.reach_nearest(relation, from, usize::MAX)
+    }
+
+    /// The first `most` of those.
+    pub fn reach_nearest(self, relation: Relation, from: Id, most: usize) -> Vec<Id> {
+        let Some(record) = self.record(relation.space(), from) else { return vec![from] };
         let mut reached = Reached::new();
-        bounded(decide::walk(self.state, relation, (from, record), &mut reached, |_, _| Ok(())))?;
-        Ok(reached.to_vec())
+        let mut walk = intact(Walk::new(self.state, relation, (from, record), &mut reached));
+        successors(Some(from), |_| intact(walk.next())).take(most).collect()
     }
 
     /// A shortest way from `from` to `to` along the same relations, with both ends.
-    pub fn path(
-        self,
-        relation: Relation,
-        from: Id,
-        to: Id,
-    ) -> Result<Option<Vec<Id>>, WalkTooLong> {
+    pub fn path(self, relation: Relation, from: Id, to: Id) -> Option<Vec<Id>> {
         let mut came_from = HashMap::from([(from, None)]);
-        for id in self.reach(relation, from)? {
+        for id in self.reach(relation, from) {
             for edge in self.edges(relation, id) {
                 came_from.entry(edge.to).or_insert(Some(id));
             }
         }
-        Ok(came_from.contains_key(&to).then(|| {
+        came_from.contains_key(&to).then(|| {
             let mut path: Vec<_> = successors(Some(to), |id| came_from[id]).collect();
             path.reverse();
             path
-        }))
+        })
     }
 
     fn record(self, space: Space, id: Id) -> Option<Record<'a>> {
@@ -205,11 +204,4 @@ impl<'a> View<'a> {
 
 fn intact<T>(read: Result<T, impl Debug>) -> T {
     read.expect("the index in this process's memory is damaged")
-}
-
-fn bounded<T>(walked: Result<T, ReadError>) -> Result<T, WalkTooLong> {
-    match walked {
-        Err(ReadError::WalkTooLong(error)) => Err(error),
-        other => Ok(intact(other)),
-    }
 }

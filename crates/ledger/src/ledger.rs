@@ -3,8 +3,8 @@
 use std::io::{self, Read};
 use std::thread;
 
-use inforce_api::{MAX_CHANGES, Name};
-use inforce_index::{Delta, Edge, Relation, Space, View, WriteError, Writer};
+use inforce_api::MAX_CHANGES;
+use inforce_index::{Delta, Edge, Space, View, WriteError, Writer};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -160,18 +160,6 @@ impl Ledger {
     /// What the last position added and removed. It can be taken once.
     pub fn take_effects(&mut self) -> Effects {
         std::mem::take(&mut self.effects)
-    }
-
-    /// Whether `resource` is one of `ancestors` or lies under one, by a walk within the bounds.
-    pub fn is_under(&self, resource: &str, ancestors: &[Name]) -> bool {
-        let view = self.index.view();
-        let id = |name: &str| view.id(Space::Resource, name);
-        let above = id(resource).and_then(|id| view.reach(Relation::Parents, id).ok());
-        let is_above =
-            |name| id(name).zip(above.as_ref()).is_some_and(|(id, all)| all.contains(&id));
-        ancestors
-            .iter()
-            .any(|ancestor| ancestor.as_str() == resource || is_above(ancestor.as_str()))
     }
 
     /// The state at this position, for as long as the pin lives. Taking one copies nothing.

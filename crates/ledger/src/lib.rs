@@ -5,6 +5,7 @@
 //! ids of names, on every node. Whatever takes long (snapshots, exports, an administrator's
 //! questions) runs on a [`Pin`] while the ledger goes on.
 
+mod ancestry;
 mod batch;
 mod clock;
 mod edition;
@@ -21,15 +22,17 @@ mod retries;
 mod reverse;
 mod snapshot;
 mod subjects;
+mod subtree;
 mod suspensions;
 
+pub use ancestry::AncestryError;
 pub use edition::Edition;
 pub use effects::{Effects, Fact, Implied};
 pub use ledger::{Error, Ledger, Outcome};
 pub use lockouts::{Hazard, Objection};
 pub use pin::Pin;
-pub use questions::TooComplex;
 pub use request::{BadRequest, Condition, Op, Request, Triple};
+pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 
 /// At full size nearly every lookup misses the processor's caches, so long runs of them are taken

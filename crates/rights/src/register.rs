@@ -168,7 +168,11 @@ impl Register {
     ) -> Result<(), Refusal> {
         let rights = self.rights_of(request.actor, credential, context)?;
         Need::Change.check(rights)?;
-        if rights.change { Ok(()) } else { scope::check(request, &rights.change_under, ledger) }
+        if rights.change {
+            Ok(())
+        } else {
+            scope::check(request, &rights.change_under, ledger, context.edition)
+        }
     }
 
     /// Everyone but root, by name.

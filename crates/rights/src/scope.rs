@@ -1,17 +1,20 @@
 //! The right to change only under certain resources.
 
 use inforce_api::Name;
-use inforce_ledger::{Ledger, Op, Request};
+use inforce_ledger::{Edition, Ledger, Op, Request};
 
 use crate::Refusal;
 
-/// Whether all that `request` touches was under one of `scopes` before it.
+/// Whether all that `request` touches was under one of `scopes` before it, and whether it leaves
+/// other people's checks quick.
 pub(crate) fn check(
     request: &Request<'_>,
     scopes: &[Name],
     ledger: &Ledger,
+    edition: Edition,
 ) -> Result<(), Refusal> {
-    let within = |resource| ledger.is_under(resource, scopes);
+    let mut subtree = ledger.subtree(scopes, edition);
+    let mut within = |resource| subtree.contains(resource);
     // A precondition's outcome tells whether a grant exists.
     if let Some(index) = request.preconditions.iter().position(|it| !within(it.grant.resource)) {
         return Err(Refusal::OutOfScope(format!("precondition {index}")));
@@ -30,5 +33,13 @@ pub(crate) fn check(
         | Op::Leave { .. }
         | Op::DefineRole { .. } => true,
     });
-    outside.map_or(Ok(()), |index| Err(Refusal::OutOfScope(format!("change {index}"))))
+    if let Some(index) = outside {
+        return Err(Refusal::OutOfScope(format!("change {index}")));
+    }
+    if edition == Edition::First {
+        return Ok(());
+    }
+    ledger.check_ancestry(&request.changes).map_err(|error| {
+        Refusal::Invalid(format!("{error}: that needs the right `change`, without a scope"))
+    })
 }

@@ -118,7 +118,7 @@ impl Cache {
     pub fn status(&self) -> Result<Token, Refusal> {
         self.answer(&[], &mut [], None).map_err(|error| match error {
             CheckError::NotCurrent(refusal) => refusal,
-            CheckError::BadName(_) | CheckError::WalkTooLong(_) => {
+            CheckError::BadName(_) => {
                 unreachable!("nothing was asked")
             }
         })

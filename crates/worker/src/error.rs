@@ -1,6 +1,6 @@
 //! The ways in which a check gives no answer. None of them is a denial.
 
-use inforce_index::{MAX_NAME_BYTES, OpenError, Question, ReadError, Reason, WalkTooLong};
+use inforce_index::{MAX_NAME_BYTES, OpenError, Question, ReadError, Reason};
 use inforce_protocol::Position;
 
 /// Why a check was neither allowed nor denied.
@@ -12,9 +12,6 @@ pub enum CheckError {
     /// The question is malformed. Asking again will not help.
     #[error(transparent)]
     BadName(#[from] BadName),
-    /// The permissions are nested beyond the bounds. Only an administrator can help.
-    #[error(transparent)]
-    WalkTooLong(#[from] WalkTooLong),
 }
 
 impl CheckError {
@@ -31,7 +28,6 @@ impl From<ReadError> for CheckError {
             ReadError::ForeignClock => Refusal::ForeignClock.into(),
             ReadError::Damaged => Refusal::Damaged.into(),
             ReadError::Overtaken => Refusal::Overtaken.into(),
-            ReadError::WalkTooLong(error) => error.into(),
         }
     }
 }

@@ -22,7 +22,7 @@ mod private;
 
 pub use cache::{Cache, Decision, Demand};
 pub use error::{BadName, CheckError, Refusal};
-pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason, WalkTooLong};
+pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};
 #[cfg(feature = "private")]
 pub use private::{PrivateCache, PrivateConfig, PrivateError};

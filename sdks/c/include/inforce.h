@@ -23,8 +23,6 @@ typedef enum {
     INFORCE_NOT_CURRENT = 1,
     /* A name or a token is malformed. Asking again will not help. */
     INFORCE_BAD_ARGUMENT = 2,
-    /* The permissions are nested beyond the bounds. Only an administrator can help. */
-    INFORCE_TOO_COMPLEX = 3,
     /* A bug in this library. */
     INFORCE_INTERNAL = 4,
     /* The write changed nothing, and never will. */

@@ -12,7 +12,7 @@
 
 enum { MAX_QUESTIONS = 1000, MAX_WORDS = 3 * MAX_QUESTIONS + 3, THREADS = 4 };
 
-static const char *const KINDS[] = {"",         "not_current", "bad_argument", "too_complex",
+static const char *const KINDS[] = {"",         "not_current", "bad_argument", "",
                                     "internal", "not_applied", "unknown"};
 
 static inforce_cache *cache;

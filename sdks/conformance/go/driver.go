@@ -22,7 +22,6 @@ var cache = inforce.Open(os.Args[1])
 var kinds = map[error]string{
 	inforce.ErrNotCurrent:  "not_current",
 	inforce.ErrBadArgument: "bad_argument",
-	inforce.ErrTooComplex:  "too_complex",
 	inforce.ErrNotApplied:  "not_applied",
 	inforce.ErrUnknown:     "unknown",
 }

@@ -9,7 +9,6 @@ import inforce.Decision;
 import inforce.NotCurrentException;
 import inforce.Question;
 import inforce.Receipt;
-import inforce.TooComplexException;
 import inforce.WriteException;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -57,8 +56,6 @@ record Driver(Cache cache, String path) {
       return "not_current " + error.reason();
     } catch (BadArgumentException error) {
       return "bad_argument " + error.reason();
-    } catch (TooComplexException error) {
-      return "too_complex " + error.reason();
     }
   }
 

@@ -4,7 +4,7 @@ import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
-import { Admin, BadArgument, Cache, NotCurrent, TooComplex, WriteError, change } from "inforce";
+import { Admin, BadArgument, Cache, NotCurrent, WriteError, change } from "inforce";
 
 const cache = Cache.open(process.argv[2]);
 
@@ -57,7 +57,6 @@ async function run([command, ...words]) {
     if (error instanceof WriteError) return `${error.outcome} ${error.reason}`;
     if (error instanceof NotCurrent) return `not_current ${error.reason}`;
     if (error instanceof BadArgument) return `bad_argument ${error.reason}`;
-    if (error instanceof TooComplex) return `too_complex ${error.reason}`;
     throw error;
   }
 }

@@ -14,7 +14,6 @@ from inforce import change
 KINDS = {
     inforce.NotCurrent: "not_current",
     inforce.BadArgument: "bad_argument",
-    inforce.TooComplex: "too_complex",
 }
 
 cache = inforce.Cache.open(sys.argv[1])
@@ -25,7 +24,7 @@ def run(command: str, *words: str) -> str:
         return COMMANDS[command](*words)
     except inforce.WriteError as error:
         return f"{error.outcome} {error.reason}"
-    except (inforce.NotCurrent, inforce.BadArgument, inforce.TooComplex) as error:
+    except (inforce.NotCurrent, inforce.BadArgument) as error:
         return f"{KINDS[type(error)]} {error.reason}"
 
 

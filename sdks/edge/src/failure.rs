@@ -11,8 +11,6 @@ pub enum Kind {
     NotCurrent = 1,
     /// A name or a token is malformed. Asking again will not help.
     BadArgument = 2,
-    /// The permissions are nested beyond the bounds. Only an administrator can help.
-    TooComplex = 3,
     /// A bug in this library.
     Internal = 4,
 }
@@ -23,7 +21,6 @@ impl Kind {
         match self {
             Self::NotCurrent => "NotCurrent",
             Self::BadArgument => "BadArgument",
-            Self::TooComplex => "TooComplex",
             Self::Internal => "InforceError",
         }
     }
@@ -69,7 +66,6 @@ impl From<CheckError> for Failure {
         let (kind, reason) = match error {
             CheckError::NotCurrent(refusal) => (Kind::NotCurrent, refusal.code()),
             CheckError::BadName(_) => (Kind::BadArgument, "bad_name"),
-            CheckError::WalkTooLong(_) => (Kind::TooComplex, "too_complex"),
         };
         Self { kind, reason, message: error.to_string() }
     }

@@ -13,8 +13,6 @@ class NotCurrent extends InforceError {}
 
 class BadArgument extends InforceError {}
 
-class TooComplex extends InforceError {}
-
 class WriteError extends InforceError {
   constructor(message, reason, outcome, options) {
     super(message, reason, options);
@@ -22,4 +20,4 @@ class WriteError extends InforceError {
   }
 }
 
-module.exports = { BadArgument, InforceError, NotCurrent, TooComplex, WriteError };
+module.exports = { BadArgument, InforceError, NotCurrent, WriteError };

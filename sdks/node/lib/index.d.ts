@@ -53,11 +53,6 @@ export class BadArgument extends InforceError {
   readonly name: "BadArgument";
 }
 
-/** The permissions are nested beyond the bounds. Only an administrator can help. */
-export class TooComplex extends InforceError {
-  readonly name: "TooComplex";
-}
-
 /** A write is not known to be in force. If the outcome is unknown, send it again under `id`. */
 export class WriteError extends InforceError {
   readonly outcome: "not_applied" | "unknown";

@@ -4,6 +4,6 @@
 const { Admin } = require("./admin.js");
 const { Cache } = require("./cache.js");
 const change = require("./change.js");
-const { BadArgument, InforceError, NotCurrent, TooComplex, WriteError } = require("./errors.js");
+const { BadArgument, InforceError, NotCurrent, WriteError } = require("./errors.js");
 
-module.exports = { Admin, BadArgument, Cache, InforceError, NotCurrent, TooComplex, WriteError, change };
+module.exports = { Admin, BadArgument, Cache, InforceError, NotCurrent, WriteError, change };

@@ -8,7 +8,7 @@ if cache.check("ana", "read", "ward/4"):  # raises NotCurrent rather than guess
 from inforce import change
 from inforce._admin import Admin, Receipt
 from inforce._cache import Cache
-from inforce._errors import BadArgument, InforceError, NotCurrent, TooComplex, WriteError
+from inforce._errors import BadArgument, InforceError, NotCurrent, WriteError
 from inforce._native import Decision
 
 __all__ = [
@@ -19,7 +19,6 @@ __all__ = [
     "InforceError",
     "NotCurrent",
     "Receipt",
-    "TooComplex",
     "WriteError",
     "change",
 ]

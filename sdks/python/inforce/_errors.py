@@ -21,10 +21,6 @@ class BadArgument(InforceError, ValueError):
     """A name, a token or a setting is malformed. Asking again will not help."""
 
 
-class TooComplex(InforceError):
-    """The permissions are nested beyond the bounds. Only an administrator can help."""
-
-
 class WriteError(InforceError):
     """A write is not known to be in force. If `outcome` is "unknown", send it again under `id`."""
 

@@ -18,8 +18,6 @@ use crate::output::{Output, word};
 use crate::times::lease_length;
 
 const DENIED: u8 = 1;
-/// `EX_SOFTWARE`. It must not be mistaken for a denial, nor for a refusal that will pass.
-const NO_ANSWER: u8 = 70;
 
 const PRIVATE: &str = "Where there is no agent";
 
@@ -28,8 +26,8 @@ const MAX_LINE_BYTES: u64 = 32 << 10;
 
 /// Ask a server's cache whether a subject may do an action to a resource
 ///
-/// Exits with 0 if allowed, 1 if denied, 2 for bad usage, 75 if the cache refuses because it cannot
-/// prove that it is current, and 70 if groups, roles or parents are nested beyond the bounds.
+/// Exits with 0 if allowed, 1 if denied, 2 for bad usage, and 75 if the cache refuses because it
+/// cannot prove that it is current.
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
   inforce check ana read ward/4 --cache /dev/shm/inforce/cache
@@ -131,8 +129,7 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     Ok(match answer.decision {
         Verdict::Allow => ExitCode::SUCCESS,
         Verdict::Deny => DENIED.into(),
-        Verdict::Refused if answer.why.is_some_and(|why| why.retryable) => TRY_AGAIN.into(),
-        Verdict::Refused => NO_ANSWER.into(),
+        Verdict::Refused => TRY_AGAIN.into(),
     })
 }
 
@@ -169,7 +166,6 @@ impl Worker<'_> {
             }
             Err(CheckError::NotCurrent(refusal)) => self.refuse(refusal.code(), refusal, true),
             Err(CheckError::BadName(error)) => self.refuse("bad_request", error, false),
-            Err(CheckError::WalkTooLong(error)) => self.refuse("too_complex", error, false),
         }
     }
 

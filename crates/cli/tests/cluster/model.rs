@@ -163,17 +163,15 @@ async fn a_bad_question_gets_a_clear_error() {
 }
 
 #[tokio::test]
-async fn a_walk_past_its_bound_is_an_error_and_never_an_answer() {
+async fn a_subject_in_over_a_thousand_groups_is_answered() {
     let cluster = Cluster::start(1).await;
     let join = |group| json!({"op": "join", "subject": "ana", "group": format!("group-{group}")});
     let joins = (0..1_024).map(|group| serde_json::from_value(join(group)).unwrap());
     cluster.write(joins.chain([reader("ana").grant()])).await;
 
     let answer = cluster.worker(0).ask(&json!(reader("ana")).to_string()).await;
-    assert!(answer.to_string().contains("more than 1023 groups"), "{answer}");
-    assert!(![json!("allow"), json!("deny")].contains(&answer["decision"]), "{answer}");
-    let error = cluster.client.explain(&reader("ana")).await.unwrap_err();
-    assert_eq!(error.kind(), Some(ProblemKind::TooComplex));
+    assert_eq!(answer["decision"], "allow", "{answer}");
+    assert_eq!(json!(cluster.client.explain(&reader("ana")).await.unwrap().decision), "allow");
 }
 
 #[tokio::test]

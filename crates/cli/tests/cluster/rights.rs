@@ -146,6 +146,28 @@ async fn a_ward_manager_changes_only_what_is_under_the_ward() {
 }
 
 #[tokio::test]
+async fn a_ward_manager_cannot_tangle_the_ward_but_can_revoke_in_any_tangle() {
+    let cluster = Cluster::start(0).await;
+    let link = |resource: &str, parent: &str| Change::SetParent {
+        resource: resource.parse().unwrap(),
+        parent: parent.parse().unwrap(),
+    };
+    let beds: Vec<_> = (0..300).map(|bed| format!("bed/{bed}")).collect();
+    cluster.write(beds.iter().map(|bed| link(bed, "ward/4"))).await;
+    let maria = cluster.client_with(&cluster.appoint("maria", "--change-under ward/4").await);
+    maria.write(&WriteRequest::new(vec![link("bed/0", "bed/1")])).await.unwrap();
+
+    let tangle: Vec<_> = beds.iter().map(|bed| link("ward/4", bed)).collect();
+    let refused = maria.write(&WriteRequest::new(tangle.clone())).await.unwrap_err();
+    assert!(refused.to_string().contains("more than 64 links"), "{refused}");
+
+    let grant = Grant::new("ana", "read", "bed/0").unwrap();
+    cluster.write(tangle.into_iter().chain([grant.clone().grant()])).await;
+    maria.write(&WriteRequest::new(vec![grant.revoke()])).await.unwrap();
+    assert!(cluster.export().await.is_empty());
+}
+
+#[tokio::test]
 async fn a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of_scope() {
     let cluster = Cluster::start(0).await;
     cluster.inforce("set-parent chart/1 ward/4").run().await.succeeded();

@@ -70,7 +70,13 @@ impl<'a> State<'a> {
         self.record_from(self.heads(space)?.get(id)?, space, id)
     }
 
-    /// The same, searching back from the version at `at`.
+    /// The record of an id that an edge leads to. Skipping a lost one could skip a suspension.
+    #[inline]
+    pub(crate) fn linked(self, space: Space, id: Id) -> Result<Record<'a>, Damaged> {
+        self.record(space, id)?.ok_or(Damaged)
+    }
+
+    /// The record that `id` had, searching back from the version at `at`.
     #[inline]
     pub(crate) fn record_from(
         self,
@@ -102,6 +108,17 @@ impl<'a> State<'a> {
         first: Key,
     ) -> Result<Option<Keys<'a>>, Damaged> {
         record.set(relation)?.map(|root| Keys::from(self.region, root, first)).transpose()
+    }
+
+    /// The first of those keys.
+    #[inline]
+    pub(crate) fn seek(
+        self,
+        record: Record<'a>,
+        relation: Relation,
+        first: Key,
+    ) -> Result<Option<Key>, Damaged> {
+        self.keys(record, relation, first)?.map_or(Ok(None), |mut keys| keys.next())
     }
 
     #[inline]

@@ -51,13 +51,13 @@ fn assert_explained(view: View, twin: &Twin, question: [&str; 3]) {
     assert_eq!(ids, Space::ALL.map(|space| twin.id(space, question[space as usize])));
     let [Some(subject), Some(action), Some(resource)] = ids else { return };
     let assert_leads = |relation, from, to| {
-        let path = view.path(relation, from, to).unwrap().unwrap();
+        let path = view.path(relation, from, to).unwrap();
         assert_eq!((path[0], path[path.len() - 1]), (from, to));
         assert!(path.windows(2).all(|hop| view.contains(Edge::link(relation, hop[0], hop[1]))));
-        let reached = view.reach(relation, from).unwrap();
+        let reached = view.reach(relation, from);
         assert_eq!(BTreeSet::from_iter(reached), twin.closure(relation, from));
     };
-    let verdict = view.decide(subject, action, resource).unwrap();
+    let verdict = view.decide(subject, action, resource);
     assert_eq!(matches!(verdict, Verdict::Granted(_)), twin.allows(question));
     match verdict {
         Verdict::Granted(grant) => {

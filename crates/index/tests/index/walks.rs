@@ -1,16 +1,8 @@
-//! Walks at and beyond their bounds.
+//! Long and wide walks.
 
-use inforce_index::{
-    Delta, Edge, Id, MAX_ANCESTORS, MAX_GROUPS, MAX_ROLES, ReadError, Relation, Space, WalkTooLong,
-};
+use inforce_index::{Delta, Edge, Id, Relation, Space};
 
 use crate::{ANA_READS_CHART, ana_reads_chart, apply, check, open_writer};
-
-const BOUNDS: [(Relation, usize); 3] = [
-    (Relation::Groups, MAX_GROUPS),
-    (Relation::Roles, MAX_ROLES),
-    (Relation::Parents, MAX_ANCESTORS),
-];
 
 /// A cycle of `length` ids from id zero, and a grant on the last of them.
 fn cycle(relation: Relation, length: u32) -> Delta {
@@ -28,32 +20,61 @@ fn cycle(relation: Relation, length: u32) -> Delta {
 }
 
 #[test]
-fn a_cycle_as_long_as_the_bound_is_walked_to_its_end() {
-    for (relation, bound) in BOUNDS {
-        let mut writer = open_writer(None);
-        apply(&mut writer, &cycle(relation, bound as u32));
-        assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(true));
+fn a_cycle_of_any_length_is_walked_to_its_end() {
+    for relation in [Relation::Groups, Relation::Roles, Relation::Parents] {
+        for length in [1_023, 1_024, 1_025, 20_000] {
+            let mut writer = open_writer(None);
+            let cycle = cycle(relation, length);
+            apply(&mut writer, &cycle);
+            assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(true));
+            assert_eq!(writer.view().reach(relation, Id(0)).len(), length as usize);
+
+            let last = Edge::link(relation, Id(length - 2), Id(length - 1));
+            apply(&mut writer, &Delta::from_iter([(last, false)]));
+            assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(false));
+        }
     }
 }
 
 #[test]
-fn one_step_more_is_an_error_even_with_a_direct_grant() {
-    for (relation, bound) in BOUNDS {
-        let mut writer = open_writer(None);
-        apply(&mut writer, &cycle(relation, bound as u32 + 1));
-        apply(&mut writer, &ana_reads_chart(true));
-        let too_long = WalkTooLong(relation);
-        assert_eq!(check(&writer.reader(), ANA_READS_CHART), Err(ReadError::WalkTooLong(too_long)));
-        assert_eq!(writer.view().decide(Id(0), Id(0), Id(0)), Err(too_long));
+fn among_ten_thousand_roles_only_those_that_include_the_action_allow_it() {
+    const WIDE: u32 = 10_000;
+    let [head, chief, clerk, file] = [1, 2, 3, 4].map(|nth| WIDE + nth);
+    let mut delta = ana_reads_chart(false);
+    (1..=file).for_each(|id| delta.set_name(Space::Action, Id(id), Some(&id.to_string())));
+    let nested = [(WIDE, head), (head, chief), (clerk, chief), (file, clerk)];
+    for (part, role) in (1..=WIDE).map(|role| (0, role)).chain(nested) {
+        delta.set_edge(Edge::link(Relation::Roles, Id(part), Id(role)), true);
     }
+    let mut writer = open_writer(None);
+    apply(&mut writer, &delta);
+    for held in [0, 1, WIDE, head, chief, clerk, file] {
+        let grant = |present| Delta::from_iter([(Edge::grant(Id(0), Id(held), Id(0)), present)]);
+        apply(&mut writer, &grant(true));
+        assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(held < clerk), "{held}");
+        apply(&mut writer, &grant(false));
+    }
+}
+
+/// The first release kept no `Actions` beside its `Roles`.
+#[test]
+fn a_snapshot_without_the_reverse_of_its_roles_gains_it() {
+    let mut old = open_writer(None);
+    apply(&mut old, &cycle(Relation::Roles, 5));
+    let reverse = old.view().all_edges(Relation::Actions).map(|edge| (edge, false)).collect();
+    apply(&mut old, &reverse);
+
+    let mut new = open_writer(None);
+    new.load(&crate::snapshot(&old.pin())[..], old.position()).unwrap();
+    assert_eq!(check(&new.reader(), ANA_READS_CHART), Ok(true));
 }
 
 #[test]
 fn suspending_the_farthest_group_overrides_a_direct_grant() {
     let mut writer = open_writer(None);
-    let mut delta = cycle(Relation::Groups, MAX_GROUPS as u32);
+    let mut delta = cycle(Relation::Groups, 2_000);
     delta.merge(ana_reads_chart(true));
-    delta.set_edge(Edge::suspension(Id(MAX_GROUPS as u32 - 1)), true);
+    delta.set_edge(Edge::suspension(Id(1_999)), true);
     apply(&mut writer, &delta);
     assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(false));
 }

@@ -3,58 +3,57 @@
 use inforce_api::{Because, Explanation, Grant, Name, Verdict};
 use inforce_index::{Edge, Id, Space};
 
-use super::{TooComplex, upward};
+use super::upward;
 use crate::ledger::edge_of;
 use crate::{Pin, Triple};
 
 impl Pin {
     /// What a check answers at this position, and why.
-    pub fn explain(&self, check: &Grant) -> Result<Explanation, TooComplex> {
+    pub fn explain(&self, check: &Grant) -> Explanation {
         let names = Triple::new(&check.subject, &check.action, &check.resource);
         let granted = match edge_of(self.view(), names) {
-            Some(asked) => self.allowing(asked)?.map(|grant| self.granted(asked, grant)),
+            Some(asked) => self.allowing(asked).map(|grant| self.granted(asked, grant)),
             None => None,
         };
         let decision = Verdict::of(granted.is_some());
-        let because = granted.unwrap_or_else(|| self.denied(check))?;
-        Ok(Explanation { position: self.position, decision, because })
+        let because = granted.unwrap_or_else(|| self.denied(check));
+        Explanation { position: self.position, decision, because }
     }
 
-    fn granted(&self, asked: Edge, grant: Edge) -> Result<Because, TooComplex> {
-        Ok(Because::Granted {
+    fn granted(&self, asked: Edge, grant: Edge) -> Because {
+        Because::Granted {
             grant: self.held(grant),
-            groups: self.chain(Space::Subject, asked.from, grant.from)?,
-            roles: self.chain(Space::Action, asked.action, grant.action)?,
-            parents: self.chain(Space::Resource, asked.to, grant.to)?,
-        })
+            groups: self.chain(Space::Subject, asked.from, grant.from),
+            roles: self.chain(Space::Action, asked.action, grant.action),
+            parents: self.chain(Space::Resource, asked.to, grant.to),
+        }
     }
 
-    fn denied(&self, check: &Grant) -> Result<Because, TooComplex> {
+    fn denied(&self, check: &Grant) -> Because {
         if let Some(subject) = self.view().id(Space::Subject, &check.subject)
-            && let Some(suspended) = self.suspension(subject)?
+            && let Some(suspended) = self.suspension(subject)
         {
-            return Ok(Because::Suspended {
+            return Because::Suspended {
                 suspended: self.name(Space::Subject, suspended),
-                groups: self.chain(Space::Subject, subject, suspended)?,
-            });
+                groups: self.chain(Space::Subject, subject, suspended),
+            };
         }
-        Ok(Because::NotGranted {
-            groups: self.names_above(Space::Subject, &check.subject)?,
-            roles: self.names_above(Space::Action, &check.action)?,
-            parents: self.names_above(Space::Resource, &check.resource)?,
-        })
+        Because::NotGranted {
+            groups: self.names_above(Space::Subject, &check.subject),
+            roles: self.names_above(Space::Action, &check.action),
+            parents: self.names_above(Space::Resource, &check.resource),
+        }
     }
 
     /// The steps of a shortest way up from `from` to `to`.
-    fn chain(&self, space: Space, from: Id, to: Id) -> Result<Vec<Name>, TooComplex> {
+    fn chain(&self, space: Space, from: Id, to: Id) -> Vec<Name> {
         let path = self.view().path(upward(space), from, to);
-        let path = path.map_err(|cause| self.too_complex(from, cause))?;
-        Ok(self.names_after_first(space, &path.expect("the evaluator came this way")))
+        self.names_after_first(space, &path.expect("the evaluator came this way"))
     }
 
-    fn names_above(&self, space: Space, name: &str) -> Result<Vec<Name>, TooComplex> {
-        let Some(id) = self.view().id(space, name) else { return Ok(Vec::new()) };
-        Ok(self.names_after_first(space, &self.above(space, id)?))
+    fn names_above(&self, space: Space, name: &str) -> Vec<Name> {
+        let Some(id) = self.view().id(space, name) else { return Vec::new() };
+        self.names_after_first(space, &self.above(space, id))
     }
 
     fn names_after_first(&self, space: Space, ids: &[Id]) -> Vec<Name> {

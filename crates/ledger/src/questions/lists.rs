@@ -12,7 +12,6 @@ use inforce_api::{
 };
 use inforce_index::{Edge, Id, Relation, Space, View};
 
-use super::TooComplex;
 use crate::Pin;
 use crate::pin::prefetched;
 
@@ -33,17 +32,17 @@ struct Window<'a> {
 
 impl Pin {
     /// What a subject may do, and to what.
-    pub fn permissions(&self, query: &PermissionsQuery) -> Result<AccessPage, TooComplex> {
+    pub fn permissions(&self, query: &PermissionsQuery) -> AccessPage {
         let PermissionsQuery { subject, action, after, limit } = query;
         let window = Window { action: action.as_ref(), after: after.as_ref(), limit: *limit };
         let Some(subject) = self.view().id(Space::Subject, subject) else {
-            return Ok(self.empty_page());
+            return self.empty_page();
         };
-        if let Some(suspended) = self.suspension(subject)? {
+        if let Some(suspended) = self.suspension(subject) {
             let suspended = Some(self.name(Space::Subject, suspended));
-            return Ok(AccessPage { suspended, ..self.empty_page() });
+            return AccessPage { suspended, ..self.empty_page() };
         }
-        let resources = self.reached_by(subject, window.action)?;
+        let resources = self.reached_by(subject, window.action);
         let first = self.first_names(Space::Resource, resources, window.candidates(), |_, name| {
             window.includes(name)
         });
@@ -51,15 +50,15 @@ impl Pin {
     }
 
     /// Who may do what to a resource. Groups are listed beside their members.
-    pub fn holders(&self, query: &HoldersQuery) -> Result<AccessPage, TooComplex> {
+    pub fn holders(&self, query: &HoldersQuery) -> AccessPage {
         let HoldersQuery { resource, action, after, limit } = query;
         let window = Window { action: action.as_ref(), after: after.as_ref(), limit: *limit };
         let Some(resource) = self.view().id(Space::Resource, resource) else {
-            return Ok(self.empty_page());
+            return self.empty_page();
         };
-        let subjects = self.reaching(resource, window.action)?;
+        let subjects = self.reaching(resource, window.action);
         let first = self.first_names(Space::Subject, subjects, window.candidates(), |id, name| {
-            window.includes(name) && !matches!(self.suspension(id), Ok(Some(_)))
+            window.includes(name) && self.suspension(id).is_none()
         });
         self.page(About::Resource(resource), first, window)
     }
@@ -101,43 +100,31 @@ impl Pin {
     }
 
     /// The resources that the grants of `subject` and its groups reach, suspended or not.
-    pub(super) fn reached_by(
-        &self,
-        subject: Id,
-        action: Option<&Name>,
-    ) -> Result<Vec<Id>, TooComplex> {
-        let groups = self.above(Space::Subject, subject)?;
-        Ok(self.closure(Relation::Children, self.far_ends(Relation::Grants, &groups, action)?))
+    pub(super) fn reached_by(&self, subject: Id, action: Option<&Name>) -> Vec<Id> {
+        let groups = self.above(Space::Subject, subject);
+        self.closure(Relation::Children, self.far_ends(Relation::Grants, &groups, action))
     }
 
     /// The subjects that grants on `resource` and its parents reach, suspended or not.
-    pub(super) fn reaching(
-        &self,
-        resource: Id,
-        action: Option<&Name>,
-    ) -> Result<Vec<Id>, TooComplex> {
-        let parents = self.above(Space::Resource, resource)?;
-        Ok(self.closure(Relation::Members, self.far_ends(Relation::Holders, &parents, action)?))
+    pub(super) fn reaching(&self, resource: Id, action: Option<&Name>) -> Vec<Id> {
+        let parents = self.above(Space::Resource, resource);
+        self.closure(Relation::Members, self.far_ends(Relation::Holders, &parents, action))
     }
 
     /// Where the grants that start at `ids` end, counting only those that include `action`.
-    fn far_ends(
-        &self,
-        relation: Relation,
-        ids: &[Id],
-        action: Option<&Name>,
-    ) -> Result<Vec<Id>, TooComplex> {
-        let roles = match action.map(|name| self.view().id(Space::Action, name)) {
-            Some(Some(action)) => Some(self.above(Space::Action, action)?),
-            Some(None) => return Ok(Vec::new()),
-            None => None,
-        };
+    fn far_ends(&self, relation: Relation, ids: &[Id], action: Option<&Name>) -> Vec<Id> {
+        let roles: Option<HashSet<Id>> =
+            match action.map(|name| self.view().id(Space::Action, name)) {
+                Some(Some(action)) => Some(self.above(Space::Action, action).into_iter().collect()),
+                Some(None) => return Vec::new(),
+                None => None,
+            };
         let grants = ids.iter().flat_map(|&id| self.edges(relation, id));
         let counts = |grant: &Edge| roles.as_ref().is_none_or(|ids| ids.contains(&grant.action));
-        Ok(grants.filter(counts).map(|grant| grant.to).collect())
+        grants.filter(counts).map(|grant| grant.to).collect()
     }
 
-    /// A level and all that `relation` leads to from it, each once. Unlike a check's walk, this has no bound.
+    /// A level and all that `relation` leads to from it, each once.
     pub(super) fn closure(&self, relation: Relation, mut level: Vec<Id>) -> Vec<Id> {
         let mut seen = HashSet::default();
         let mut found = Vec::new();
@@ -175,12 +162,12 @@ impl Pin {
         first.into_sorted_vec().into_iter().map(|(_, id)| id).collect()
     }
 
-    fn page(&self, about: About, ends: Vec<Id>, window: Window) -> Result<AccessPage, TooComplex> {
+    fn page(&self, about: About, ends: Vec<Id>, window: Window) -> AccessPage {
         let mut access = Vec::new();
         for end in ends {
             let rows = match about {
-                About::Subject(subject) => self.rows(subject, end, window.action)?,
-                About::Resource(resource) => self.rows(end, resource, window.action)?,
+                About::Subject(subject) => self.rows(subject, end, window.action),
+                About::Resource(resource) => self.rows(end, resource, window.action),
             };
             let is_new = |row: &Access| window.after.is_none_or(|after| about.cursor(row) > *after);
             access.extend(rows.into_iter().filter(is_new));
@@ -189,23 +176,18 @@ impl Pin {
             }
         }
         let next = cut(&mut access, window.limit).map(|last| about.cursor(last));
-        Ok(AccessPage { access, next, ..self.empty_page() })
+        AccessPage { access, next, ..self.empty_page() }
     }
 
     /// What `subject` may do to `resource`, by the action's name.
-    fn rows(
-        &self,
-        subject: Id,
-        resource: Id,
-        only: Option<&Name>,
-    ) -> Result<Vec<Access>, TooComplex> {
+    fn rows(&self, subject: Id, resource: Id, only: Option<&Name>) -> Vec<Access> {
         let actions = match only {
             Some(name) => Vec::from_iter(self.view().id(Space::Action, name)),
-            None => self.closure(Relation::Actions, self.granted_actions(subject, resource)?),
+            None => self.closure(Relation::Actions, self.granted_actions(subject, resource)),
         };
         let mut rows = Vec::new();
         for action in actions {
-            rows.extend(self.allowing(Edge::grant(subject, action, resource))?.map(|grant| {
+            rows.extend(self.allowing(Edge::grant(subject, action, resource)).map(|grant| {
                 Access {
                     subject: self.name(Space::Subject, subject),
                     action: self.name(Space::Action, action),
@@ -215,20 +197,20 @@ impl Pin {
             }));
         }
         rows.sort_by(|one, other| one.action.cmp(&other.action));
-        Ok(rows)
+        rows
     }
 
     /// The actions and roles of the grants that reach from `subject` to `resource`.
-    pub(super) fn granted_actions(&self, subject: Id, resource: Id) -> Result<Vec<Id>, TooComplex> {
-        let parents = self.above(Space::Resource, resource)?;
+    pub(super) fn granted_actions(&self, subject: Id, resource: Id) -> Vec<Id> {
+        let parents = self.above(Space::Resource, resource);
         let mut actions = Vec::new();
-        for group in self.above(Space::Subject, subject)? {
+        for group in self.above(Space::Subject, subject) {
             for &parent in &parents {
                 let onward = self.view().edges_from(Edge::grant(group, Id(0), parent));
                 actions.extend(onward.take_while(|grant| grant.to == parent).map(|g| g.action));
             }
         }
-        Ok(actions)
+        actions
     }
 }
 

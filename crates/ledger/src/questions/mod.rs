@@ -9,18 +9,10 @@ mod profile;
 mod searches;
 
 use inforce_api::{HeldGrant, Name, Timestamp};
-use inforce_index::{Edge, Id, Relation, Space, Verdict, View, WalkTooLong};
+use inforce_index::{Edge, Id, Relation, Space, Verdict, View};
 
 use crate::Pin;
 use crate::pin::name_of;
-
-/// A check that the answer depends on is an error, so the answer is one too.
-#[derive(Debug, thiserror::Error)]
-#[error("{from:?} cannot be checked: {cause}")]
-pub struct TooComplex {
-    from: Name,
-    cause: WalkTooLong,
-}
 
 impl Pin {
     fn view(&self) -> View<'_> {
@@ -42,31 +34,22 @@ impl Pin {
     }
 
     /// `id` itself, and then every group, role or parent that is above it.
-    fn above(&self, space: Space, id: Id) -> Result<Vec<Id>, TooComplex> {
-        self.view().reach(upward(space), id).map_err(|cause| self.too_complex(id, cause))
+    fn above(&self, space: Space, id: Id) -> Vec<Id> {
+        self.view().reach(upward(space), id)
     }
 
     /// The subject, or the nearest group of it, that is suspended.
-    fn suspension(&self, subject: Id) -> Result<Option<Id>, TooComplex> {
-        let groups = self.above(Space::Subject, subject)?;
-        Ok(groups.into_iter().find(|&group| self.view().contains(Edge::suspension(group))))
+    fn suspension(&self, subject: Id) -> Option<Id> {
+        let groups = self.above(Space::Subject, subject);
+        groups.into_iter().find(|&group| self.view().contains(Edge::suspension(group)))
     }
 
     /// The grant that makes a check of `asked` allowed.
-    fn allowing(&self, asked: Edge) -> Result<Option<Edge>, TooComplex> {
+    fn allowing(&self, asked: Edge) -> Option<Edge> {
         match self.view().decide(asked.from, asked.action, asked.to) {
-            Ok(Verdict::Granted(grant)) => Ok(Some(grant)),
-            Ok(Verdict::Suspended(_) | Verdict::NotGranted) => Ok(None),
-            Err(cause) => Err(match cause.0.space() {
-                Space::Subject => self.too_complex(asked.from, cause),
-                Space::Action => self.too_complex(asked.action, cause),
-                Space::Resource => self.too_complex(asked.to, cause),
-            }),
+            Verdict::Granted(grant) => Some(grant),
+            Verdict::Suspended(_) | Verdict::NotGranted => None,
         }
-    }
-
-    fn too_complex(&self, id: Id, cause: WalkTooLong) -> TooComplex {
-        TooComplex { from: self.name(cause.0.space(), id), cause }
     }
 }
 

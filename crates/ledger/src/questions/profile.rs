@@ -6,29 +6,29 @@ use inforce_api::{
 };
 use inforce_index::{Edge, Id, Relation, Space};
 
-use super::{TooComplex, upward};
+use super::upward;
 use crate::Pin;
 
 impl Pin {
     /// The facts around one subject or resource.
-    pub fn profile(&self, query: &ProfileQuery) -> Result<Profile, TooComplex> {
+    pub fn profile(&self, query: &ProfileQuery) -> Profile {
         let (space, downward, granted) = match query.kind {
             ProfileKind::Subject => (Space::Subject, Relation::Members, Relation::Grants),
             ProfileKind::Resource => (Space::Resource, Relation::Children, Relation::Holders),
         };
         let Some(id) = self.view().id(space, &query.name) else {
-            return Ok(Profile { position: self.position, ..Profile::default() });
+            return Profile { position: self.position, ..Profile::default() };
         };
-        let suspended = if space == Space::Subject { self.suspension(id)? } else { None };
+        let suspended = if space == Space::Subject { self.suspension(id) } else { None };
         let neighbours = |relation| self.edges(relation, id).map(|edge| edge.to).collect();
-        let grants = self.above(space, id)?.into_iter().flat_map(|id| self.edges(granted, id));
-        Ok(Profile {
+        let grants = self.above(space, id).into_iter().flat_map(|id| self.edges(granted, id));
+        Profile {
             position: self.position,
             suspended: suspended.map(|id| self.name(space, id)),
             above: self.sample_names(space, neighbours(upward(space))),
             below: self.sample_names(space, neighbours(downward)),
             grants: sample(grants, |edge| self.held(as_grant(edge))),
-        })
+        }
     }
 
     /// Who would be locked out if some subjects were suspended, and out of what.
@@ -37,7 +37,7 @@ impl Pin {
         let locked_out = self.closure(Relation::Members, subjects.iter().filter_map(id).collect());
         let has_members = |id: &Id| self.edges(Relation::Members, *id).next().is_some();
         let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(has_members);
-        let is_suspended = |id: &&Id| matches!(self.suspension(**id), Ok(Some(_)));
+        let is_suspended = |id: &&Id| self.suspension(**id).is_some();
 
         let holders = self.closure(Relation::Groups, locked_out);
         let grants = || holders.iter().flat_map(|&id| self.edges(Relation::Grants, id));

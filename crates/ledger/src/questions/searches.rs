@@ -5,7 +5,6 @@
 use inforce_api::Name;
 use inforce_index::{Edge, Id, Relation, Space};
 
-use super::TooComplex;
 use crate::Pin;
 
 impl Pin {
@@ -15,13 +14,13 @@ impl Pin {
         [action, resource]: [&Name; 2],
         count: usize,
         wanted: impl Fn(&str) -> bool,
-    ) -> Result<Vec<Name>, TooComplex> {
+    ) -> Vec<Name> {
         let ids =
             self.view().id(Space::Action, action).zip(self.view().id(Space::Resource, resource));
-        let Some((action_id, resource)) = ids else { return Ok(Vec::new()) };
-        let subjects = self.reaching(resource, Some(action))?;
+        let Some((action_id, resource)) = ids else { return Vec::new() };
+        let subjects = self.reaching(resource, Some(action));
         let first = self.first_names(Space::Subject, subjects, count, |id, name| {
-            str::from_utf8(name).is_ok_and(&wanted) && !matches!(self.suspension(id), Ok(Some(_)))
+            str::from_utf8(name).is_ok_and(&wanted) && self.suspension(id).is_none()
         });
         self.confirmed(Space::Subject, first, |subject| Edge::grant(subject, action_id, resource))
     }
@@ -32,11 +31,11 @@ impl Pin {
         [subject, action]: [&Name; 2],
         count: usize,
         wanted: impl Fn(&str) -> bool,
-    ) -> Result<Vec<Name>, TooComplex> {
+    ) -> Vec<Name> {
         let ids =
             self.view().id(Space::Subject, subject).zip(self.view().id(Space::Action, action));
-        let Some((subject, action_id)) = ids else { return Ok(Vec::new()) };
-        let resources = self.reached_by(subject, Some(action))?;
+        let Some((subject, action_id)) = ids else { return Vec::new() };
+        let resources = self.reached_by(subject, Some(action));
         let first = self.first_names(Space::Resource, resources, count, |_, name| {
             str::from_utf8(name).is_ok_and(&wanted)
         });
@@ -49,11 +48,11 @@ impl Pin {
         [subject, resource]: [&Name; 2],
         count: usize,
         wanted: impl Fn(&str) -> bool,
-    ) -> Result<Vec<Name>, TooComplex> {
+    ) -> Vec<Name> {
         let view = self.view();
         let ids = view.id(Space::Subject, subject).zip(view.id(Space::Resource, resource));
-        let Some((subject, resource)) = ids else { return Ok(Vec::new()) };
-        let actions = self.closure(Relation::Actions, self.granted_actions(subject, resource)?);
+        let Some((subject, resource)) = ids else { return Vec::new() };
+        let actions = self.closure(Relation::Actions, self.granted_actions(subject, resource));
         let first = self.first_names(Space::Action, actions, count, |_, name| {
             str::from_utf8(name).is_ok_and(&wanted)
         });
@@ -66,8 +65,8 @@ impl Pin {
         space: Space,
         candidates: Vec<Id>,
         check: impl Fn(Id) -> Edge,
-    ) -> Result<Vec<Name>, TooComplex> {
-        let confirm = |id| Ok(self.allowing(check(id))?.map(|_| self.name(space, id)));
-        candidates.into_iter().map(confirm).filter_map(Result::transpose).collect()
+    ) -> Vec<Name> {
+        let confirm = |id| self.allowing(check(id)).map(|_| self.name(space, id));
+        candidates.into_iter().filter_map(confirm).collect()
     }
 }

@@ -3,13 +3,13 @@
 use inforce_api::{
     DEACTIVATED, Grant, HoldersQuery, ImpactRequest, Name, PageSize, PermissionsQuery,
 };
-use inforce_index::{Delta, MAX_GROUPS, Space};
+use inforce_index::{Delta, Space};
 use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
 
 use crate::replica::Replica;
 
-const NOON: u64 = 1_800_000_000_000;
+pub(crate) const NOON: u64 = 1_800_000_000_000;
 const YEAR: u64 = 365 * 24 * 3_600_000;
 const ANA: Triple = Triple { subject: "ana", action: "read", resource: "ward/4" };
 
@@ -17,13 +17,18 @@ fn grant(grant: Triple<'_>) -> Op<'_> {
     Op::Grant { grant, expires_unix_ms: None }
 }
 
-fn send(ledger: &mut Ledger, unix_ms: u64, id: &str, changes: Vec<Op>) -> (Outcome, Delta) {
+pub(crate) fn send(
+    ledger: &mut Ledger,
+    unix_ms: u64,
+    id: &str,
+    changes: Vec<Op>,
+) -> (Outcome, Delta) {
     let request = Request { id, actor: "admin", reason: None, preconditions: Vec::new(), changes };
     ledger.apply(ledger.position().next(), unix_ms, &request).unwrap()
 }
 
 fn ana_reads(ledger: &Ledger) -> bool {
-    Replica::of(&ledger.pin()).allows(&Grant::new("ana", "read", "ward/4").unwrap()).unwrap()
+    Replica::of(&ledger.pin()).allows(&Grant::new("ana", "read", "ward/4").unwrap())
 }
 
 #[test]
@@ -91,20 +96,21 @@ fn names_that_come_and_go_reuse_their_ids() {
 }
 
 #[test]
-fn a_walk_past_its_bound_is_an_error_in_every_answer() {
+fn a_subject_in_thousands_of_groups_is_in_every_answer() {
     let mut ledger = Ledger::new().unwrap();
-    let groups: Vec<_> = (0..MAX_GROUPS).map(|group| format!("group-{group}")).collect();
+    let groups: Vec<_> = (0..2_000).map(|group| format!("group-{group}")).collect();
     let joins = groups.iter().map(|group| Op::Join { subject: "ana", group });
     send(&mut ledger, NOON, "id", joins.chain([grant(ANA)]).collect());
 
     let pin = ledger.pin();
     let check = Grant::new("ana", "read", "ward/4").unwrap();
-    assert!(Replica::of(&pin).allows(&check).is_err());
-    assert!(pin.explain(&check).unwrap_err().to_string().contains("\"ana\""));
+    assert!(Replica::of(&pin).allows(&check));
+    assert_eq!(pin.explain(&check).decision, inforce_api::Verdict::Allow);
     let (Grant { subject, resource, .. }, limit) = (check, Default::default());
-    assert!(pin.holders(&HoldersQuery { resource, action: None, after: None, limit }).is_err());
+    let holders = pin.holders(&HoldersQuery { resource, action: None, after: None, limit });
+    assert_eq!(holders.access.len(), 1);
     let query = PermissionsQuery { subject, action: None, after: None, limit };
-    assert!(pin.permissions(&query).is_err());
+    assert_eq!(pin.permissions(&query).access, holders.access);
 }
 
 #[test]
@@ -143,7 +149,7 @@ fn holders_are_right_while_the_reverse_index_lags_behind_large_batches() {
     for (kept, pin) in pins {
         let (resource, limit) = (ANA.resource.parse().unwrap(), PageSize::MAX);
         let page = pin.holders(&HoldersQuery { resource, action: None, after: None, limit });
-        let holders = page.unwrap().access.into_iter().map(|row| row.subject.to_string());
+        let holders = page.access.into_iter().map(|row| row.subject.to_string());
         assert!(holders.eq(subjects[..kept].iter().cloned()), "{kept}");
     }
 }

@@ -177,8 +177,8 @@ fn checks() -> impl Iterator<Item = Grant> {
 fn assert_checks(History { twin, cache, .. }: &History, pin: &Pin) {
     for check in checks() {
         let allowed = twin.allows(&check);
-        assert_eq!(cache.allows(&check).unwrap(), allowed, "{check:?}");
-        let explanation = pin.explain(&check).unwrap();
+        assert_eq!(cache.allows(&check), allowed, "{check:?}");
+        let explanation = pin.explain(&check);
         assert_eq!(explanation.decision, Verdict::of(allowed), "{check:?}");
         assert_eq!(matches!(explanation.because, Because::Granted { .. }), allowed);
         assert_reason(twin, &check, explanation.because);
@@ -228,13 +228,13 @@ fn assert_lists(pin: &Pin, allowed: &BTreeSet<Grant>, random: &mut StdRng) {
         expected.sort_by_key(|row| (&row.resource, &row.action));
         let listed = all_pages(|after| {
             let (subject, action) = (name.clone(), action.clone());
-            pin.permissions(&PermissionsQuery { subject, action, after, limit }).unwrap()
+            pin.permissions(&PermissionsQuery { subject, action, after, limit })
         });
         assert_eq!(Vec::from_iter(&listed), expected);
 
         let listed = all_pages(|after| {
             let (resource, action) = (name.clone(), action.clone());
-            pin.holders(&HoldersQuery { resource, action, after, limit }).unwrap()
+            pin.holders(&HoldersQuery { resource, action, after, limit })
         });
         assert!(listed.iter().eq(wanted.filter(|row| row.resource == name)), "{listed:?}");
     }

@@ -4,4 +4,5 @@ mod cases;
 mod histories;
 mod lockouts;
 mod replica;
+mod scopes;
 mod twin;

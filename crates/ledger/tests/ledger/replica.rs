@@ -1,7 +1,7 @@
 //! A cache's copy of the state: built only from what a node would send it.
 
 use inforce_api::Grant;
-use inforce_index::{Delta, Space, Verdict, WalkTooLong, Writer};
+use inforce_index::{Delta, Space, Verdict, Writer};
 use inforce_ledger::Pin;
 use inforce_protocol::{Incarnation, Origin, Position};
 
@@ -20,16 +20,16 @@ impl Replica {
         self.0.apply(&delta.encode(), position).unwrap();
     }
 
-    pub(crate) fn allows(&self, check: &Grant) -> Result<bool, WalkTooLong> {
+    pub(crate) fn allows(&self, check: &Grant) -> bool {
         let view = self.0.view();
         let (Some(subject), Some(action), Some(resource)) = (
             view.id(Space::Subject, &check.subject),
             view.id(Space::Action, &check.action),
             view.id(Space::Resource, &check.resource),
         ) else {
-            return Ok(false);
+            return false;
         };
-        Ok(matches!(view.decide(subject, action, resource)?, Verdict::Granted(_)))
+        matches!(view.decide(subject, action, resource), Verdict::Granted(_))
     }
 
     /// How many ids this copy has ever had to make room for.

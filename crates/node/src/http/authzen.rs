@@ -8,7 +8,7 @@ use inforce_api::authzen::{Action, Context, Found, Page, PageRequest, Results, S
 use inforce_api::{Name, PageSize, Problem, ProblemKind, TypedId};
 use inforce_http::Failures;
 use inforce_http::authzen::{echo_request_id, expect_json};
-use inforce_ledger::{Pin, TooComplex};
+use inforce_ledger::Pin;
 use inforce_rights::Need;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -132,19 +132,14 @@ impl Window {
         &self,
         pin: &Pin,
         show: impl Fn(&str) -> Option<Found>,
-        search: impl FnOnce(usize, &dyn Fn(&str) -> bool) -> Result<Vec<Name>, TooComplex>,
-    ) -> Result<Results, TooComplex> {
-        let mut names =
-            search(self.limit + 1, &|name| *name > *self.after && show(name).is_some())?;
+        search: impl FnOnce(usize, &dyn Fn(&str) -> bool) -> Vec<Name>,
+    ) -> Results {
+        let mut names = search(self.limit + 1, &|name| *name > *self.after && show(name).is_some());
         let is_last = names.len() <= self.limit;
         names.truncate(self.limit);
         let last = names.last().map_or(self.after.as_str(), Name::as_str);
         let next_token = if is_last { String::new() } else { format!("{TOKEN_PREFIX}{last}") };
         let results = names.iter().filter_map(|name| show(name)).collect();
-        Ok(Results {
-            page: Page { next_token },
-            context: Context::Position(pin.position()),
-            results,
-        })
+        Results { page: Page { next_token }, context: Context::Position(pin.position()), results }
     }
 }

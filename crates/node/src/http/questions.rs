@@ -5,10 +5,10 @@ use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
     AccessPage, Explanation, Grant, HoldersQuery, Impact, ImpactRequest, NamesPage, NamesQuery,
-    PermissionsQuery, Problem, ProblemKind, Profile, ProfileQuery,
+    PermissionsQuery, Problem, Profile, ProfileQuery,
 };
 use inforce_http::{Failures, Query};
-use inforce_ledger::{Pin, TooComplex};
+use inforce_ledger::Pin;
 use inforce_rights::Need;
 
 use super::admission::Caller;
@@ -71,7 +71,7 @@ pub(super) async fn names(
     caller: Caller,
     Query(query): Query<NamesQuery>,
 ) -> Result<Json<NamesPage>, Problem> {
-    answer(&api, &caller, move |pin| Ok(pin.names(&query))).await
+    answer(&api, &caller, move |pin| pin.names(&query)).await
 }
 
 /// See the groups, members, parents, children and grants of one name
@@ -103,15 +103,14 @@ pub(super) async fn impact(
 ) -> Result<Json<Impact>, Problem> {
     api.admit(&caller, Need::Read).await?;
     let (request, _memory): (ImpactRequest, _) = api.bodies.json(body).await?;
-    answer(&api, &caller, move |pin| Ok(pin.impact(&request))).await
+    answer(&api, &caller, move |pin| pin.impact(&request)).await
 }
 
 pub(super) async fn answer<T: Send + 'static>(
     api: &Api,
     caller: &Caller,
-    ask: impl FnOnce(&Pin) -> Result<T, TooComplex> + Send + 'static,
+    ask: impl FnOnce(&Pin) -> T + Send + 'static,
 ) -> Result<Json<T>, Problem> {
     let pin = api.read(caller).await?;
-    let answer = api.questions.take(move || ask(&pin)).await?;
-    answer.map(Json).map_err(|error| Problem::new(ProblemKind::TooComplex, error))
+    api.questions.take(move || ask(&pin)).await.map(Json)
 }

@@ -45,7 +45,7 @@ impl Hospital {
     }
 
     pub(crate) fn allows(&self, subject: &str) -> bool {
-        self.ledger.pin().explain(&reader(subject)).unwrap().decision == Verdict::Allow
+        self.ledger.pin().explain(&reader(subject)).decision == Verdict::Allow
     }
 
     pub(crate) fn create(&mut self, kind: Kind, document: Value) -> Result<Id, Error> {

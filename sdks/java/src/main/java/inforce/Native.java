@@ -37,7 +37,6 @@ final class Native {
     throw switch (kind) {
       case 1 -> new NotCurrentException(reason, message);
       case 2 -> new BadArgumentException(reason, message);
-      case 3 -> new TooComplexException(reason, message);
       default -> new InforceException(reason, message);
     };
   }
