@@ -1,6 +1,6 @@
 //! What a node's state costs at full size, with no log and no network around it.
 //!
-//! `cargo bench -p inforce-ledger -- [GRANTS]`
+//! `cargo bench -p inforce-ledger --bench full_size -- [GRANTS]`
 
 use std::io::{BufReader, BufWriter, Seek};
 use std::time::{Duration, Instant};
