@@ -87,6 +87,16 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | The roles of one request could list 16 million actions, and counted as a few changes in the queue of writes. | They may list 250,000, and each counts as a change there. | `the_roles_of_one_request_list_up_to_the_limit_of_actions` in `crates/api/tests/decoding.rs` |
 | A SCIM or AuthZEN body of 16 MiB could hold 2 million objects, of about 600 bytes each once parsed. | Values are counted before they are parsed. | `a_short_body_of_too_many_values_is_not_parsed` in `crates/http/src/body.rs` |
 
+## By asking what one administrator can do to other people's checks
+
+[The decision](unbounded-walks.md) has the options and figures.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| A 256th role that included `read` was accepted, and every check of `read` was then an error. So were 256 ancestors, or 1,024 groups. | Walks have no bound, and roles are searched from both ends. | `among_ten_thousand_roles_only_those_that_include_the_action_allow_it` and `a_cycle_of_any_length_is_walked_to_its_end` in `crates/index/tests/index/walks.rs` |
+| One ward's administrator gave her ward 300 parents, which broke a grant on another ward. | The same, and a scoped request may leave at most 64 links above a resource. | `a_ward_manager_cannot_tangle_the_ward_but_can_revoke_in_any_tangle` in `crates/cli/tests/cluster/rights.rs` |
+| **One ward's administrator held up all revocations for minutes.** Each of her changes walked 65,000 links while the log waited. | One search serves the whole request, and follows each link once. | `no_depth_takes_a_resource_out_of_a_subtree_except_in_the_first_edition` in `crates/ledger/tests/ledger/scopes.rs` |
+
 ## By reading what the documents admitted
 
 Each test fails without its fix.

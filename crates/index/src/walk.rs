@@ -34,7 +34,11 @@ impl Reached {
 
     #[inline]
     pub(crate) fn contains(&self, id: Id) -> bool {
-        self.many.as_ref().map_or_else(|| self.few.contains(&id), |(_, set)| set.contains(&id))
+        match &self.many {
+            // With no early exit, this compiles to vector instructions.
+            None => self.few.iter().fold(false, |found, &it| found | (it == id)),
+            Some((_, set)) => set.contains(&id),
+        }
     }
 
     #[inline]

@@ -2,14 +2,14 @@
 //!
 //! `cargo bench -p inforce-ledger --bench walks`
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inforce_api::{MAX_CHANGES, Name};
 use inforce_index::{Question, Writer};
 use inforce_ledger::{Edition, Ledger, Op, Request, Triple};
 use inforce_protocol::{Incarnation, Moment, Origin};
 
-const CHECKS: u32 = 2_000;
+const TIMED_FOR: Duration = Duration::from_millis(500);
 
 fn main() {
     roles();
@@ -72,11 +72,13 @@ fn check(what: &str, ledger: &Ledger, subject: &str) {
     cache.load(&snapshot[..], ledger.position()).unwrap();
     cache.gate().set_deadline(Moment(u64::MAX));
     let (reader, mut allowed, began) = (cache.reader(), [false], Instant::now());
-    for _ in 0..CHECKS {
+    let mut checks = 0;
+    while began.elapsed() < TIMED_FOR {
+        checks += 1;
         let question = Question { subject, action: "read", resource: "chart" };
         reader.check(&[question], &mut allowed).unwrap();
     }
-    println!("{what}: {} in {:.2?}", allowed[0], began.elapsed() / CHECKS);
+    println!("{what}: {} in {:.2?}", allowed[0], began.elapsed() / checks);
 }
 
 fn ledger_of(changes: &[Op]) -> Ledger {

@@ -15,7 +15,7 @@ const MAX_LINKS_ABOVE: usize = 64;
 
 /// The links that judging one request may follow: enough for a full request of ordinary moves, and
 /// few enough to take well under a second.
-const MAX_STEPS: usize = 2_000_000;
+const MAX_STEPS: usize = 1_000_000;
 
 /// Why new parents are refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
