@@ -31,7 +31,9 @@ test("the trail is filtered, and exported whole with its formulas disarmed", asy
   const [header, ...records] = readFileSync(await download.path(), "utf8")
     .trimEnd()
     .split("\r\n");
-  expect(header).toBe("position,time,in_force_by,actor,id,reason,outcome,what,hash,api_token,issued_by");
+  expect(header).toBe(
+    "position,time,in_force_by,actor,id,reason,outcome,what,hash,api_token,issued_by",
+  );
   expect(records[0]).toContain(
     `,"'=SUM(1,""2"")",applied,"Grant ""read"" on ""cot/1"" to ""tess""",`,
   );
