@@ -161,3 +161,8 @@ Each test fails without its fix.
 | One entry stamped 30 years ahead stopped every later trim, which still exited 0. | Its volume goes with the next that is old enough. | `a_wrong_stamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it` in `crates/audit/tests/histories.rs` |
 | **A leader whose clock was years ahead revoked every grant that had an expiry.** | The other nodes' clocks outvote it. | `a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail` in `crates/cli/tests/cluster/expiry.rs` |
 | A token issued under such a clock lasted for years, and issuing it deleted all the others. | It is refused, and the others stay. | `a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others` in `crates/rights/src/register/tests.rs` |
+| On a read-only disk an agent loaded the same useless checkpoint without end, and never answered. | The agent remembers that it gave the checkpoint up. | `a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it` in `crates/cache/src/checkpoint.rs` |
+| After a region's file was deleted, every new worker was refused, and the agent said that it was ready. | The agent makes a new region within 1 s, and `/readyz` opens the path as a new worker would. | `a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile` in `crates/cli/tests/cluster/directories.rs` |
+| After a restore to new addresses, an agent dialed those in its checkpoint and ignored `--node`. | An address from `--node` is tried when the log's fails, or is silent for 1 s. | `a_node_is_found_at_its_fallback_address_if_its_own_is_closed_or_silent` in `crates/link/tests/links.rs` |
+| After the restore of a backup that was over 128 elections old, a cache refused for ever: it had forgotten the eras that would have shown the difference. | A lease reply names its log's origin. | `a_cache_from_another_history_reloads_however_many_elections_it_has_seen` in `crates/protocol/tests/protocol/recoveries.rs` |
+| A process that mapped a region and then made no check, such as a pre-fork master, kept that region's memory until the agent had no room to restart. | [The agent frees a closed region's pages itself.](files-and-directories.md#a-region-that-somebody-still-maps) | `a_reader_that_idles_keeps_no_memory_of_a_closed_region` in `crates/index/tests/index/lifecycle.rs` |

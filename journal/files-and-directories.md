@@ -25,3 +25,18 @@ A directory that an operator names keeps its mode, since it may be `.` or `/tmp`
 | audit volume | the hash chain, whose end is in the replicated state | Yes |
 
 A private cache stores nothing, and so has nothing to lock.
+
+## A region that somebody still maps
+
+A handle moves to the next region only when a check is refused, so a process that makes no check kept the old one.
+
+| option | verdict |
+| --- | --- |
+| map at the first check | Misses a master that checks once before it forks. |
+| a thread in each worker that drops old mappings | Threads do not survive a fork, and the library starts none. |
+| truncate the old file | A reader in the middle of a check would die of SIGBUS. |
+| raise the horizon, then punch a hole over all but the header | Chosen. A check is unchanged: it already reads the horizon last, and throws away what it read from reused memory. |
+
+Two costs. A checkpoint that is being written from the region reads zeroes, so it too looks at the horizon before it is
+committed. And a worker that was paused in the middle of a check faults a few pages back in, which is a SIGBUS if
+shared memory is full to the last page at that moment.

@@ -66,7 +66,7 @@ spec:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
             failureThreshold: 6
-          # The region counts as this container's memory, and a restart holds two for a moment.
+          # The region counts as this container's memory, and it grows with the state.
           # No limit on processor time: a throttled agent delays every write.
           resources:
             requests: {cpu: 500m, memory: 1536Mi}

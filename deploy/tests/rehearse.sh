@@ -98,7 +98,7 @@ admin admin issue-token probe --out /etc/inforce/probe.token
 share_with_inforce
 as inforce inforce doctor --config /etc/inforce/server.toml &>doctor.log
 mkdir tight && mount -t tmpfs -o size=570m tight tight && fallocate -l 300M tight/cache
-refused "holds two regions" inforce doctor --cache tight/cache
+refused "room for the region" inforce doctor --cache tight/cache
 run_unit probe "--rounds 1"
 run_unit trim
 seq -f "%01000g,read,ward/4" 9000 | sed '1i subject,action,resource' >enough-to-seal-a-volume.csv

@@ -9,7 +9,7 @@ use inforce_api::{Problem, ProblemKind};
 use inforce_cache::Progress;
 use inforce_http::{Bodies, Secret};
 use inforce_link::Credentials;
-use inforce_worker::Cache;
+use inforce_worker::{Cache, Refusal};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::sync::{Semaphore, watch};
@@ -25,6 +25,7 @@ const MAX_WAITING: usize = 1_024;
 
 pub(crate) struct Api {
     pub(crate) cache: Cache,
+    place: PathBuf,
     pub(crate) progress: watch::Receiver<Progress>,
     pub(crate) credentials: Credentials,
     pub(crate) bodies: Bodies,
@@ -45,7 +46,8 @@ impl Api {
         Http { token, search_url, .. }: Http,
     ) -> Self {
         Self {
-            cache: Cache::open(place),
+            cache: Cache::open(&place),
+            place,
             progress,
             credentials,
             bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
@@ -54,6 +56,11 @@ impl Api {
             search_url,
             token,
         }
+    }
+
+    /// Why a worker would refuse, be it an old one or one that has yet to find the region.
+    pub(crate) fn refusal(&self) -> Option<Refusal> {
+        self.cache.status().and_then(|_| Cache::open(&self.place).status()).err()
     }
 }
 

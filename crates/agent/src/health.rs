@@ -23,7 +23,7 @@ pub(crate) async fn alive() -> &'static str {
     responses((status = OK, description = "It does.", body = String), Failures)
 )]
 pub(crate) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
-    api.cache.status().map(|_| "ready\n").map_err(|why| Problem::new(ProblemKind::NotCurrent, why))
+    api.refusal().map_or(Ok("ready\n"), |why| Err(Problem::new(ProblemKind::NotCurrent, why)))
 }
 
 /// Scrape the metrics
@@ -38,7 +38,7 @@ pub(crate) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     ))
 )]
 pub(crate) async fn scrape(State(api): Shared) -> Scrape {
-    let (progress, refusal) = (*api.progress.borrow(), api.cache.status().err());
+    let (progress, refusal) = (*api.progress.borrow(), api.refusal());
     let mut scrape = Scrape::new("inforce_agent");
     scrape.gauge("current", "1 if workers' checks are answered", refusal.is_none().into());
     scrape.gauges(

@@ -180,6 +180,18 @@ mod tests {
         (head, state)
     }
 
+    #[tokio::test]
+    async fn a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("checkpoint");
+        let mut checkpoints = Checkpoints::open(Some(directory.path())).unwrap();
+        let (head, state) = halves(&file, 1, "ana");
+        assert!(checkpoints.load(None).await.is_some());
+        checkpoints.discard();
+        fs::write(&file, [head, state].concat()).unwrap();
+        assert!(checkpoints.load(None).await.is_none());
+    }
+
     #[test]
     fn a_new_head_over_an_old_state_is_not_loaded() {
         let directory = tempfile::tempdir().unwrap();

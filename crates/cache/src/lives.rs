@@ -1,14 +1,15 @@
 //! One incarnation after another, for as long as the process runs.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_index::{WriteError, boottime};
+use inforce_index::{Reader, WriteError, boottime};
 use inforce_protocol::NodeAddress;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
 use crate::life::Life;
@@ -18,6 +19,9 @@ use crate::{CacheError, Config, Layout, Progress, lease_links, load};
 /// A killed agent keeps its lock until the kernel has torn it down, which a restart can outrun.
 const LOCK_ATTEMPTS: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
+
+/// How often a cache looks whether new workers can still find its region.
+const PLACE_POLL: Duration = Duration::from_secs(1);
 
 /// What all of a process's incarnations share.
 pub(crate) struct Lives {
@@ -39,23 +43,43 @@ impl Lives {
         loop {
             let loading = self.stop.run_until_cancelled(self.load(&mut checkpoints, &known));
             let Some(state) = loading.await.transpose()? else { return Ok(()) };
-            match &self.config.layout {
-                Layout::Shared(_) => state.writer.install()?,
-                Layout::Private(attach) => attach(state.writer.reader()),
+            let end = self.stop.child_token();
+            let _watch = self.publish(&state, &end)?;
+            let life =
+                Life::new(&self.config, &end, &self.progress, started, state, &mut checkpoints);
+            match (life.run(&mut known).await?, self.config.layout.path()) {
+                (Some(reload), _) => {
+                    tracing::warn!("loading the state again: {reload}");
+                    checkpoints.discard();
+                }
+                (None, Some(path)) if !self.stop.is_cancelled() => {
+                    tracing::warn!(?path, "the region was deleted or replaced: making a new one");
+                    // If another agent has put its own there, the two must not take turns.
+                    self.leave_for_predecessor(path).await?;
+                }
+                (None, _) => return Ok(()),
             }
-            let life = Life::new(
-                &self.config,
-                &self.stop,
-                &self.progress,
-                started,
-                state,
-                &mut checkpoints,
-            );
-            let Some(reload) = life.run(&mut known).await? else {
-                return Ok(());
-            };
-            tracing::warn!("loading the state again: {reload}");
-            checkpoints.discard();
+        }
+    }
+
+    /// Lets workers find the region, and cancels `end` once new ones no longer can. A file that has
+    /// lost its last name cannot be given another, so only a new incarnation mends that.
+    fn publish(
+        &self,
+        state: &State,
+        end: &CancellationToken,
+    ) -> Result<Option<AbortOnDropHandle<()>>, CacheError> {
+        let region = state.writer.reader();
+        match &self.config.layout {
+            Layout::Shared(place) => {
+                state.writer.install()?;
+                let watch = watch_place(region, place.clone(), end.clone());
+                Ok(Some(AbortOnDropHandle::new(tokio::spawn(watch))))
+            }
+            Layout::Private(attach) => {
+                attach(region);
+                Ok(None)
+            }
         }
     }
 
@@ -97,4 +121,11 @@ impl Lives {
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)
     }
+}
+
+async fn watch_place(region: Reader, place: PathBuf, end: CancellationToken) {
+    while region.is_at(&place) {
+        sleep(PLACE_POLL).await;
+    }
+    end.cancel();
 }

@@ -61,6 +61,8 @@ pub struct RunningCache {
 impl RunningCache {
     /// Starts a cache, which refuses until it has loaded the state and been given leases.
     pub fn start(config: Config) -> Result<Self, CacheError> {
+        // The addresses in a checkpoint are those of the old nodes, after a restore to new ones.
+        let config = Config { dialer: config.dialer.with_fallbacks(&config.nodes), ..config };
         let niceness = if config.layout.path().is_some() { SPARE_THREAD_NICENESS } else { 0 };
         let runtime = Builder::new_current_thread()
             .enable_all()

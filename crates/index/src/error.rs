@@ -15,8 +15,8 @@ pub(crate) struct Damaged;
 pub enum WriteError {
     /// The file system that holds the region is too small.
     #[error(
-        "shared memory is too small: the cache needs at least {needed_mb} MB, and twice that to \
-         restart while workers still map the old copy (in a container, raise --shm-size)"
+        "shared memory is too small: the cache needs at least {needed_mb} MB, and room to grow \
+         (in a container, raise --shm-size)"
     )]
     NoRoom {
         /// The size that the region has to reach.
@@ -51,6 +51,9 @@ pub enum WriteError {
     /// An earlier batch stopped halfway, so no later one can be published.
     #[error("an earlier write failed halfway; start a new region")]
     Poisoned,
+    /// A pin does not outlast a region that was closed and has lost its writer.
+    #[error("the region was closed, and its memory freed")]
+    Freed,
     /// Something other than the writer has written to the region.
     #[error("the region is damaged")]
     Damaged,

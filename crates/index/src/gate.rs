@@ -47,6 +47,8 @@ impl Gate {
     }
 
     /// Makes every check that starts from now on refuse, for good (C5).
+    ///
+    /// Once the writer and all its gates are gone too, the state is freed, pinned or not.
     pub fn close(&self) {
         self.0.close();
     }
@@ -78,8 +80,12 @@ impl Ownership {
 
 impl Drop for Ownership {
     fn drop(&mut self) {
+        let was_closed = *self.closed.get_mut().unwrap_or_else(PoisonError::into_inner);
         self.close();
         if self.unforked.is_raised() {
+            if was_closed {
+                self.region.free();
+            }
             // Readers and pins in this process keep the file open, and would keep it locked.
             self.region.mapping.file().unlock().ok();
         }

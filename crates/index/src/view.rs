@@ -13,6 +13,7 @@ use crate::edge::{IdLimits, Key};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
+use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
 use crate::{Edge, Id, Relation, Space, Verdict, WriteError, decide, snapshot};
@@ -49,8 +50,15 @@ impl Pinned {
     }
 
     /// Writes the state, for [`Writer::load`](crate::Writer::load).
+    ///
+    /// Fails if the region is [freed](crate::Gate::close) meanwhile. What was written is then wrong.
     pub fn write_snapshot(&self, out: impl Write) -> Result<(), WriteError> {
-        snapshot::write(self.view().state, self.id_limits, out)
+        let written = State::at(&self.region, *self.position)
+            .map_err(WriteError::from)
+            .and_then(|state| snapshot::write(state, self.id_limits, out));
+        after_reading();
+        let is_freed = self.region.header()?.horizon().get() > self.position.0;
+        if is_freed { Err(WriteError::Freed) } else { written }
     }
 }
 

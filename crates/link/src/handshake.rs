@@ -1,5 +1,6 @@
 //! Making links: TLS 1.3 with a certificate on both ends, then the acceptor's verdict.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a dialer that has said hello keeps its place in a crowd: several round trips.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
 
+/// An address that has been silent for this long is raced by the node's fallback address.
+const FALL_BACK_AFTER: Duration = Duration::from_secs(1);
+
 /// The acceptor's first frame. In TLS 1.3 a dialer finishes before its certificate has been
 /// judged, so without this it would learn of a refusal only as a mysteriously closed link.
 #[derive(Serialize, Deserialize)]
@@ -39,12 +43,19 @@ enum Verdict {
 pub struct Dialer {
     credentials: Credentials,
     routes: Arc<[NodeAddress]>,
+    fallbacks: Arc<[NodeAddress]>,
 }
 
 impl Dialer {
     /// A route replaces the address of the node that it names, as behind NAT or a proxy.
     pub fn new(credentials: Credentials, routes: Vec<NodeAddress>) -> Self {
-        Self { credentials, routes: routes.into() }
+        Self { credentials, routes: routes.into(), fallbacks: Arc::default() }
+    }
+
+    /// Also tries these addresses, for a node that has no route and is not where it is dialed.
+    /// Either may be the one that is out of date, and a node proves its name wherever it is found.
+    pub fn with_fallbacks(self, fallbacks: &[NodeAddress]) -> Self {
+        Self { fallbacks: fallbacks.into(), ..self }
     }
 
     /// Who this dialer proves to be.
@@ -59,8 +70,24 @@ impl Dialer {
 
     /// Connects to `node`, which has proven its name when this returns.
     pub async fn dial(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
-        let route = self.routes.iter().find(|route| route.name == node.name).unwrap_or(node);
-        self.open(Identity::Node(node.name), &route.address, purpose).await
+        let open = |address| self.open(Identity::Node(node.name), address, purpose);
+        if let Some(route) = self.routes.iter().find(|route| route.name == node.name) {
+            return open(&route.address).await;
+        }
+        let mut first = pin!(open(&node.address));
+        let Some(fallback) = self.fallbacks.iter().find(|it| it.name == node.name && *it != node)
+        else {
+            return first.await;
+        };
+        match timeout(FALL_BACK_AFTER, &mut first).await {
+            Ok(Ok(link)) => Ok(link),
+            Ok(Err(error)) => open(&fallback.address).await.or(Err(error)),
+            Err(_) => tokio::select! {
+                Ok(link) = first => Ok(link),
+                Ok(link) = open(&fallback.address) => Ok(link),
+                else => Err(LinkError::TimedOut),
+            },
+        }
     }
 
     /// Connects to a cache that passes a snapshot on, which has proven its name when this returns.

@@ -274,3 +274,22 @@ async fn revoking_ends_an_idle_link_whether_the_log_or_a_file_says_so() {
         assert!(matches!(dialer.dial(&node, Purpose::Feed).await, Err(LinkError::Revoked)));
     }
 }
+
+#[tokio::test]
+async fn a_node_is_found_at_its_fallback_address_if_its_own_is_closed_or_silent() {
+    let world = World::new();
+    let [silent, listener] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let fallback = format!("a={}", listener.local_addr().unwrap()).parse().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let listener = TcpListener::from_std(listener).unwrap();
+    let dialer = Dialer::new(world.member(CACHE), Vec::new()).with_fallbacks(&[fallback]);
+    let acceptor = Acceptor::new(world.member(NODE));
+    tokio::spawn(async move {
+        loop {
+            acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+        }
+    });
+    for old in ["127.0.0.1:1".to_owned(), silent.local_addr().unwrap().to_string()] {
+        dialer.dial(&format!("a={old}").parse().unwrap(), Purpose::Lease).await.unwrap();
+    }
+}

@@ -165,6 +165,11 @@ impl History {
         self.hash_at(mark.position).is_some_and(|hash| hash != mark.hash)
     }
 
+    /// The same for a log whose `origin` is known, which decides even where the eras are forgotten.
+    pub fn excludes(&self, origin: Origin, mark: Mark) -> bool {
+        self.contradicts(mark) || (mark.position <= self.position && origin != self.origin())
+    }
+
     /// The last position at which this log and the one up to `mark` provably agree.
     pub fn shared_with(&self, mark: Mark) -> Position {
         let mut end = self.position;

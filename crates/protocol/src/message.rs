@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Head, Incarnation, LeaseLength, Mark, Position, Range};
+use crate::{Head, Incarnation, LeaseLength, Mark, Origin, Position, Range};
 
 /// From a cache to every node, on the lease link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,8 @@ pub struct LeaseReply {
     pub shortened_by: Duration,
     /// What the node has applied, by which a cache notices that it is being left behind.
     pub latest: Mark,
+    /// The origin of that log, which tells a restored one where `latest` is too old to compare (H1).
+    pub origin: Origin,
     /// The cache is on its way to being fenced out. The fault may be its feeder's, which only it
     /// can put right.
     pub warning: bool,

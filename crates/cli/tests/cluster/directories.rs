@@ -1,11 +1,13 @@
-//! Every directory has one owner, and what it holds is for that owner's eyes.
+//! Directories that are shared by mistake, read by others, read-only, or emptied by a cleaner.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use crate::harness::Answer::Allow;
-use crate::harness::{Cluster, eventually, reader};
+use reqwest::Method;
+
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Cluster, eventually, http, reader};
 
 const IN_USE: &str = "another process is using";
 
@@ -57,4 +59,19 @@ async fn whatever_holds_names_is_private() {
         assert_eq!(exposed(&cluster.dir().join(name)), [] as [PathBuf; 0]);
     }
     assert_eq!(fs::metadata(&server.cache).unwrap().permissions().mode() & 0o777, 0o640);
+}
+
+#[tokio::test]
+async fn a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile() {
+    let cluster = Cluster::start(1).await;
+    let (server, mut old, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(old.check_patiently(&ana).await, Allow);
+
+    fs::remove_file(&server.cache).unwrap();
+    let ready = http(Method::GET, format!("{}/readyz", server.url.as_ref().unwrap())).send();
+    assert!(ready.await.unwrap().status() == 503 || server.cache.exists());
+    assert_eq!(cluster.worker(0).check_patiently(&ana).await, Allow);
+    cluster.write([ana.clone().revoke()]).await;
+    assert_eq!(old.check_patiently(&ana).await, Deny);
 }

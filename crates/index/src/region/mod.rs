@@ -12,17 +12,20 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 
 use inforce_protocol::{Incarnation, Origin};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use self::clock::Clock;
 use self::header::{HEADER_WORDS, Header, Label};
 use self::mapping::{Access, Mapping};
-use self::word::Word;
+use self::word::{Word, before_reuse};
 use crate::error::Damaged;
 use crate::{OpenError, WriteError};
 
 /// A place in a region, counted in words. Zero, which is in the header, stands for none.
 pub(crate) type Address = u32;
+
+const HEADER_BYTES: u64 = HEADER_WORDS as u64 * 8;
 
 /// A mapped region whose label has been checked.
 pub(crate) struct Region {
@@ -68,6 +71,22 @@ impl Region {
     #[inline]
     pub(crate) fn words(&self, at: Address, count: usize) -> Result<&[Word], Damaged> {
         self.mapping.words(at as usize, count).ok_or(Damaged)
+    }
+
+    /// Gives back the memory of a region that is closed for good and has no writer any more. A
+    /// process that maps it and makes no check, such as a pre-fork master, would keep it for ever.
+    ///
+    /// To a reader that is in the middle of a check this is reuse like any other: it reads zeroes,
+    /// finds the horizon past its position, looks again and refuses.
+    pub(crate) fn free(&self) {
+        let (Ok(header), Ok(file)) = (self.header(), self.mapping.file().metadata()) else {
+            return;
+        };
+        header.horizon().publish(u64::MAX);
+        before_reuse();
+        let (hole, start) = (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, HEADER_BYTES);
+        // A file system that cannot do this frees the memory when the last mapping goes.
+        fallocate(self.mapping.file(), hole, start, file.len().saturating_sub(start)).ok();
     }
 
     /// Makes the region `words` long, or says how much room that would take.

@@ -44,7 +44,7 @@ pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
     fs::rename(staged, place)
 }
 
-/// Closes the region that a dead writer left at `place`, and names that writer.
+/// Closes and frees the region that a dead writer left at `place`, and names that writer.
 ///
 /// Once this returns an incarnation, no check answers under its leases any more, so its successor
 /// may leave on its behalf (C5). That is only known if the header proves that this very file was
@@ -68,6 +68,7 @@ pub fn close_abandoned(place: &Path) -> Result<Option<Incarnation>, WriteError> 
         Err(OpenError::NotARegion | OpenError::Format { .. } | OpenError::Copy) => return Ok(None),
     };
     gate::shut(region.header()?);
+    region.free();
     let same_boot = region.label.clock.boot == Clock::of_this_process()?.boot;
     Ok(same_boot.then_some(region.label.incarnation))
 }

@@ -1,10 +1,10 @@
 //! A region's life: its deadline, its one writer, and its succession.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;
 
 use inforce_index::{
-    OpenError, ReadError, Reader, Reason, WriteError, Writer, boottime, close_abandoned,
+    Id, OpenError, ReadError, Reader, Reason, Space, WriteError, Writer, boottime, close_abandoned,
 };
 use inforce_protocol::{Moment, Origin, Position};
 
@@ -109,4 +109,31 @@ fn a_copy_of_a_region_neither_answers_nor_speaks_for_its_writer() {
     writer.gate().set_deadline(Moment::ZERO);
     assert_eq!(Reader::open(&copy).err(), Some(OpenError::Copy));
     assert_eq!(close_abandoned(&copy).unwrap(), None);
+}
+
+#[test]
+fn a_reader_that_idles_keeps_no_memory_of_a_closed_region() {
+    for closed_by_its_writer in [true, false] {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let place = folder.path().join("cache");
+        let mut writer = open_writer(Some(&place));
+        let mut delta = ana_reads_chart(true);
+        (1..50_000).for_each(|id| delta.set_name(Space::Subject, Id(id), Some(&id.to_string())));
+        apply(&mut writer, &delta);
+        let (idler, pinned) = (Reader::open(&place).unwrap(), writer.pin());
+        assert_eq!(check(&idler, ANA_READS_CHART), Ok(true));
+        let blocks = || place.metadata().unwrap().blocks();
+        let before = blocks();
+
+        if closed_by_its_writer {
+            writer.gate().close();
+            drop(writer);
+        } else {
+            drop(writer);
+            close_abandoned(&place).unwrap();
+        }
+        assert!(blocks() < before / 10, "{} of {before} blocks are kept", blocks());
+        assert_eq!(check(&idler, ANA_READS_CHART), Err(ReadError::Lapsed(Reason::Closed)));
+        assert!(matches!(pinned.write_snapshot(Vec::new()), Err(WriteError::Freed)));
+    }
 }

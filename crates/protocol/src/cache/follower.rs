@@ -131,7 +131,9 @@ impl Follower {
         }
         // H1. A cache from another history looks behind, so a lease is not to be waited for. Only a
         // node that is starting is not believed: it may yet replace its own disk.
-        if reply.floor != Err(Withheld::Starting) && self.head.history.contradicts(reply.latest) {
+        if reply.floor != Err(Withheld::Starting)
+            && self.head.history.excludes(reply.origin, reply.latest)
+        {
             return self.reload(Reload::Foreign);
         }
         self.nodes.entry(node).or_default().receive(now, reply, self.length);

@@ -113,7 +113,8 @@ impl Grantor {
             Ok(floor)
         });
         let warning = self.records.get(&incarnation).is_some_and(|it| it.deserves_warning(now));
-        LeaseReply { incarnation, id, floor, shortened_by, latest: self.history.mark(), warning }
+        let (latest, origin) = (self.history.mark(), self.history.origin());
+        LeaseReply { incarnation, id, floor, shortened_by, latest, origin, warning }
     }
 
     /// Takes note of a report, from the cache itself or passed on by another node.

@@ -1,7 +1,7 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
 use inforce_protocol::cache::{Effect, Follower, Reload};
-use inforce_protocol::{Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
+use inforce_protocol::{Author, Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, server};
 
@@ -15,6 +15,16 @@ fn a_cache_from_another_history_reloads_although_it_is_called_behind() {
     let replies = stage.grant();
     assert!(replies.iter().all(|(_, reply)| reply.floor == Err(Withheld::Behind)));
     stage.deliver(replies);
+    assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Foreign)));
+}
+
+/// The restored log ends before the oldest era that the cache remembers.
+#[test]
+fn a_cache_from_another_history_reloads_however_many_elections_it_has_seen() {
+    let mut head = log_of(50, 8).remove(50);
+    (2..1_000).for_each(|term| head.history.append(Author::Leader { term, life: 8 }));
+    let mut stage = Stage::with_cache(head, LeaseLength::DEFAULT);
+    stage.renew();
     assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Foreign)));
 }
 

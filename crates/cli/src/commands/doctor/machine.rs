@@ -41,7 +41,7 @@ pub(super) fn shared_memory(cache: Option<&Path>) -> Verdict {
     Ok(if rustix::fs::statfs(folder)?.f_type != TMPFS_MAGIC {
         (Grade::Warning, format!("{free}, but on a disk: put the cache under /dev/shm"))
     } else if free_mb < AMPLE_SHARED_MB.max(region_mb) {
-        (Grade::Warning, format!("only {free}: a restarting agent holds two regions for a moment"))
+        (Grade::Warning, format!("only {free}: leave room for the region to double"))
     } else {
         (Grade::Ok, free)
     })
