@@ -21,9 +21,14 @@ pub struct AtomicFile {
 impl AtomicFile {
     /// Begins an empty draft of `target`, with mode 0600.
     pub fn create(target: &Path) -> io::Result<Self> {
-        let target = std::path::absolute(target)?;
-        let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, target.with_file_name(""))?;
-        Ok(Self { draft, target })
+        let directory = std::path::absolute(target)?.with_file_name("");
+        let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, directory)?;
+        Ok(Self { draft, target: target.to_owned() })
+    }
+
+    /// The file that it is to replace.
+    pub fn target(&self) -> &Path {
+        &self.target
     }
 
     /// The open draft.
@@ -38,7 +43,7 @@ impl AtomicFile {
 
     /// Replaces the target, durably.
     pub fn commit(self) -> io::Result<()> {
-        let directory = self.target.with_file_name("");
+        let directory = self.draft_path().with_file_name("");
         self.file().sync_all()?;
         self.commit_unsynced()?;
         sync_dir(&directory)

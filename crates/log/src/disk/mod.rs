@@ -116,7 +116,7 @@ impl Disk {
     pub(crate) fn publish(&self, snapshot: &Snapshot) -> io::Result<()> {
         let _publishing = self.0.publishing.lock();
         if snapshot.header.last > self.contents().snapshot().last {
-            snapshot.commit()?;
+            snapshot.save_as(&self.0.path.join(SNAPSHOT_FILE))?;
             self.contents().set_snapshot(snapshot.header.clone());
         }
         Ok(())

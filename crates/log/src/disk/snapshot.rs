@@ -119,9 +119,14 @@ impl Snapshot {
         Ok(bytes)
     }
 
-    /// Puts a finished draft in the place of the log's snapshot, durably.
-    pub(super) fn commit(&self) -> io::Result<()> {
-        self.draft.lock().take().ok_or_else(|| io::Error::other("it is not a draft"))?.commit()
+    /// Makes this the file at `target`, durably: by a rename if it is a draft of that file.
+    pub(super) fn save_as(&self, target: &Path) -> io::Result<()> {
+        if let Some(draft) = self.draft.lock().take_if(|draft| draft.target() == target) {
+            return draft.commit();
+        }
+        let (mut copy, range) = (AtomicFile::create(target)?, 0..self.body.end + CHECKSUM_BYTES);
+        io::copy(&mut Span { file: &self.file, range }, &mut copy)?;
+        copy.commit()
     }
 }
 
