@@ -97,6 +97,12 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | One ward's administrator gave her ward 300 parents, which broke a grant on another ward. | The same, and a scoped request may leave at most 64 links above a resource. | `a_ward_manager_cannot_tangle_the_ward_but_can_revoke_in_any_tangle` in `crates/cli/tests/cluster/rights.rs` |
 | **One ward's administrator held up all revocations for minutes.** Each of her changes walked 65,000 links while the log waited. | One search serves the whole request, and follows each link once. | `no_depth_takes_a_resource_out_of_a_subtree_except_in_the_first_edition` in `crates/ledger/tests/ledger/scopes.rs` |
 
+## By reading what clients and operators are told
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| One item with a missing or mistyped part failed a whole AuthZEN batch. | Each item is parsed by itself. | `a_malformed_item_of_a_batch_is_false_and_spoils_no_other` in `crates/cli/tests/cluster/authzen.rs` |
+
 ## By reading what the documents admitted
 
 Each test fails without its fix.

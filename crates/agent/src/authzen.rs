@@ -62,7 +62,7 @@ async fn evaluations(
     if evaluations.is_empty() {
         return Ok(Json(Decisions::One(evaluate(&api, &defaults).await?)));
     }
-    let checks = evaluations.iter().map(|it| it.check(&defaults)).collect::<Result<_, _>>()?;
+    let checks = evaluations.iter().map(|it| defaults.check_item(it)).collect();
     let evaluations = evaluate_all(&api, checks, options.evaluations_semantic).await?;
     Ok(Json(Decisions::Many { evaluations }))
 }
@@ -89,7 +89,7 @@ async fn configuration(
 }
 
 async fn evaluate(api: &Api, evaluation: &Evaluation) -> Result<Decision, Problem> {
-    let reply = api.decide_now(vec![evaluation.check(evaluation)??]).await?;
+    let reply = api.decide_now(vec![evaluation.check(evaluation)?]).await?;
     let decision = reply.decisions[0] == Verdict::Allow;
     Ok(Decision { decision, context: Context::Position(reply.position) })
 }

@@ -3,6 +3,7 @@
 
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::{Grant, MAX_CHECKS, Name, Problem, ProblemKind, TypedId, bounded};
@@ -46,10 +47,10 @@ pub struct Evaluations {
     pub action: Option<Action>,
     /// For the evaluations that have none.
     pub resource: Option<Entity>,
-    /// With none, the request is a single evaluation.
+    /// With none, the request is a single evaluation. A malformed one spoils only itself.
     #[serde(default, deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")]
-    #[schema(max_items = 1_000)]
-    pub evaluations: Vec<Evaluation>,
+    #[schema(value_type = Vec<Evaluation>, max_items = 1_000)]
+    pub evaluations: Vec<Box<RawValue>>,
     /// When to stop.
     #[serde(default)]
     pub options: Options,
@@ -202,18 +203,22 @@ impl Action {
 }
 
 impl Evaluation {
-    /// The check that it stands for. The outer error is for a part that neither it nor `defaults`
-    /// has, which spoils a whole batch. The inner one spoils only this evaluation.
-    pub fn check(&self, defaults: &Self) -> Result<Result<Grant, Problem>, Problem> {
+    /// The check that one `item` of a batch stands for, with these as its defaults.
+    pub fn check_item(&self, item: &RawValue) -> Result<Grant, Problem> {
+        let item: Self = serde_json::from_str(item.get()).map_err(|it| malformed("item", it))?;
+        item.check(self)
+    }
+
+    /// The check that it stands for, taking from `defaults` the parts that it lacks.
+    pub fn check(&self, defaults: &Self) -> Result<Grant, Problem> {
         fn given<'a, T>(what: &str, parts: [&'a Option<T>; 2]) -> Result<&'a T, Problem> {
             parts.into_iter().flatten().next().ok_or_else(|| malformed(what, "it is missing"))
         }
-        let subject = given("subject", [&self.subject, &defaults.subject])?;
-        let action = given("action", [&self.action, &defaults.action])?;
-        let resource = given("resource", [&self.resource, &defaults.resource])?;
-        Ok(subject.subject().and_then(|subject| {
-            Ok(Grant { subject, action: action.action()?, resource: resource.resource()? })
-        }))
+        Ok(Grant {
+            subject: given("subject", [&self.subject, &defaults.subject])?.subject()?,
+            action: given("action", [&self.action, &defaults.action])?.action()?,
+            resource: given("resource", [&self.resource, &defaults.resource])?.resource()?,
+        })
     }
 }
 

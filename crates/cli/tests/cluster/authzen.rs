@@ -94,7 +94,24 @@ async fn a_batch_takes_defaults_and_stops_where_it_is_told() {
         assert_eq!(Value::from_iter(decisions), json!(expected));
         assert_eq!(answers[0]["context"]["error"]["status"], 400);
     }
-    assert_eq!(evaluate(&cluster, "evaluations", &with(batch, "action", Value::Null)).await.0, 400);
+    assert_eq!(evaluate(&cluster, "evaluations", &with(batch, "action", json!(7))).await.0, 400);
+}
+
+#[tokio::test]
+async fn a_malformed_item_of_a_batch_is_false_and_spoils_no_other() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    let defaults = with(reads("ana", "4"), "resource", Value::Null);
+    let good = json!({"resource": entity("ward", "4")});
+    let bad = [json!({}), json!({"resource": "ward/4"}), json!({"action": {"name": 7}}), json!(7)];
+    for item in bad {
+        let batch = with(defaults.clone(), "evaluations", json!([good, item, good]));
+        let (status, reply) = evaluate(&cluster, "evaluations", &batch).await;
+        let answers = &reply["evaluations"];
+        assert_eq!(status, 200, "{item}: {reply}");
+        assert_eq!([0, 1, 2].map(|nth| &answers[nth]["decision"]), [true, false, true]);
+        assert_eq!(answers[1]["context"]["error"]["status"], 400);
+    }
 }
 
 /// All the results of a search, read two at a time and from each node in turn.
