@@ -101,6 +101,7 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
+| While every server refused, `status` exited 0 with "2 of 2 caches current": one node's lease counted as current. | Each lease request says whether the cache refuses. If all do, `status`, the console and `/metrics` report an outage. | `status_does_not_let_a_lone_nodes_leases_pass_for_health` in `crates/cli/tests/cluster/diagnosis.rs` |
 | One item with a missing or mistyped part failed a whole AuthZEN batch. | Each item is parsed by itself. | `a_malformed_item_of_a_batch_is_false_and_spoils_no_other` in `crates/cli/tests/cluster/authzen.rs` |
 
 ## By reading what the documents admitted

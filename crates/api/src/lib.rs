@@ -46,7 +46,7 @@ pub use rights::{
     RightsChange, RightsRequest, TokenReply, TokenRequest,
 };
 pub use roster::{Drain, Progress, RosterChange};
-pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Status, Waits};
+pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Outage, Status, Waits};
 pub use time::{time, unix_ms};
 pub use typed::{BadTypedId, DEACTIVATED, TypedId};
 pub use write::{

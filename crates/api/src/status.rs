@@ -15,12 +15,14 @@ pub struct Status {
     /// The nodes that it must hear from before its disk counts as repaired (D4).
     #[schema(value_type = Vec<String>)]
     pub waiting_for: Vec<NodeName>,
-    /// Whether it hears from a majority of the roster. If not, all else here may be long out of
-    /// date, and a cache that it calls current may be refusing.
+    /// Whether it hears from a majority of the roster. If not, the positions here may be long out
+    /// of date.
     // Earlier builds do not say, and the benchmark must be able to drive them.
     #[serde(default)]
     #[schema(required)]
     pub reaches_majority: bool,
+    /// What is wrong, if no server seems able to answer checks.
+    pub outage: Option<Outage>,
     /// The leader, if it knows one.
     #[schema(value_type = Option<String>)]
     pub leader: Option<NodeName>,
@@ -38,6 +40,15 @@ pub struct Status {
     pub caches: Vec<CacheStatus>,
     /// The caches that a write is waiting for right now.
     pub delaying: Vec<Delay>,
+}
+
+/// No server seems able to answer checks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outage {
+    /// What the answering node sees.
+    pub summary: String,
+    /// What to do next.
+    pub advice: String,
 }
 
 /// One node of the cluster.
@@ -92,11 +103,11 @@ pub struct CacheStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CacheState {
-    /// It holds a lease and keeps up.
+    /// It answers checks, which takes leases from a majority, and keeps up.
     Current,
     /// It holds a lease but has fallen behind, so writes wait for it.
     Lagging,
-    /// It holds no lease. It refuses checks and delays nobody.
+    /// It has no lease from the answering node, or says that it lacks a majority of them.
     Refusing,
 }
 

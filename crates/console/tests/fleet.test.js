@@ -20,6 +20,19 @@ test("a frozen server is shown refusing, and its wait is charted", async ({ page
   await expect(page.getByText("Every server is current.")).toBeVisible();
 });
 
+test("a lost majority is an outage, with no server current", async ({ page, cluster }) => {
+  const alarm = page.locator(".notice.bad");
+  await whileFrozen(cluster.nodes[1], () =>
+    whileFrozen(cluster.nodes[2], async () => {
+      await expect(alarm).toContainText("no majority of nodes serves");
+      await expect(wall(page)).toHaveAccessibleName("0 current, 3 refusing, 0 lagging");
+      await expectAccessible(page);
+    }),
+  );
+  await expect(alarm).toHaveCount(0);
+  await expect(page.getByText("Every server is current.")).toBeVisible();
+});
+
 test("it says when what it shows is out of date", async ({ page }) => {
   await expect(page.getByRole("status")).toHaveText("Live");
   await page.context().setOffline(true);

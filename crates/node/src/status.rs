@@ -1,6 +1,8 @@
 //! The cluster and its caches, as this node sees them.
 
-use inforce_api::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Spread, Status, Waits};
+use inforce_api::{
+    CacheState, CacheStatus, Delay, NodeState, NodeStatus, Outage, Spread, Status, Waits,
+};
 use inforce_log::Phase;
 use inforce_protocol::node::{CacheView, Standing};
 use inforce_protocol::{NodeAddress, NodeName, Position, Roster};
@@ -24,11 +26,14 @@ impl Node {
             _ => (NodeState::Repairing, Vec::new()),
         };
         let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
+        let grants = |node: &NodeName| self.leases.service_of(node).is_some_and(|it| it.granting);
+        let listed: Vec<_> = caches.iter().map(cache_status).collect();
         Status {
             node: self.name,
             state,
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
+            outage: outage(self.name, membership.roster.reached_by_majority(grants), &listed),
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),
@@ -38,7 +43,7 @@ impl Node {
                 .iter()
                 .map(|node| self.status_of(node, &membership.roster))
                 .collect(),
-            caches: caches.iter().map(cache_status).collect(),
+            caches: listed,
             delaying: caches
                 .iter()
                 .filter(|it| it.standing == Standing::Delaying)
@@ -88,8 +93,33 @@ impl Node {
     }
 }
 
+/// A node that has restarted knows no caches, so a lost majority counts even with none listed.
+fn outage(node: NodeName, majority_grants: bool, caches: &[CacheStatus]) -> Option<Outage> {
+    let refusing = caches.iter().filter(|cache| cache.state == CacheState::Refusing).count();
+    if refusing < caches.len() || (caches.is_empty() && majority_grants) {
+        return None;
+    }
+    let (summary, next) = if majority_grants {
+        (
+            format!("Every server that {node} knows is refusing checks, although the nodes serve."),
+            "run `inforce doctor` on a server: its agent is down, or cannot reach the nodes",
+        )
+    } else {
+        (
+            format!("{node} knows no server that answers checks, and no majority of nodes serves."),
+            "start or reconnect the nodes that are not serving",
+        )
+    };
+    let advice = format!(
+        "Unless another node's status shows servers current, start the downtime procedure, and \
+         {next}. See \"A lost majority\" in docs/runbook.md."
+    );
+    Some(Outage { summary, advice })
+}
+
 fn cache_status(cache: &CacheView) -> CacheStatus {
     let state = match cache.standing {
+        _ if cache.refusing => CacheState::Refusing,
         Standing::Current => CacheState::Current,
         Standing::Delaying => CacheState::Lagging,
         Standing::FencedOut | Standing::Lapsed => CacheState::Refusing,

@@ -37,13 +37,16 @@ pub struct LeaseRequest {
     pub condition: Condition,
 }
 
-/// A cache's account of its own failures. It decides only who is fenced out, never what is safe.
+/// A cache's account of its own failures. It decides who is fenced out and what operators are
+/// shown, never what is safe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
     /// Since its process started, which may have been before this incarnation did.
     pub running_for: Duration,
     /// If it has just been paused, or cut off from every node.
     pub pause: Option<Pause>,
+    /// Whether its deadline has passed. No one node can tell that from its own leases.
+    pub refusing: bool,
 }
 
 /// A spell in which a cache could ask no node for a lease.

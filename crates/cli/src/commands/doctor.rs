@@ -142,6 +142,9 @@ fn cache(path: &Path) -> Verdict {
 
 async fn cluster(connection: &Connection) -> Verdict {
     let status = connection.client()?.status().await?;
+    if let Some(outage) = status.outage {
+        anyhow::bail!("{} See `inforce status`.", outage.summary);
+    }
     let Some(leader) = status.leader else { anyhow::bail!("no leader; see `inforce status`") };
     let serving = status.nodes.iter().filter(|node| node.state == NodeState::Serving).count();
     let current = status.caches.iter().filter(|cache| cache.state == CacheState::Current).count();

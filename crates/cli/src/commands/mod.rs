@@ -85,7 +85,7 @@ impl Command {
             Self::Audit(args) => block_on(audit::run(args, output))?,
             Self::Watch(args) => block_on(watch::run(args, output))?,
             Self::Admin(command) => block_on(admin::run(command, output))?,
-            Self::Status(args) => block_on(status::run(args, output))?,
+            Self::Status(args) => return block_on(status::run(args, output)),
             Self::Check(args) => return check::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,

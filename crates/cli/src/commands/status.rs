@@ -1,9 +1,14 @@
 //! `inforce status`: the nodes, the caches, and who is delaying writes.
 
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
 use anyhow::Result;
-use inforce_api::{CacheState, CacheStatus, NodeState, Status};
+use clap::builder::styling::{AnsiColor, Style};
+use inforce_api::{CacheState, CacheStatus, NodeState, Outage, Status};
 
 use crate::connection::Connection;
+use crate::failure::TRY_AGAIN;
 use crate::output::{Output, count, table, word};
 
 /// More caches than this are listed only when something is wrong with them.
@@ -11,7 +16,8 @@ const SCREENFUL: usize = 20;
 
 /// Show the nodes, the leader, the caches, and who is delaying writes
 ///
-/// It is the view of the first node that answers, so that it works without a majority.
+/// It is the view of the first node that answers, so that it works without a majority. Exits with 75
+/// if that node knows of no server that answers checks, or cannot reach a majority.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce status --cluster demo
@@ -24,10 +30,19 @@ pub(crate) struct Args {
     connection: Connection,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let status = args.connection.client()?.status().await?;
     let parts = [summary(&status), nodes(&status), caches(&status, args.all), delays(&status)];
-    output.show(&status, parts.join("\n\n"))
+    let parts = status.outage.iter().map(alarm).chain(parts);
+    output.show(&status, Vec::from_iter(parts).join("\n\n"))?;
+    let well = status.outage.is_none() && status.reaches_majority;
+    Ok(if well { ExitCode::SUCCESS } else { TRY_AGAIN.into() })
+}
+
+fn alarm(Outage { summary, advice }: &Outage) -> String {
+    let coloured = io::stdout().is_terminal() && std::env::var_os("NO_COLOR").is_none();
+    let red = if coloured { AnsiColor::Red.on_default().bold() } else { Style::new() };
+    format!("{red}OUTAGE: {summary}{red:#}\n{advice}")
 }
 
 fn summary(status: &Status) -> String {
@@ -45,8 +60,7 @@ fn summary(status: &Status) -> String {
     }
     if status.state == NodeState::Serving && !status.reaches_majority {
         summary += &format!(
-            "\n{node} cannot reach a majority of the nodes. \
-             A cache that cannot either is refusing, whatever its state below."
+            "\n{node} cannot reach a majority of the nodes, so this view may be far behind."
         );
     }
     summary
@@ -83,6 +97,9 @@ fn caches(status: &Status, all: bool) -> String {
 }
 
 fn delays(status: &Status) -> String {
+    if !status.reaches_majority || status.leader.is_none() {
+        return format!("No write can succeed through {} now.", status.node);
+    }
     if status.delaying.is_empty() {
         return "Nobody is delaying writes.".to_owned();
     }

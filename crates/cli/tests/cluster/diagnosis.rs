@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use reqwest::Method;
 use serde_json::Value;
 
 use crate::harness::{Cluster, eventually};
@@ -64,8 +65,20 @@ async fn the_probe_raises_the_alarm_at_a_cache_that_does_not_follow_the_writes()
 #[tokio::test]
 async fn status_does_not_let_a_lone_nodes_leases_pass_for_health() {
     let cluster = Cluster::start(1).await;
-    let status = async || cluster.inforce("status").run().await.succeeded();
-    assert!(!status().await.contains("majority"));
+    assert!(!cluster.inforce("status").run().await.succeeded().contains("majority"));
     cluster.nodes()[1..].iter().for_each(|node| node.kill());
-    eventually("it warns", async || status().await.contains("cannot reach a majority")).await;
+    let lone = cluster.client.only(0);
+    eventually("it knows", async || {
+        lone.status().await.is_ok_and(|it| it.outage.is_some() && !it.reaches_majority)
+    })
+    .await;
+
+    for words in ["OUTAGE", "cannot reach a majority", "0 of 1 cache current", "No write can"] {
+        cluster.inforce("status").run().await.ended(75, words);
+    }
+    let metrics = cluster.http(0, Method::GET, "/metrics").send().await.unwrap();
+    let metrics = metrics.text().await.unwrap();
+    for line in ["inforce_outage 1", r#"inforce_caches{state="current"} 0"#] {
+        assert!(metrics.contains(line), "{metrics}");
+    }
 }

@@ -109,5 +109,7 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     ];
     let count = |state| status.caches.iter().filter(|cache| cache.state == state).count() as u64;
     scrape.gauges("caches", "Caches by state", "state", states.map(|(name, it)| (name, count(it))));
+    let outage = status.outage.is_some();
+    scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);
 }

@@ -43,6 +43,6 @@ impl Attendance {
             .as_ref()
             .filter(|it| now.since(it.end) < self.length.get())
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
-        Condition { running_for: now.since(self.process_started), pause }
+        Condition { running_for: now.since(self.process_started), pause, refusing: false }
     }
 }

@@ -9,8 +9,8 @@ use super::feeders::{Feeders, Progress};
 use super::leases::Leases;
 use super::turns::Turns;
 use crate::{
-    Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment, NodeName,
-    Range, Reason, RequestId, ToFeeder, ToGrantor, Withheld,
+    Condition, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment,
+    NodeName, Range, Reason, RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
 /// A link that has brought no reply for this long could not bring a usable one.
@@ -246,7 +246,8 @@ impl Follower {
         if self.nodes.values().any(Leases::is_ready) {
             self.attendance.present(now);
         }
-        let condition = self.attendance.condition(now);
+        let condition =
+            Condition { refusing: self.deadline <= now, ..self.attendance.condition(now) };
         let (incarnation, length, applied) =
             (self.incarnation, self.length, self.head.history.mark());
         for (&node, leases) in &mut self.nodes {

@@ -106,6 +106,7 @@ impl Grantor {
             let record = self.records.entry(incarnation).or_default();
             record.inherit(now, name, length, || Some(self.bequests.remove(&name)?.inherited(now)));
             record.serve_probation(now, name, &request, &self.absences);
+            record.hear_refusing(condition.refusing);
             record.admit(now, length, &self.pace)?;
             shortened_by = record.shortening(now, length, &self.pace);
             record.grant(now, name, floor.position, length, shortened_by);

@@ -79,6 +79,8 @@ pub(super) struct Record {
     advanced_at: Option<Moment>,
     leases: Vec<Granted>,
     left: bool,
+    /// At its last request it could not answer.
+    refusing: bool,
     heard_at: Moment,
     /// Boxed to keep the records small, since a vouch scans them all.
     client: Option<Box<Client>>,
@@ -93,6 +95,8 @@ pub struct CacheView {
     pub applied: Position,
     /// Whether it answers, and whether writes wait for it.
     pub standing: Standing,
+    /// Whether it has said that it refuses checks in spite of this node's lease.
+    pub refusing: bool,
     /// Until the last of this node's leases to it runs out.
     pub lease_left: Duration,
     /// Since anything was heard of it.
@@ -180,6 +184,11 @@ impl Record {
             let absence = Absence { began, lasted: pause.lasted, lease: client.length };
             client.conduct.charge_pause(now, absence);
         }
+    }
+
+    /// Every cache refuses before its first lease, so that says nothing.
+    pub(super) fn hear_refusing(&mut self, refusing: bool) {
+        self.refusing = refusing && !self.leases.is_empty();
     }
 
     /// When it appeared, or was last found absent.
@@ -312,6 +321,7 @@ impl Record {
             name: client.name,
             applied: self.applied,
             standing,
+            refusing: self.refusing,
             lease_left,
             silent_for,
         })

@@ -65,7 +65,7 @@ function fleetView(liveness) {
   const show = ([status, { longest_ms: waits }]) => {
     const servers = serversOf(status.caches);
     setLive(true);
-    fill(doubt, !status.reaches_majority && cutOff(status));
+    fill(doubt, status.outage ? alarm(status.outage) : !status.reaches_majority && cutOff(status));
     fill(summary, summarize(status, servers, waits));
     fill(nodes, nodeList(status));
     wall.show(servers, status.committed);
@@ -73,6 +73,8 @@ function fleetView(liveness) {
   };
   return { element, show, showStale: (error) => setLive(false, error) };
 }
+
+const alarm = ({ summary, advice }) => notice("bad", `Outage: ${summary}`, advice);
 
 const cutOff = ({ node }) =>
   notice("warn", `${node} cannot reach a majority`, "This is its own view, and may be far behind.");
