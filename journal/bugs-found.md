@@ -173,3 +173,13 @@ Each test fails without its fix.
 | After a restore to new addresses, an agent dialed those in its checkpoint and ignored `--node`. | An address from `--node` is tried when the log's fails, or is silent for 1 s. | `a_node_is_found_at_its_fallback_address_if_its_own_is_closed_or_silent` in `crates/link/tests/links.rs` |
 | After the restore of a backup that was over 128 elections old, a cache refused for ever: it had forgotten the eras that would have shown the difference. | A lease reply names its log's origin. | `a_cache_from_another_history_reloads_however_many_elections_it_has_seen` in `crates/protocol/tests/protocol/recoveries.rs` |
 | A process that mapped a region and then made no check, such as a pre-fork master, kept that region's memory until the agent had no room to restart. | [The agent frees a closed region's pages itself.](files-and-directories.md#a-region-that-somebody-still-maps) | `a_reader_that_idles_keeps_no_memory_of_a_closed_region` in `crates/index/tests/index/lifecycle.rs` |
+## By reading for ways past a lock-out
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **`revoke-all` or `leave` on a team of a suspended firm let its members back in.** | [The safeguard `lifts_lockout`.](safeguards.md) | `a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume` in `crates/ledger/tests/ledger/lockouts.rs` |
+| **`suspend` of a misspelt name said "in force"**, and locked out nobody. | [The safeguard `unknown_subject`.](safeguards.md) | `a_command_that_would_miss_or_lift_a_lockout_needs_a_flag` in `crates/cli/tests/cluster/lockouts.rs` |
+| **After a restore and replay, a SCIM update of a display name reactivated a deactivated user**, since `active` came from the restored record. | Only a request that says `active: true` lifts a deactivation, and a replayed one shows in the record. | `only_a_request_that_says_active_lifts_a_deactivation_that_the_record_does_not_know` in `crates/scim/tests/scim/locks.rs` |
+| **A SCIM user could take over, or lock out, a group of the same name.** | A name is a provider's user or has members, whichever came first. | `a_name_is_a_providers_user_or_a_group_whichever_came_first` in `crates/cli/tests/cluster/scim.rs` |
+| **A SCIM deactivation was refused along with a rename** to a name that was taken. | The deactivation applies alone. | `a_user_cannot_take_a_groups_name_and_is_deactivated_even_if_their_request_tries` in `crates/scim/tests/scim/locks.rs` |
+| **`watch` left out dismissals and revoked tokens**, so nobody would have repeated them after a restore. | It shows every request that applied. | `a_watch_shows_only_what_applied_and_ends_with_its_watchers_dismissal` in `crates/cli/tests/cluster/audit.rs` |

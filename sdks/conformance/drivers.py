@@ -11,8 +11,8 @@ A driver is given the path of a cache. It answers each line of words, between ta
 
 A failure is its kind and its reason. An empty TOKEN is none. In any word `^` stands for NUL, and
 `~` for what is not Unicode: a lone surrogate, or the byte 0xFF. The OP `every` stands for one
-change of each kind, with a reason. A runtime that cannot fork without exec starts a copy of its
-driver.
+change of each kind, with a reason. Every write asks for both safeguards. A runtime that cannot fork
+without exec starts a copy of its driver.
 """
 
 import itertools

@@ -39,6 +39,16 @@ def test_every_change_is_spelt_as_the_api_spells_it(sdk, cluster, ana):
     assert str(again["position"]) == position
 
 
+def test_a_write_is_refused_for_the_mistakes_that_it_names(sdk, cluster, ana):
+    firm, empty = f"firm of {ana}", {**grant(f"new {ana}"), "op": "revoke_all"}
+    unknown = sdk.write(cluster.urls, cluster.token, ana, empty)
+    assert unknown == ["not_applied", "unknown_subject"]
+    cluster.write(
+        {"op": "join", "subject": f"new {ana}", "group": firm}, {"op": "suspend", "subject": firm}
+    )
+    assert sdk.write(cluster.urls, cluster.token, firm, empty) == ["not_applied", "lifts_lockout"]
+
+
 def test_it_passes_over_a_dead_node_and_a_frozen_one(sdk, cluster, ana):
     with cluster.frozen(cluster.nodes[0]):
         assert sdk.write([NOBODY, *cluster.urls], cluster.token, ana, grant(ana))[0] == "in_force"

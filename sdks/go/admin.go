@@ -59,9 +59,21 @@ type Request struct {
 	// position and applies nothing.
 	ID string
 	// Reason is kept in the audit trail.
-	Reason  string
+	Reason string
+	// Refuse names the mistakes for which the whole write fails.
+	Refuse  []Safeguard
 	Changes []Change
 }
+
+// Safeguard is a likely mistake. A write that is refused for one has it as its [Error.Reason].
+type Safeguard string
+
+const (
+	// UnknownSubject is locking out a name that nothing mentions.
+	UnknownSubject Safeguard = "unknown_subject"
+	// LiftsLockout is lifting a lock-out as a side effect.
+	LiftsLockout Safeguard = "lifts_lockout"
+)
 
 // Receipt says that every check that starts from now on reflects a write, or is refused.
 type Receipt struct {
@@ -97,10 +109,11 @@ func NewAdmin(config AdminConfig) (*Admin, error) {
 func (a *Admin) Write(ctx context.Context, request Request) (Receipt, error) {
 	id := cmp.Or(request.ID, rand.Text())
 	body, err := json.Marshal(struct {
-		ID      exact    `json:"id"`
-		Reason  string   `json:"reason,omitempty"`
-		Changes []Change `json:"changes"`
-	}{exact(id), request.Reason, append([]Change{}, request.Changes...)})
+		ID      exact       `json:"id"`
+		Reason  string      `json:"reason,omitempty"`
+		Refuse  []Safeguard `json:"refuse,omitempty"`
+		Changes []Change    `json:"changes"`
+	}{exact(id), request.Reason, request.Refuse, append([]Change{}, request.Changes...)})
 	if err != nil {
 		return Receipt{}, &Error{Kind: ErrNotApplied, Reason: "bad_request", Message: err.Error(), ID: id}
 	}

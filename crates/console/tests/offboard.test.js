@@ -61,7 +61,7 @@ test("with a server frozen, it names the server and is done only when that refus
   await expect(page.getByText("frozen is offboarded")).toBeVisible();
 });
 
-test("an uploaded list is previewed with its misspellings, and offboarded", async ({
+test("an uploaded list is refused for a misspelling, until that is confirmed", async ({
   page,
   cluster,
 }) => {
@@ -74,8 +74,12 @@ test("an uploaded list is previewed with its misspellings, and offboarded", asyn
   await expect(page.locator(".notice")).toContainText(/1 name is not known.*list-cyU\+0020/);
   await enter(page, { Reason: "Leavers" });
   await press(page, "Offboard 2 people");
-  await expect(headline(page)).toContainText(DONE);
+  await expect(page.getByRole("dialog")).toContainText(/Not applied.*nothing mentions "list-cy "/);
+  await expectAccessible(page);
   const first = (name) => cluster.answers(name, "read", "lab")[0];
+  expect(first("list-ana")).toBe("allow");
+  await press(page, "Go ahead anyway");
+  await expect(headline(page)).toContainText(DONE);
   expect(["list-ana", "Bo, Jr", "list-cy"].map(first)).toEqual(["deny", "deny", "allow"]);
 });
 

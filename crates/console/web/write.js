@@ -20,9 +20,19 @@ const PREFLIGHT_PATIENCE_MS = 1_000;
  */
 const TURNED_AWAY = ["unauthenticated", "forbidden"];
 
-export function newWrite(title, reason, changes) {
-  const request = { id: crypto.randomUUID(), reason: reason || undefined, changes };
+/** Likely mistakes. The nodes refuse a write for each, until the reader says that it is meant. */
+const SAFEGUARDS = ["unknown_subject", "lifts_lockout"];
+
+export function newWrite(title, reason, changes, refuse = SAFEGUARDS) {
+  const request = { id: crypto.randomUUID(), reason: reason || undefined, refuse, changes };
   return { title, request, startedAt: Date.now(), attempts: 0 };
+}
+
+/** The same changes as a new write, if one of the safeguards is why they failed. */
+export function overruled({ title, request }, { stage, error }) {
+  if (stage !== "failed" || !request.refuse?.includes(error.type)) return;
+  const others = request.refuse.filter((safeguard) => safeguard !== error.type);
+  return newWrite(title, request.reason, request.changes, others);
 }
 
 /** The write of this administrator's that was on its way when the page was last left. */

@@ -1,21 +1,22 @@
-//! Who is locked out, and whether a request would miss a lock-out or lift one as a side effect.
+//! Whether a request would miss a lock-out or lift one as a side effect.
 //!
 //! Nothing here changes the state. If a request frees anybody whose suspension stays, it also frees
 //! the first subject on their way to that suspension who loses a membership. So only the subjects
 //! of `leave` and `revoke_all` need judging, however many members they have.
-
-use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::{DEACTIVATED, Safeguard};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, Op};
+use crate::{Ledger, Op, STRIDE};
 
 /// The memberships that judging one request may read, besides [`STEPS_PER_CHANGE`].
 const STEPS: usize = 500_000;
-const STEPS_PER_CHANGE: usize = 8;
+const STEPS_PER_CHANGE: usize = 6;
+
+/// The groups that it may visit. Each costs far more than a membership of one that it has seen.
+const MAX_GROUPS: usize = 100_000;
 
 /// What is wrong with a change. The order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,17 +64,6 @@ impl Ledger {
         let (hazard, change) = joins.or_else(unknown).or_else(lifts)?;
         Some(Objection { hazard, change: change as u32 })
     }
-
-    /// Whether an administrator has suspended `subject` or a group above it. A provider's
-    /// deactivation does not count. The walk has no bound, so it always has an answer.
-    pub fn is_under_suspension(&self, subject: &str) -> bool {
-        let view = self.index.view();
-        let deactivated = Subject::of(view, DEACTIVATED);
-        let groups = |member| Subject::groups(member, view).filter(|&it| it != deactivated);
-        let mut steps = usize::MAX;
-        let above = Ancestry::of([Subject::of(view, subject)], groups, &mut steps);
-        above.is_none_or(|above| above.subjects.iter().any(|it| it.is_suspended(view)))
-    }
 }
 
 /// The first change that would lock out a name which neither the state nor an earlier change has.
@@ -105,177 +95,162 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
     let first = ops.iter().position(may_lift)?;
     let draft = Draft::of(view, ops);
     // This one name stands for everyone whom the provider has ever deactivated.
-    if draft.deactivated.is_suspended(view) && draft.suspended_since(draft.deactivated).is_none() {
+    let deactivated = draft.deactivated;
+    if view.contains(Edge::suspension(deactivated)) && draft.suspended_since(deactivated).is_none()
+    {
         let resumes = |op: &Op<'_>| *op == Op::Resume { subject: DEACTIVATED };
         return ops.iter().rposition(resumes).map(|change| (Hazard::LiftsLockout, change));
     }
-    let mut steps = STEPS + STEPS_PER_CHANGE * ops.len();
-    match draft.first_freed(&mut steps) {
-        Some(freed) => freed.map(|change| (Hazard::LiftsLockout, change)),
-        None => Some((Hazard::MayLiftLockout, first)),
-    }
+    let Some(ancestry) = Ancestry::of(&draft, STEPS + STEPS_PER_CHANGE * ops.len()) else {
+        return Some((Hazard::MayLiftLockout, first));
+    };
+    let before = ancestry.locked_since(|membership| membership.before);
+    let after = ancestry.locked_since(|membership| membership.after);
+    let is_freed = |&&(subject, time): &&(Id, Time)| {
+        let place = ancestry.places[&subject] as usize;
+        before[place].is_some_and(|since| since < time) && after[place].is_none()
+    };
+    draft.leavers.iter().find(is_freed).map(|&(_, time)| (Hazard::LiftsLockout, time as usize - 1))
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Subject<'a> {
-    Known(Id),
-    New(&'a str),
-}
+/// A change's number, counted from 1. What was so before the request dates from 0.
+type Time = u32;
 
-impl<'a> Subject<'a> {
-    fn of(view: View<'_>, name: &'a str) -> Self {
-        view.id(Space::Subject, name).map_or(Self::New(name), Self::Known)
-    }
-
-    fn id(self) -> Option<Id> {
-        if let Self::Known(id) = self { Some(id) } else { None }
-    }
-
-    fn groups<'v>(self, view: View<'v>) -> impl Iterator<Item = Self> + use<'a, 'v> {
-        let edges = self.id().into_iter().flat_map(move |id| view.edges(Relation::Groups, id));
-        edges.map(|edge| Self::Known(edge.to))
-    }
-
-    fn is_suspended(self, view: View<'_>) -> bool {
-        self.id().is_some_and(|id| view.contains(Edge::suspension(id)))
-    }
-}
-
-/// What a request does to memberships and suspensions. Its times count the changes made so far.
+/// What a request does to memberships and suspensions.
 struct Draft<'a> {
     view: View<'a>,
-    deactivated: Subject<'a>,
+    deactivated: Id,
     /// Since when each subject that the request suspends or resumes is suspended, if it ends up so.
-    suspensions: HashMap<Subject<'a>, Option<usize>>,
-    joined: HashMap<Subject<'a>, Vec<(Subject<'a>, usize)>>,
-    /// When a member last left a group or, with no group, all but [`DEACTIVATED`].
-    left: HashMap<(Subject<'a>, Option<Subject<'a>>), usize>,
-    /// The subject of each change that ends memberships, and that change's index.
-    leavers: Vec<(Subject<'a>, usize)>,
+    suspensions: HashMap<Id, Option<Time>>,
+    joined: HashMap<Id, Vec<(Id, Time)>>,
+    /// When a member last left a group.
+    left: HashMap<(Id, Id), Time>,
+    /// When a subject was last the subject of `revoke_all`.
+    emptied: HashMap<Id, Time>,
+    /// The subject of each change that could lift a lock-out.
+    leavers: Vec<(Id, Time)>,
 }
 
 impl<'a> Draft<'a> {
     fn of(view: View<'a>, ops: &[Op<'a>]) -> Self {
-        let named = |name| Subject::of(view, name);
-        let (suspensions, joined, left, leavers) = Default::default();
-        let deactivated = named(DEACTIVATED);
-        let mut draft = Self { view, deactivated, suspensions, joined, left, leavers };
-        for (time, op) in (1..).zip(ops) {
-            match *op {
-                Op::Suspend { subject } => {
-                    let since = draft.suspended_since(named(subject));
-                    draft.suspensions.insert(named(subject), since.or(Some(time)));
-                }
-                Op::Resume { subject } => drop(draft.suspensions.insert(named(subject), None)),
-                Op::Join { subject, group } => {
-                    draft.joined.entry(named(subject)).or_default().push((named(group), time));
-                }
-                Op::Leave { subject, group } => {
-                    draft.leave(named(subject), Some(named(group)), time);
-                }
-                Op::RevokeAll { subject } => draft.leave(named(subject), None, time),
-                _ => {}
-            }
+        let mut fresh = HashMap::default();
+        let mut id = |name: &'a str| {
+            let unused = Id(view.id_limit(Space::Subject) + fresh.len() as u32);
+            view.id(Space::Subject, name).unwrap_or_else(|| *fresh.entry(name).or_insert(unused))
+        };
+        let (suspensions, joined, left, emptied, leavers) = Default::default();
+        let deactivated = id(DEACTIVATED);
+        let mut draft = Self { view, deactivated, suspensions, joined, left, emptied, leavers };
+        let mut times = 1..;
+        for ops in ops.chunks(STRIDE) {
+            view.prefetch_names(ops.iter().flat_map(Op::costly_names));
+            ops.iter().zip(&mut times).for_each(|(op, time)| draft.push(op, time, &mut id));
         }
         draft
     }
 
-    fn leave(&mut self, member: Subject<'a>, group: Option<Subject<'a>>, time: usize) {
-        self.left.insert((member, group), time);
-        if group != Some(self.deactivated) {
-            self.leavers.push((member, time - 1));
+    fn push(&mut self, op: &Op<'a>, time: Time, mut id: impl FnMut(&'a str) -> Id) {
+        match *op {
+            Op::Suspend { subject } => {
+                let subject = id(subject);
+                self.suspensions.insert(subject, self.suspended_since(subject).or(Some(time)));
+            }
+            Op::Resume { subject } => drop(self.suspensions.insert(id(subject), None)),
+            Op::Join { subject, group } => {
+                self.joined.entry(id(subject)).or_default().push((id(group), time));
+            }
+            Op::Leave { subject, group } => {
+                let (subject, group) = (id(subject), id(group));
+                self.left.insert((subject, group), time);
+                self.leavers.extend((group != self.deactivated).then_some((subject, time)));
+            }
+            Op::RevokeAll { subject } => {
+                let subject = id(subject);
+                self.emptied.insert(subject, time);
+                self.leavers.push((subject, time));
+            }
+            _ => {}
         }
     }
 
-    fn suspended_since(&self, subject: Subject<'a>) -> Option<usize> {
-        let before = || subject.is_suspended(self.view).then_some(0);
+    fn suspended_since(&self, subject: Id) -> Option<Time> {
+        let before = || self.view.contains(Edge::suspension(subject)).then_some(0);
         self.suspensions.get(&subject).copied().unwrap_or_else(before)
     }
 
-    /// Whether a membership that began at `time` outlasts the request.
-    fn lasts(&self, member: Subject<'a>, group: Subject<'a>, time: usize) -> bool {
-        let ends = |group| self.left.get(&(member, group)).is_some_and(|&left| left > time);
-        !ends(Some(group)) && (group == self.deactivated || !ends(None))
-    }
-
-    /// There is no answer if the `steps` run out.
-    fn first_freed(&self, steps: &mut usize) -> Option<Option<usize>> {
-        let since = |subject| self.suspended_since(subject);
-        let old_groups = |member: Subject<'a>| {
-            let counts =
-                move |&group: &_| group != self.deactivated || self.lasts(member, group, 0);
-            member.groups(self.view).filter(counts)
-        };
-        let leavers = self.leavers.iter().map(|&(subject, _)| subject);
-        let before = Ancestry::of(leavers, old_groups, steps)?.locked_since(since);
-        let was_locked = |&&(subject, change): &&(Subject<'a>, usize)| {
-            before.get(&subject).is_some_and(|&since| since <= change)
-        };
-        let locked = || self.leavers.iter().filter(was_locked);
-
-        let new_groups = |member: Subject<'a>| {
-            let joined = self.joined.get(&member).into_iter().flatten().copied();
-            let all = member.groups(self.view).map(|group| (group, 0)).chain(joined);
-            all.filter(move |&(group, time)| self.lasts(member, group, time)).map(|it| it.0)
-        };
-        let after = Ancestry::of(locked().map(|it| it.0), new_groups, steps)?.locked_since(since);
-        Some(locked().find(|(subject, _)| !after.contains_key(subject)).map(|it| it.1))
+    /// The groups that `member` is in at any time, and when it is in each.
+    fn groups(&self, member: Id) -> impl Iterator<Item = (Id, Span)> {
+        let old = self.view.edges(Relation::Groups, member).map(|edge| (edge.to, 0));
+        let new = self.joined.get(&member).into_iter().flatten().copied();
+        let emptied = self.emptied.get(&member);
+        old.chain(new).map(move |(group, time)| {
+            // `revoke_all` spares a deactivation.
+            let is_lock = group == self.deactivated;
+            let ended = self.left.get(&(member, group)).max(emptied.filter(|_| !is_lock));
+            let after = ended.is_none_or(|&ended| ended < time);
+            (group, Span { before: time == 0 && (after || !is_lock), after })
+        })
     }
 }
 
-/// Some subjects and all the groups above them. Each is visited once, however many lead to it.
-struct Ancestry<'a> {
-    subjects: Vec<Subject<'a>>,
-    /// A group, then a member, by their places in `subjects`.
-    memberships: Vec<(u32, u32)>,
+/// Whether a membership counts before the request, and after it.
+#[derive(Clone, Copy)]
+struct Span {
+    before: bool,
+    after: bool,
 }
 
-impl<'a> Ancestry<'a> {
-    /// Spends one of the `steps` on each membership, and gives up when they run out.
-    fn of<Groups: Iterator<Item = Subject<'a>>>(
-        starts: impl IntoIterator<Item = Subject<'a>>,
-        groups_of: impl Fn(Subject<'a>) -> Groups,
-        steps: &mut usize,
-    ) -> Option<Self> {
-        let (mut subjects, mut memberships) = (Vec::new(), Vec::new());
-        let mut places = HashMap::default();
+/// The leavers and all the groups above them. Each is visited once, however many lead to it.
+struct Ancestry {
+    /// Numbers the subjects from 0.
+    places: HashMap<Id, u32>,
+    /// A group's place, then a member's, in order of the groups.
+    memberships: Vec<(u32, u32, Span)>,
+    /// The places of the suspended, the earliest first.
+    suspended: Vec<(Time, u32)>,
+}
+
+impl Ancestry {
+    /// Gives up rather than read more than `steps` memberships, or [`MAX_GROUPS`] groups.
+    fn of(draft: &Draft<'_>, mut steps: usize) -> Option<Self> {
+        let (mut places, mut subjects) = (HashMap::default(), Vec::new());
         let mut place = |subjects: &mut Vec<_>, subject| {
             *places.entry(subject).or_insert_with(|| {
                 subjects.push(subject);
                 subjects.len() as u32 - 1
             })
         };
-        for start in starts {
-            place(&mut subjects, start);
+        for &(leaver, _) in &draft.leavers {
+            place(&mut subjects, leaver);
         }
+        let (mut memberships, mut suspended) = (Vec::new(), Vec::new());
         for member in 0.. {
             let Some(&subject) = subjects.get(member as usize) else { break };
-            for group in groups_of(subject) {
-                *steps = steps.checked_sub(1)?;
-                memberships.push((place(&mut subjects, group), member));
+            if subjects.len() > draft.leavers.len() + MAX_GROUPS {
+                return None;
+            }
+            suspended.extend(draft.suspended_since(subject).map(|since| (since, member)));
+            for (group, span) in draft.groups(subject) {
+                steps = steps.checked_sub(1)?;
+                memberships.push((place(&mut subjects, group), member, span));
             }
         }
-        Some(Self { subjects, memberships })
+        memberships.sort_unstable_by_key(|&(group, ..)| group);
+        suspended.sort_unstable();
+        Some(Self { places, memberships, suspended })
     }
 
-    /// Those who are locked out, each with the time of the earliest suspension that reaches them.
-    fn locked_since(
-        mut self,
-        suspended_since: impl Fn(Subject<'a>) -> Option<usize>,
-    ) -> HashMap<Subject<'a>, usize> {
-        let dated = |(place, &subject)| Some((suspended_since(subject)?, place));
-        let mut suspended: Vec<(_, u32)> = (0..).zip(&self.subjects).filter_map(dated).collect();
-        suspended.sort_unstable();
-        self.memberships.sort_unstable_by_key(|&(group, _)| group);
-        let mut locked = HashMap::default();
-        for (since, place) in suspended {
-            let mut unvisited = vec![place];
+    /// For each place, the time of the earliest suspension that reaches it.
+    fn locked_since(&self, counts: impl Fn(Span) -> bool) -> Vec<Option<Time>> {
+        let (mut locked, mut unvisited) = (vec![None; self.places.len()], Vec::new());
+        for &(since, place) in &self.suspended {
+            unvisited.push(place);
             while let Some(group) = unvisited.pop() {
-                if let Entry::Vacant(entry) = locked.entry(self.subjects[group as usize]) {
-                    entry.insert(since);
+                if locked[group as usize].is_none() {
+                    locked[group as usize] = Some(since);
                     let first = self.memberships.partition_point(|it| it.0 < group);
                     let members = self.memberships[first..].iter().take_while(|it| it.0 == group);
-                    unvisited.extend(members.map(|it| it.1));
+                    unvisited.extend(members.filter(|it| counts(it.2)).map(|it| it.1));
                 }
             }
         }

@@ -49,6 +49,10 @@ static void check(const inforce_text *command) {
 
 /* No name that the suite writes needs an escape. */
 static void print_changes(FILE *json, const char *op, const char *s, const char *a, const char *r) {
+    if (!strcmp(op, "revoke_all")) {
+        fprintf(json, "{\"op\":\"revoke_all\",\"subject\":\"%s\"}", s);
+        return;
+    }
     bool every = strcmp(op, "every") == 0;
     fprintf(json, "{\"op\":\"%s\",\"subject\":\"%s\",\"action\":\"%s\",\"resource\":\"%s\"%s}",
             every ? "grant" : op, s, a, r, every ? ",\"expires_at\":\"2100-01-01T00:00:00Z\"" : "");
@@ -72,7 +76,8 @@ static void write_changes(void) {
     char *body;
     size_t length;
     FILE *json = open_memstream(&body, &length);
-    fprintf(json, "{\"id\":\"%s\",\"reason\":\"conformance\",\"changes\":[", words[4].bytes);
+    fprintf(json, "{\"id\":\"%s\",\"reason\":\"conformance\",", words[4].bytes);
+    fputs("\"refuse\":[\"unknown_subject\",\"lifts_lockout\"],\"changes\":[", json);
     for (const inforce_text *it = words + 5; it < end; it += 4) {
         print_changes(json, it[0].bytes, it[1].bytes, it[2].bytes, it[3].bytes);
         fputs(it + 4 < end ? "," : "", json);

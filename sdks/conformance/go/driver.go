@@ -81,7 +81,8 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 	if err != nil {
 		return failure(err)
 	}
-	request := inforce.Request{ID: id, Reason: "conformance"}
+	refuse := []inforce.Safeguard{inforce.UnknownSubject, inforce.LiftsLockout}
+	request := inforce.Request{ID: id, Reason: "conformance", Refuse: refuse}
 	for it := range slices.Chunk(words, 4) {
 		request.Changes = append(request.Changes, changes(it[0], it[1], it[2], it[3])...)
 	}
@@ -94,8 +95,9 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 
 func changes(op, s, a, r string) []inforce.Change {
 	return map[string][]inforce.Change{
-		"grant":  {inforce.Grant(s, a, r)},
-		"revoke": {inforce.Revoke(s, a, r)},
+		"grant":      {inforce.Grant(s, a, r)},
+		"revoke":     {inforce.Revoke(s, a, r)},
+		"revoke_all": {inforce.RevokeAll(s)},
 		"every": {
 			inforce.GrantUntil(s, a, r, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
 			inforce.RevokeAll(s),

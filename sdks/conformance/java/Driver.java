@@ -9,6 +9,7 @@ import inforce.Decision;
 import inforce.NotCurrentException;
 import inforce.Question;
 import inforce.Receipt;
+import inforce.Safeguard;
 import inforce.WriteException;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -78,11 +79,14 @@ record Driver(Cache cache, String path) {
     for (int at = 5; at < words.size(); at += 4) {
       made.addAll(changes(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3)));
     }
-    Receipt receipt = admin.write(words.get(4), "conformance", made);
+    Receipt receipt = admin.write(words.get(4), "conformance", made, Safeguard.values());
     return "in_force " + receipt.position() + " " + receipt.token();
   }
 
   static List<Change> changes(String op, String s, String a, String r) {
+    if (op.equals("revoke_all")) {
+      return List.of(Change.revokeAll(s));
+    }
     if (!op.equals("every")) {
       return List.of(op.equals("grant") ? Change.grant(s, a, r) : Change.revoke(s, a, r));
     }

@@ -24,7 +24,7 @@ const commands = {
   async write(patience, bearer, urls, id, ...words) {
     const admin = new Admin(urls.split(","), bearer, { patienceMs: Number(patience) });
     const made = words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
-    const receipt = await admin.write(made, { id, reason: "conformance" });
+    const receipt = await admin.write(made, { id, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
     return `in_force ${receipt.position} ${receipt.token}`;
   },
 
@@ -63,6 +63,7 @@ async function run([command, ...words]) {
 
 /** @param {string[]} words */
 function changes([op, s, a, r]) {
+  if (op === "revoke_all") return [change.revokeAll(s)];
   if (op !== "every") return [op === "grant" ? change.grant(s, a, r) : change.revoke(s, a, r)];
   return [
     change.grant(s, a, r, new Date("2100-01-01")),

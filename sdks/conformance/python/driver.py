@@ -46,11 +46,16 @@ def many(token: str, wait_ms: str, *names: str) -> str:
 def write(patience_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     admin = inforce.Admin(urls.split(","), bearer, patience=int(patience_ms) / 1000)
     made = [it for at in range(0, len(words), 4) for it in changes(*words[at : at + 4])]
-    receipt = asyncio.run(admin.write_async(made, id=id, reason="conformance"))
+    writing = admin.write_async(
+        made, id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]
+    )
+    receipt = asyncio.run(writing)
     return f"in_force {receipt.position} {receipt.token}"
 
 
 def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
+    if op == "revoke_all":
+        return [change.revoke_all(s)]
     if op != "every":
         return [change.grant(s, a, r) if op == "grant" else change.revoke(s, a, r)]
     return [

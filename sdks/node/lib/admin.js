@@ -27,9 +27,9 @@ class Admin {
     this.#patienceMs = patienceMs;
   }
 
-  async write(changes, { id = randomUUID(), reason, signal } = {}) {
+  async write(changes, { id = randomUUID(), reason, refuse, signal } = {}) {
     // A lone surrogate is sent as an escape, which the node refuses.
-    const body = JSON.stringify({ id, reason, changes });
+    const body = JSON.stringify({ id, reason, refuse, changes });
     const deadline = performance.now() + this.#patienceMs;
     const [first, count] = [this.#preferred, this.#nodes.length];
     for (let attempt = 0, inDoubt = false; ; attempt++) {

@@ -101,6 +101,11 @@ export interface WriteOptions {
   id?: string;
   /** Kept in the audit trail. */
   reason?: string;
+  /**
+   * The mistakes for which the whole write fails, with that `reason`: locking out a name that
+   * nothing mentions, and lifting a lock-out as a side effect.
+   */
+  refuse?: readonly ("unknown_subject" | "lifts_lockout")[];
   signal?: AbortSignal;
 }
 

@@ -13,6 +13,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from ipaddress import ip_address
+from typing import Literal
 from urllib.parse import SplitResult, urlsplit
 
 from inforce._errors import BadArgument, WriteError
@@ -24,6 +25,9 @@ from inforce.change import Change
 ATTEMPT = 3.0
 LONGEST_PAUSE = 0.25
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
+
+# Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
+Safeguard = Literal["unknown_subject", "lifts_lockout"]
 
 
 @dataclass(frozen=True)
@@ -60,24 +64,36 @@ class Admin:
         self._preferred = 0
 
     def write(
-        self, changes: Iterable[Change], *, id: str | None = None, reason: str | None = None
+        self,
+        changes: Iterable[Change],
+        *,
+        id: str | None = None,
+        reason: str | None = None,
+        refuse: Iterable[Safeguard] = (),
     ) -> Receipt:
         """Makes the changes at one position, and returns once they are in force everywhere.
 
         The same `id` again, within an hour, returns the first position and applies nothing.
+        `refuse` names the mistakes for which the whole write fails, with that `reason`.
         """
         id = uuid.uuid4().hex if id is None else id
+        request = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
         try:
-            return self._retry(_encode({"id": id, "reason": reason, "changes": list(changes)}))
+            return self._retry(_encode(request))
         except WriteError as error:
             error.id = id
             raise
 
     async def write_async(
-        self, changes: Iterable[Change], *, id: str | None = None, reason: str | None = None
+        self,
+        changes: Iterable[Change],
+        *,
+        id: str | None = None,
+        reason: str | None = None,
+        refuse: Iterable[Safeguard] = (),
     ) -> Receipt:
         """`write`, on another thread. Cancelling it does not stop the write."""
-        return await asyncio.to_thread(self.write, changes, id=id, reason=reason)
+        return await asyncio.to_thread(self.write, changes, id=id, reason=reason, refuse=refuse)
 
     def _retry(self, body: bytes) -> Receipt:
         deadline, in_doubt = time.monotonic() + self._patience, False

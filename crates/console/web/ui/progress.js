@@ -1,7 +1,7 @@
 // The dialog that every write is shown in, from the button to its outcome.
 
 import { refresh } from "../route.js";
-import { carryOut, interruptedWrite, newWrite } from "../write.js";
+import { carryOut, interruptedWrite, newWrite, overruled } from "../write.js";
 import { openDialog } from "./dialog.js";
 import { fill, h } from "./dom.js";
 import { button } from "./form.js";
@@ -38,8 +38,10 @@ async function follow(write) {
   dialog.removeAttribute("closedby");
   // A browser that does not know `closedby` may have let the reader close it. The outcome matters.
   if (!dialog.isConnected) document.body.appendChild(dialog).showModal();
-  fill(actions, close);
+  const again = overruled(write, shown);
+  const insist = () => dialog.close("insist");
+  fill(actions, again && button("Go ahead anyway", insist, { kind: "danger" }), close);
   close.focus();
   await new Promise((resolve) => dialog.addEventListener("close", resolve));
-  return shown.stage;
+  return dialog.returnValue === "insist" ? follow(again) : shown.stage;
 }

@@ -31,7 +31,7 @@ export function impactOf({
 }
 
 function strangers(unknown) {
-  const warning = "They will be suspended too, but whoever was meant by a misspelling will not.";
+  const warning = "Whoever was meant by a misspelling will not be locked out. Check each one.";
   const title = count(unknown.total, "name is not known", "names are not known");
   return notice("warn", title, warning, chips(unknown, name));
 }

@@ -42,7 +42,8 @@ public final class Admin {
   private static final Gson JSON =
       new GsonBuilder().setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES).create();
 
-  private record Request(String id, String reason, List<Map<String, Object>> changes) {}
+  private record Request(
+      String id, String reason, Safeguard[] refuse, List<Map<String, Object>> changes) {}
 
   /** A receipt or a problem. */
   private record Reply(
@@ -81,12 +82,15 @@ public final class Admin {
 
   /**
    * The same, with a reason for the audit trail unless it is null. The same {@code id} again,
-   * within an hour, returns the first position and applies nothing.
+   * within an hour, returns the first position and applies nothing. The whole write fails if it
+   * makes one of the mistakes in {@code refuse}.
    *
    * @throws InterruptedException with the outcome unknown
    */
-  public Receipt write(String id, String reason, List<Change> changes) throws InterruptedException {
-    String body = JSON.toJson(new Request(id, reason, changes.stream().map(Change::fields).toList()));
+  public Receipt write(String id, String reason, List<Change> changes, Safeguard... refuse)
+      throws InterruptedException {
+    var fields = changes.stream().map(Change::fields).toList();
+    String body = JSON.toJson(new Request(id, reason, refuse, fields));
     // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
     if (!UTF_8.newEncoder().canEncode(body)) {
       throw new WriteException("bad_request", "a string is not Unicode", NOT_APPLIED, id);

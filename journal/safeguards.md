@@ -1,0 +1,41 @@
+# Safeguards
+
+**The problem.** Two ordinary mistakes let a locked-out person in, and both were answered "in force". Each was
+reproduced on a running cluster. `suspend nortwind` suspended a name that nobody had. `revoke-all days` took a team out of
+its suspended firm, and so gave the team's members their own grants back.
+
+## What to do about a lift
+
+| option | why not, or why |
+| --- | --- |
+| `revoke_all` spares memberships of suspended groups | It misses `leave`. `revoke_all` would also no longer mean all, and the membership would give access again on `resume`. |
+| Suspend the leaver in their own name, as SCIM does | Right for a provider, which cannot be asked. An administrator would get a suspension that they never made, and that outlasts the firm's. |
+| The client asks first, and then writes | Another write can come in between. |
+| **Refuse at the request's own position, unless it is meant** | Chosen. The request names what it wants refused, so a program's offboarding is never rejected for one stale name. |
+
+## Judging a request
+
+Comparing everybody before and after costs as much as the firm is large. But if somebody is freed, so is the first subject on
+their way to the suspension who lost a membership. So only the subjects of `leave` and `revoke_all` are judged. One walk up from
+all of them visits each group once, and the suspensions that it meets are then passed down, once for the memberships before
+and once for those after. A test compares the verdict with what 2,000 random requests really do.
+
+Measured on 250,000 `leave`s by people in 3 groups each, all locked out, in a debug build on an overloaded machine:
+
+| | time |
+| --- | --- |
+| two walks, keyed by id or name (the first version, 1 run) | 980 ms |
+| one walk, keyed by id (3 runs) | 327 to 343 ms |
+| applying the same request (1 run) | 199 ms |
+
+A request with no `leave` or `revoke_all` walks nothing. The walk has a bound, and a request past it is refused, since
+"cannot tell" must not read as "safe". Without the safeguard the same request applies.
+
+`Ledger::objection` only reads. A refusal is then remembered under the request's id, like a failed precondition: otherwise a
+delayed first attempt could apply after its retry was told that nothing had changed.
+
+## Users and groups
+
+A group is any subject with members, so a SCIM user called `nurses` was that group: logging in gave its grants, and deactivating
+locked out its members. A deactivation cannot be refused, so the collision is refused when it would arise, from either side.
+A name with grants and no members cannot be told from a person, and a provider can still take it.
