@@ -123,6 +123,9 @@ pub enum Administration {
     Backup {},
     /// The end of a certificate of `holder`. Its `id` is a digest of its issuer and serial number.
     RevokeCertificate { holder: String, id: String },
+    /// An operator had the entry at this position left out, since it crashed the nodes. The time is
+    /// that entry's. If it was `maybe_acknowledged`, a change that had succeeded may be lost.
+    Skip { maybe_acknowledged: bool },
 }
 
 /// `GET /v1/audit`: the entries that match every filter given.

@@ -84,6 +84,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         Administration::Trim { .. }
         | Administration::Roster(_)
         | Administration::Backup {}
+        | Administration::Skip { .. }
         | Administration::RevokeCertificate { .. } => None,
     }
 }

@@ -9,18 +9,16 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::Position;
-use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::clock::WallClock;
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
 use crate::life::Life;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{
     FORMATION_TIMEOUT, await_formation, command, founder, line, report, unreachable,
 };
-use crate::types::{Addresses, Membership, Types, Vote, addresses, log_id, node_address, position};
+use crate::types::{Addresses, Vote, addresses, node_address, position};
 use crate::{OperateError, Stopped};
 
 const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
@@ -128,17 +126,7 @@ impl Upload {
         backup: Header,
     ) -> Result<(), OperateError> {
         let disk = life.disk_to_found_on(&members).await?;
-        // The time is a term higher than any that the old cluster reached. So should one of its
-        // disks turn up, it is merely an old disk, and the repair replaces it (D2).
-        let term = WallClock::local_ms().max(backup.last.map_or(0, |id| id.leader_id.term) + 1);
-        let last = backup.last.map(|id| log_id(term, id.index));
-        let header = Header {
-            last,
-            members: StoredMembershipOf::<Types>::new(last, Membership::from(members.clone())),
-            former_members: Membership::default(),
-            unix_ms: backup.unix_ms,
-            founding: Some(rand::random()),
-        };
+        let header = backup.refounded(members.clone());
         let draft = off_thread(move || disk.draft()?.headed(header)).await.map_err(failed)?;
         *self.0.lock() = Some((members, draft));
         Ok(())

@@ -8,6 +8,8 @@ use tokio::runtime::Runtime;
 
 use crate::disk::{Folder, off_thread};
 use crate::life::Life;
+use crate::poison::Marker;
+use crate::types::position;
 use crate::{Machine, Phase, Stopped, engine, repair};
 
 impl Life {
@@ -34,15 +36,23 @@ impl Life {
     async fn run(
         self: &Arc<Self>,
         folder: &mut Option<Folder>,
-        machine: Box<dyn Machine>,
+        mut machine: Box<dyn Machine>,
     ) -> Result<Infallible, Stopped> {
         let (data, halt) = (self.config.data.clone(), self.halt.clone());
         let (opened, disk) = off_thread(move || Folder::open(data, halt)).await?;
         *self.disk.lock() = Some(disk.clone());
-        let repaired = repair::run(self, folder.insert(opened), disk).await;
+        let folder = folder.insert(opened);
+        let (data, last) = (self.config.data.clone(), position(disk.contents().last()));
+        let marker = off_thread(move || Marker::open(&data, last)).await;
+        let marker = marker.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        let marker = self.marker.get_or_init(|| Arc::new(marker));
+        if marker.is_on_hold() {
+            machine = self.stay_on_hold((folder, disk.clone(), marker), machine).await?;
+        }
+        let repaired = repair::run(self, folder, self.disk().unwrap_or(disk)).await;
         let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
         self.enter(Phase::Loading);
-        let raft = engine::start(self, disk.clone(), machine).await?;
+        let raft = engine::start(self, disk.clone(), machine, marker.clone()).await?;
         let raft = self.raft.get_or_init(|| raft);
         self.enter(Phase::Running);
         Err(engine::tend(self, raft, &disk).await)

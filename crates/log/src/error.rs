@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use inforce_protocol::NodeName;
+use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -82,6 +82,20 @@ pub enum OperateError {
     /// D4: too few would be left to know what was committed.
     #[error("without {0} no majority remains; bring a node back, or restore a backup")]
     NoMajority(NodeName),
+    /// D5: the position may be mistyped.
+    #[error("no node has crashed on the entry at position {}", .0.0)]
+    NoCrash(Position),
+    /// D5.
+    #[error(
+        "the entry at position {} may have been acknowledged. Skipping it undoes its change, and \
+         any later one that rested on it. Prefer more memory or another release; to skip it \
+         anyway, add --accept-loss",
+        .0.0
+    )]
+    MaybeAcknowledged(Position),
+    /// D5: the node has most likely met another such entry.
+    #[error("{0} stopped before it answered; if its log names another position, skip that one too")]
+    SkipInterrupted(NodeName),
 }
 
 /// Why a log has stopped. It acknowledges nothing from then on.
@@ -110,6 +124,9 @@ pub enum Stopped {
     /// Raft or the machine gave up.
     #[error("the log has failed: {0}")]
     Failed(String),
+    /// D5.
+    #[error("`inforce skip` needs this node on hold; start it again")]
+    ForSkip,
     /// Its owner stopped it.
     #[error("the log was stopped")]
     Asked,

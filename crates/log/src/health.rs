@@ -7,6 +7,9 @@ use tokio::time::timeout;
 
 use crate::life::Life;
 use crate::net::{Line, Reply, Request};
+use crate::poison::Evidence;
+use crate::repair::Report;
+use crate::types::LogId;
 
 /// Enough to dial and ask across a busy network.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,11 +19,23 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Health {
     pub(crate) life: u64,
     pub(crate) stalled: bool,
+    pub(crate) has_leader: bool,
+    pub(crate) on_hold: bool,
+    /// The end of its log.
+    pub(crate) last: Option<LogId>,
+    pub(crate) evidence: Evidence,
 }
 
 impl Life {
     pub(crate) fn health(&self) -> Health {
-        Health { life: self.id, stalled: self.watchdog.stalled().is_some() }
+        Health {
+            life: self.id,
+            stalled: self.watchdog.stalled().is_some(),
+            has_leader: self.router.leader().is_some(),
+            on_hold: self.hold.is_on(),
+            last: self.disk().and_then(|disk| Report::new(self.id, &disk.contents()).last),
+            evidence: self.marker.get().map(|marker| marker.evidence()).unwrap_or_default(),
+        }
     }
 }
 

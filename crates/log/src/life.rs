@@ -16,6 +16,7 @@ use crate::engine::applier::Raft;
 use crate::error::Halt;
 use crate::net::Line;
 use crate::order::Router;
+use crate::poison::{Hold, Marker};
 use crate::repair::Report;
 use crate::types::{Addresses, node_address, position, settled_voters};
 use crate::watchdog::Watchdog;
@@ -46,6 +47,9 @@ pub(crate) struct Life {
     /// The members that `init` or `restore` has named, to be asked like the seeds (D3).
     pub(crate) introduced: Mutex<Addresses>,
     pub(crate) watchdog: Watchdog,
+    /// Set once the disk is open.
+    pub(crate) marker: OnceLock<Arc<Marker>>,
+    pub(crate) hold: Hold,
     phase: Mutex<Phase>,
 }
 
@@ -70,6 +74,8 @@ impl Life {
             leader_hung_up: Notify::new(),
             introduced: Mutex::default(),
             watchdog: Watchdog::default(),
+            marker: OnceLock::new(),
+            hold: Hold::default(),
             phase: Mutex::default(),
         })
     }
@@ -85,7 +91,8 @@ impl Life {
 
     pub(crate) fn report(&self) -> Option<Report> {
         let leads = self.raft.get().is_some_and(Raft::is_leader);
-        Some(Report { leads, ..Report::new(self.id, &self.disk()?.contents()) })
+        let disk = self.disk().filter(|_| !self.hold.is_refounding())?;
+        Some(Report { leads, ..Report::new(self.id, &disk.contents()) })
     }
 
     pub(crate) fn phase(&self) -> Phase {

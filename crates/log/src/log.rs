@@ -65,7 +65,7 @@ impl Log {
     pub fn serve(&self, peer: Identity, purpose: Purpose, link: Link) {
         let life = self.0.life.clone();
         self.0.life.runtime.spawn(async move {
-            let Err(error) = net::serve(life.clone(), purpose, link).await;
+            let Err(error) = net::serve(life.clone(), peer.clone(), purpose, link).await;
             if let Identity::Node(peer) = peer {
                 life.hung_up(peer);
             }

@@ -8,6 +8,8 @@ use inforce_link::NodeAddress;
 use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::Skipped;
+
 /// Writes out a state that [`Machine::snapshot`] has pinned.
 pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
@@ -16,6 +18,10 @@ pub trait Machine: Send + 'static {
     /// Applies entries at consecutive positions, and returns one reply for each. An error stops the
     /// log.
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>>;
+
+    /// Waits for the work that applying has left to other threads, so that a crash in it is put
+    /// down to the right entry.
+    fn flush(&mut self) {}
 
     /// Pins the current state, cheaply. Another thread writes it out while applying goes on.
     fn snapshot(&mut self) -> WriteSnapshot;
@@ -62,6 +68,14 @@ pub enum Body {
         stamp: Stamp,
         /// The command, or none for a barrier.
         command: Option<Bytes>,
+    },
+    /// A command that an operator had left out (D5). No log holds this: one node applies it, and
+    /// the cluster is founded anew from that node's state.
+    Skipped {
+        /// The command's own stamp.
+        stamp: Stamp,
+        /// For the record.
+        skipped: Skipped,
     },
 }
 

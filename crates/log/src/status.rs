@@ -46,6 +46,8 @@ pub enum Phase {
     /// It reads its disk.
     #[default]
     Opening,
+    /// D5: it waits for an operator, having crashed on these entries or been told to.
+    OnHold(Vec<Position>),
     /// D1: no node that it reaches knows of a cluster.
     AwaitingInit,
     /// D1: there is no leader, and these members do not answer.
@@ -62,6 +64,14 @@ impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Opening => f.write_str("reading its disk"),
+            Self::OnHold(crashes) if crashes.is_empty() => {
+                f.write_str("on hold for `inforce skip`")
+            }
+            Self::OnHold(crashes) => {
+                let positions: Vec<_> = crashes.iter().map(|it| it.0.to_string()).collect();
+                let positions = positions.join(" ");
+                write!(f, "on hold after crashes: see the runbook on `inforce skip {positions}`")
+            }
             Self::AwaitingInit => f.write_str("waiting for `inforce init`, or for its cluster"),
             Self::WaitingFor(members) => {
                 let names: Vec<_> = members.iter().map(NodeName::as_str).collect();

@@ -23,6 +23,7 @@ mod provision;
 mod read;
 mod room;
 mod roster;
+mod skip;
 mod status;
 mod vigil;
 mod write;

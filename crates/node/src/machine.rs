@@ -117,6 +117,11 @@ impl inforce_log::Machine for Machine {
         Ok(replies)
     }
 
+    fn flush(&mut self) {
+        // A scribe that has failed stops the node by itself.
+        _ = self.scribe.copy()();
+    }
+
     fn snapshot(&mut self) -> WriteSnapshot {
         let state = self.state.lock();
         let (ledger, trail) = (state.ledger.pin(), self.scribe.copy());
@@ -213,6 +218,11 @@ impl State {
                     self.rosters.change(position, Roster(voters.clone()));
                 }
                 self.set_membership(nodes.clone(), self.rosters.latest().clone());
+            }
+            Body::Skipped { stamp, skipped } => {
+                // Another author, so that this state never passes for one with the entry (H1).
+                self.head.history.append(Author::Consensus { term, content: b"skipped" });
+                consequences.news.push(crate::skip::record(*stamp, skipped)?);
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, life: stamp.life });

@@ -232,6 +232,7 @@ impl Register {
             Administration::Trim { .. }
             | Administration::Roster(_)
             | Administration::Backup {}
+            | Administration::Skip { .. }
             | Administration::RevokeCertificate { .. } => Ok(()),
         }
     }

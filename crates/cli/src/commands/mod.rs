@@ -20,6 +20,7 @@ mod node;
 mod probe;
 mod restore;
 mod roster;
+mod skip;
 mod status;
 mod up;
 mod watch;
@@ -57,6 +58,7 @@ pub(crate) enum Command {
     Roster(roster::Command),
     Drain(roster::DrainArgs),
     Excuse(excuse::Args),
+    Skip(skip::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     #[command(subcommand)]
@@ -93,6 +95,7 @@ impl Command {
             Self::Roster(command) => block_on(roster::run(command, output))?,
             Self::Drain(args) => block_on(roster::drain(args, output))?,
             Self::Excuse(args) => block_on(excuse::run(args, output))?,
+            Self::Skip(args) => block_on(skip::run(args, output))?,
             Self::Backup(args) => block_on(backup::run(args, output))?,
             Self::Restore(args) => block_on(restore::run(args, output))?,
             Self::Verify(args) => return inforce_verify::run(args),

@@ -24,6 +24,7 @@ mod manners;
 mod model;
 mod monitoring;
 mod outside;
+mod poison;
 mod ports;
 mod provider;
 mod recorders;

@@ -3,6 +3,7 @@
 //! ```text
 //! log-7/format, wal/, snapshot     the log: the highest number counts
 //! copy/                            its successor, until that is complete and renamed to log-8
+//! applying, skipped-81234          where the last run was, and an entry that was left out (D5)
 //! damaged-1798773609123/           a log that failed its checksums, kept for the operator (D3)
 //! ```
 

@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::damaged;
 use super::record::Record;
-use crate::types::{Entry, LogId, Membership, Types, node_address};
+use crate::clock::WallClock;
+use crate::types::{Addresses, Entry, LogId, Membership, Types, log_id, node_address};
 use crate::{Founding, WriteSnapshot};
 
 const MARK: &[u8] = b"inforce snapshot 2\n";
@@ -50,6 +51,21 @@ impl Header {
                 self.former_members = self.members.membership().clone();
                 self.members = StoredMembershipOf::<Types>::new(self.last, members.clone());
             }
+        }
+    }
+
+    /// The same position, as the start of a new cluster of `members`.
+    pub(crate) fn refounded(&self, members: Addresses) -> Self {
+        // The time is a term higher than any that the old cluster reached. So should one of its
+        // disks turn up, it is merely an old disk, and the repair replaces it (D2).
+        let term = WallClock::local_ms().max(self.last.map_or(0, |id| id.leader_id.term) + 1);
+        let last = self.last.map(|id| log_id(term, id.index));
+        Self {
+            last,
+            members: StoredMembershipOf::<Types>::new(last, Membership::from(members)),
+            former_members: Membership::default(),
+            unix_ms: self.unix_ms,
+            founding: Some(rand::random()),
         }
     }
 

@@ -1,7 +1,7 @@
 //! A [`Machine`] on its own thread, as openraft's state machine.
 
 use std::io;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
@@ -9,6 +9,7 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipO
 use tokio::sync::oneshot;
 
 use crate::disk::{Disk, Header, Snapshot, off_thread};
+use crate::poison::Marker;
 use crate::types::{LogId, Types, committed};
 use crate::{Machine, WriteSnapshot};
 
@@ -20,16 +21,21 @@ type Job = Box<dyn FnOnce(&mut dyn Machine) + Send>;
 pub(crate) struct Applier {
     jobs: mpsc::SyncSender<Job>,
     disk: Disk,
+    marker: Arc<Marker>,
     applied: Header,
 }
 
 impl Applier {
-    pub(super) fn start(mut machine: Box<dyn Machine>, disk: Disk) -> io::Result<Self> {
+    pub(super) fn start(
+        mut machine: Box<dyn Machine>,
+        disk: Disk,
+        marker: Arc<Marker>,
+    ) -> io::Result<Self> {
         let (jobs, queue) = mpsc::sync_channel::<Job>(1);
         std::thread::Builder::new()
             .name("log-machine".into())
             .spawn(move || queue.into_iter().for_each(|job| job(&mut *machine)))?;
-        Ok(Self { jobs, disk, applied: Header::default() })
+        Ok(Self { jobs, disk, marker, applied: Header::default() })
     }
 
     async fn run<T: Send + 'static>(
@@ -56,10 +62,11 @@ impl RaftStateMachine<Types> for Applier {
     {
         let batch: Vec<_> = entries.try_collect().await?;
         batch.iter().for_each(|(entry, _)| self.applied.advance(entry));
+        let marker = self.marker.clone();
         self.run(move |machine| {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 batch.into_iter().map(|(entry, responder)| (committed(entry), responder)).unzip();
-            let replies = machine.apply(&entries)?;
+            let replies = marker.apply(machine, &entries)?;
             assert_eq!(replies.len(), entries.len(), "a machine replies once to each entry");
             for (responder, reply) in responders.into_iter().zip(replies) {
                 if let Some(responder) = responder {

@@ -23,6 +23,7 @@ use self::network::Network;
 use crate::disk::Disk;
 use crate::life::Life;
 use crate::order::Leader;
+use crate::poison::Marker;
 use crate::types::{Types, node_address};
 use crate::{Machine, Stopped};
 
@@ -49,6 +50,7 @@ pub(crate) async fn start(
     life: &Arc<Life>,
     disk: Disk,
     machine: Box<dyn Machine>,
+    marker: Arc<Marker>,
 ) -> Result<Raft, Stopped> {
     let config = openraft::Config {
         cluster_name: "inforce".into(),
@@ -66,7 +68,7 @@ pub(crate) async fn start(
         ..openraft::Config::default()
     };
     let config = Arc::new(config.validate().map_err(failed)?);
-    let applier = Applier::start(machine, disk.clone()).map_err(failed)?;
+    let applier = Applier::start(machine, disk.clone(), marker).map_err(failed)?;
     Raft::new(life.name, config, Network(life.clone()), disk, applier).await.map_err(failed)
 }
 

@@ -10,6 +10,7 @@ use tempfile::TempDir;
 use super::Applier;
 use crate::disk::{Disk, Folder};
 use crate::error::Halt;
+use crate::poison::Marker;
 use crate::types::Types;
 use crate::{Committed, Founding, Machine, WriteSnapshot};
 
@@ -33,7 +34,8 @@ impl StoreBuilder<Types, Disk, Applier, TempDir> for Stateless {
     async fn build(&self) -> Result<(TempDir, Disk, Applier), StorageError<Types>> {
         let folder = TempDir::new().unwrap();
         let (_, disk) = Folder::open(folder.path().into(), Halt::default()).unwrap();
-        let applier = Applier::start(Box::new(Self), disk.clone()).unwrap();
+        let marker = Marker::open(folder.path(), Default::default()).unwrap();
+        let applier = Applier::start(Box::new(Self), disk.clone(), marker.into()).unwrap();
         Ok((folder, disk, applier))
     }
 }

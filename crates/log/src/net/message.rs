@@ -15,7 +15,7 @@ use crate::health::Health;
 use crate::order::{Done, Order};
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
-use crate::{ChangeError, OperateError};
+use crate::{ChangeError, OperateError, Skip, Skipped};
 
 /// How many bytes of entries or of a snapshot one message carries, unless one entry is larger.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
@@ -58,6 +58,9 @@ pub(crate) enum Request {
     /// Names the members of a cluster that is being founded, to a node that may know no peer.
     Introduce(Addresses),
     Health,
+    /// D5.
+    Hold(bool),
+    Skip(Skip),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ pub(crate) enum Reply {
     SnapshotBytes(Bytes),
     Operated(Result<(), OperateError>),
     Health(Health),
+    Skipped(Result<Vec<Skipped>, OperateError>),
 }
 
 impl Message for Request {

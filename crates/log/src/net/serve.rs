@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use inforce_link::{Link, Purpose, Receiver};
+use inforce_link::{Identity, Link, Purpose, Receiver};
 use tokio::sync::mpsc;
 
 use super::transfer::{self, Offer};
@@ -19,6 +19,7 @@ use crate::repair::Piece;
 /// Answers the calls on `link` until it fails.
 pub(crate) async fn serve(
     life: Arc<Life>,
+    peer: Identity,
     purpose: Purpose,
     mut link: Link,
 ) -> Result<Infallible, WireError> {
@@ -26,7 +27,7 @@ pub(crate) async fn serve(
     let (sender, receiver) = link.split();
     let (replies, mut queue) = mpsc::channel(MAX_CALLS);
     let (offer, upload) = Default::default();
-    let connection = Arc::new(Connection { life, purpose, offer, upload });
+    let connection = Arc::new(Connection { life, peer, purpose, offer, upload });
     tokio::select! {
         ended = connection.listen(receiver, replies) => ended,
         ended = wire::send_all(sender, None, &mut queue, Some) => ended,
@@ -47,6 +48,7 @@ impl Caller {
 
 struct Connection {
     life: Arc<Life>,
+    peer: Identity,
     purpose: Purpose,
     offer: Offer,
     upload: Upload,
@@ -101,7 +103,11 @@ impl Connection {
                 *life.introduced.lock() = members;
                 Reply::Operated(Ok(()))
             }
-            Request::Health => Reply::Health(life.health()),
+            Request::Health => life.marker.get().map(|_| Reply::Health(life.health()))?,
+            Request::Hold(on) => Reply::Operated(Box::pin(life.set_hold(on)).await),
+            Request::Skip(skip) => {
+                Reply::Skipped(Box::pin(life.skip(skip, self.peer.clone())).await)
+            }
             Request::Excuse(member) => Reply::Operated(life.excuse(member)),
             Request::BeginRestore { members, header } => {
                 Reply::Operated(Box::pin(self.upload.begin(life, members, header)).await)

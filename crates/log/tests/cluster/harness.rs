@@ -23,18 +23,24 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Every command applied, by position. Its reply to a command is the command's length.
 #[derive(Clone, Default)]
-pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>);
+pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>, Poison);
+
+/// The commands that the machines fail on.
+pub(crate) type Poison = Arc<Mutex<Vec<Bytes>>>;
 
 impl Machine for List {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
         let apply = |entry: &Committed| match &entry.body {
+            Body::Proposed { command: Some(command), .. } if self.1.lock().contains(command) => {
+                Err(io::Error::other("poison"))
+            }
             Body::Proposed { command: Some(command), .. } => {
                 self.0.lock().push((entry.position, command.clone()));
-                command.len().to_string().into()
+                Ok(command.len().to_string().into())
             }
-            _ => Bytes::new(),
+            _ => Ok(Bytes::new()),
         };
-        Ok(entries.iter().map(apply).collect())
+        entries.iter().map(apply).collect()
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {
@@ -69,7 +75,8 @@ pub(crate) struct Cluster {
     founders: usize,
     snapshot_every: Option<NonZeroU64>,
     pub(crate) operator: Dialer,
-    acknowledged: Mutex<Vec<(Position, Bytes)>>,
+    pub(crate) poison: Poison,
+    pub(crate) acknowledged: Mutex<Vec<(Position, Bytes)>>,
     folder: TempDir,
 }
 
@@ -100,7 +107,8 @@ impl Cluster {
         }
         let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
         let snapshot_every = snapshot_every.and_then(NonZeroU64::new);
-        Self { nodes, founders, snapshot_every, operator, acknowledged: Mutex::default(), folder }
+        let (poison, acknowledged) = Default::default();
+        Self { nodes, founders, snapshot_every, operator, poison, acknowledged, folder }
     }
 
     pub(crate) fn address(&self, node: usize) -> NodeAddress {
@@ -130,7 +138,7 @@ impl Cluster {
     }
 
     pub(crate) fn boot_with(&self, node: usize, config: Config) {
-        let list = List::default();
+        let list = List(Arc::default(), self.poison.clone());
         let log = Log::start(config, list.clone()).unwrap();
         let _listening = self.nodes[node].listen(log.clone());
         *self.nodes[node].running.lock() = Some(Running { log, list, _listening });
@@ -139,6 +147,10 @@ impl Cluster {
     pub(crate) async fn stop(&self, node: usize) {
         let log = self.nodes[node].running.lock().take().unwrap().log;
         log.stop().await;
+    }
+
+    pub(crate) fn list(&self, node: usize) -> Vec<(Position, Bytes)> {
+        self.nodes[node].running.lock().as_ref().unwrap().list.0.lock().clone()
     }
 
     pub(crate) fn log(&self, node: usize) -> Log {
@@ -189,7 +201,7 @@ impl Cluster {
             self.runs([node]).await;
             let end = self.log(node).barrier().await.unwrap();
             until("the barrier", || self.log(node).status().applied >= end).await;
-            lists.push(self.nodes[node].running.lock().as_ref().unwrap().list.0.lock().clone());
+            lists.push(self.list(node));
         }
         assert!(lists.iter().all(|list| *list == lists[0]), "the nodes hold different lists");
         let commands: BTreeSet<_> = lists[0].iter().map(|(_, command)| command).collect();

@@ -2,5 +2,6 @@
 
 mod harness;
 mod members;
+mod poison;
 mod proposals;
 mod repairs;

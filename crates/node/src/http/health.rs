@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use inforce_api::{NodeState, Problem, Status, Waits};
 use inforce_http::Failures;
+use inforce_log::Phase;
 use inforce_rights::Need;
 
 use super::Shared;
@@ -58,6 +59,9 @@ pub(super) async fn alive() -> &'static str {
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     if let Some(folder) = api.node.log.stalled_disk() {
         return Err(unavailable(format!("the disk under {} has stalled", folder.display())));
+    }
+    if let phase @ Phase::OnHold(_) = api.node.log.status().phase {
+        return Err(unavailable(format!("the node is {phase}")));
     }
     match api.node.status() {
         Status { state: NodeState::Repairing, .. } => {

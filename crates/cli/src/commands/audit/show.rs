@@ -135,6 +135,9 @@ fn administration(deed: &Administration) -> String {
             format!("roster{}{}{force}", add.unwrap_or_default(), remove.unwrap_or_default())
         }
         Administration::Backup {} => "backup".to_owned(),
+        Administration::Skip { maybe_acknowledged } => {
+            format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
+        }
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }
 }

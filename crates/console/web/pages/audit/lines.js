@@ -50,6 +50,10 @@ function changed(it, { subject, action, resource, time }) {
 
 function administered(deed, { text, resource, time }) {
   const { rights, issue_token: issued, trim, roster, backup } = deed;
+  if (deed.skip) {
+    const lost = deed.skip.maybe_acknowledged ? ", and may have been acknowledged" : "";
+    return [`Skip this entry, which crashed the nodes${lost}`];
+  }
   if (backup) return ["Back up the cluster"];
   if (deed.revoke_certificate) {
     return ["Revoke a certificate of ", text(deed.revoke_certificate.holder)];

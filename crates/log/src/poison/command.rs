@@ -1,0 +1,44 @@
+//! The operator's side of a skip.
+
+use futures_util::future::join_all;
+use inforce_link::{Dialer, NodeAddress};
+
+use super::{Skip, Skipped};
+use crate::OperateError;
+use crate::net::{Reply, Request};
+use crate::operate::{command, line, unreachable};
+
+/// Puts `nodes` on hold, and has the one with the latest log found the cluster anew without some
+/// entries. An entry that this node's snapshot already includes is kept, and so is not returned.
+///
+/// A node that is not on hold yet stops, and must be started again before a later call succeeds.
+pub async fn skip(
+    dialer: &Dialer,
+    nodes: &[NodeAddress],
+    skip: &Skip,
+) -> Result<Vec<Skipped>, OperateError> {
+    let present = nodes.iter().filter(|node| !skip.without.contains(&node.name));
+    let lines: Vec<_> = present.map(|node| line(dialer, node)).collect();
+    let healths = join_all(lines.iter().map(async |line| {
+        let silent = || unreachable(line.peer().name, "start it, or name it in --without");
+        line.health().await.ok_or_else(silent)
+    }));
+    let healths: Vec<_> = healths.await.into_iter().collect::<Result<_, _>>()?;
+    let is_harmless =
+        |position| healths.iter().all(|it| !it.evidence.crashes.contains_key(position));
+    if let Some(position) = skip.positions.iter().find(|position| is_harmless(*position)) {
+        return Err(OperateError::NoCrash(*position));
+    }
+    let hold = |on| join_all(lines.iter().map(move |line| command(line, Request::Hold(on))));
+    hold(true).await.into_iter().collect::<Result<(), _>>()?;
+
+    let latest = lines.iter().zip(&healths).max_by_key(|(line, it)| (it.last, line.peer().name));
+    let (founder, _) = latest.ok_or(OperateError::BadMembers)?;
+    let skipped = match founder.call(Request::Skip(skip.clone())).await {
+        Ok(Reply::Skipped(outcome)) => outcome?,
+        _ => return Err(OperateError::SkipInterrupted(founder.peer().name)),
+    };
+    // A node that misses this ends its hold a little later by itself.
+    hold(false).await;
+    Ok(skipped)
+}

@@ -1,0 +1,119 @@
+//! A node on hold applies nothing and takes no part in Raft, so its log stands still for an operator.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use inforce_link::Identity;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use super::{Marker, Skip, Skipped};
+use crate::disk::{Disk, Folder, off_thread};
+use crate::life::Life;
+use crate::net::Line;
+use crate::operate::unreachable;
+use crate::repair::Report;
+use crate::types::node_address;
+use crate::{Machine, OperateError, Phase, Stopped};
+
+/// Then the node tries again, since it may have been given a new release or more memory.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
+
+type Outcome = Result<Vec<Skipped>, OperateError>;
+type Request = (Skip, Identity, oneshot::Sender<Outcome>);
+
+/// Where an operator's commands meet a node on hold.
+#[derive(Default)]
+pub(crate) struct Hold {
+    /// While the node is on hold: until when, and the way to it.
+    open: Mutex<Option<(Instant, mpsc::Sender<Request>)>>,
+    /// While this is set the node gives no report, so no peer can finish its repair (D1).
+    refounding: AtomicBool,
+}
+
+impl Hold {
+    pub(crate) fn is_on(&self) -> bool {
+        self.open.lock().is_some()
+    }
+
+    pub(crate) fn is_refounding(&self) -> bool {
+        self.refounding.load(Ordering::Relaxed)
+    }
+
+    /// False if the node is not on hold.
+    fn end_after(&self, time: Duration) -> bool {
+        self.open.lock().as_mut().map(|(until, _)| *until = Instant::now() + time).is_some()
+    }
+
+    fn has_expired(&self) -> bool {
+        self.open.lock().as_ref().is_none_or(|(until, _)| Instant::now() >= *until)
+    }
+}
+
+impl Life {
+    /// Waits until the time is up, the others turn out to work, or an operator has skipped an entry.
+    pub(crate) async fn stay_on_hold(
+        &self,
+        (folder, disk, marker): (&Folder, Disk, &Arc<Marker>),
+        mut machine: Box<dyn Machine>,
+    ) -> Result<Box<dyn Machine>, Stopped> {
+        let (inbox, mut requests) = mpsc::channel(1);
+        *self.hold.open.lock() = Some((Instant::now() + HOLD_TIMEOUT, inbox));
+        self.enter(Phase::OnHold(marker.evidence().crashes.into_keys().collect()));
+        let voters = Report::new(self.id, &disk.contents()).electorate.voters;
+        let peers: Vec<_> = voters.iter().map(|peer| self.line(node_address(peer))).collect();
+        while !self.hold.has_expired() && !has_leader(&peers).await {
+            let (skip, operator, reply) = tokio::select! {
+                Some(request) = requests.recv() => request,
+                () = sleep(POLL) => continue,
+            };
+            self.hold.refounding.store(true, Ordering::Relaxed);
+            let outcome = self.plan_skip(&disk, &peers, &skip, &operator).await;
+            if let Ok(skipped) = &outcome {
+                let refounded = self.refound((folder, &disk, marker), machine, skipped.clone());
+                machine = refounded.await.map_err(|e: io::Error| Stopped::Failed(e.to_string()))?;
+                self.hold.end_after(Duration::ZERO);
+            }
+            self.hold.refounding.store(false, Ordering::Relaxed);
+            _ = reply.send(outcome);
+        }
+        *self.hold.open.lock() = None;
+        let marker = marker.clone();
+        off_thread(move || marker.set_on_hold(false)).await;
+        Ok(machine)
+    }
+
+    /// Prolongs or ends the hold. Raft cannot be paused, so a node that is past it must restart.
+    pub(crate) async fn set_hold(&self, on: bool) -> Result<(), OperateError> {
+        if self.hold.end_after(if on { HOLD_TIMEOUT } else { Duration::ZERO }) || !on {
+            return Ok(());
+        }
+        if self.router.leader().is_some() {
+            return Err(unreachable(self.name, "it has a leader, so there is nothing to skip"));
+        }
+        if let Some(marker) = self.marker.get().cloned() {
+            off_thread(move || marker.set_on_hold(true)).await;
+            self.halt.stop(Stopped::ForSkip);
+        }
+        Err(unreachable(self.name, "it must be started again"))
+    }
+
+    pub(crate) async fn skip(&self, skip: Skip, operator: Identity) -> Outcome {
+        let (reply, outcome) = oneshot::channel();
+        if let Some((_, inbox)) = &*self.hold.open.lock() {
+            _ = inbox.try_send((skip, operator, reply));
+        } else {
+            drop(reply);
+        }
+        outcome.await.unwrap_or_else(|_| Err(unreachable(self.name, "it is not on hold")))
+    }
+}
+
+async fn has_leader(peers: &[Line]) -> bool {
+    join_all(peers.iter().map(Line::health)).await.iter().flatten().any(|peer| peer.has_leader)
+}

@@ -1,0 +1,269 @@
+//! A small file that says which entries the machine is applying, so that the next start knows what
+//! the process died of, even if the kernel killed it for its memory.
+//!
+//! It is never synced. The page cache outlives a process, and after a reboot it is not believed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use bytes::Bytes;
+use inforce_protocol::Position;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Body, Committed, Machine};
+
+const FILE: &str = "applying";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Fewer crashes in one place could be chance, as when a node is killed during a large entry.
+const MAX_CRASHES: u32 = 3;
+
+/// What a node knows that bears on skipping an entry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    /// This node has replied to no entry past this one.
+    pub(crate) replied: Position,
+    /// How often the process has ended while it applied each of these entries alone.
+    pub(crate) crashes: BTreeMap<Position, u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    boot: String,
+    applying: Option<RangeInclusive<Position>>,
+    /// The highest entry that any run has begun to apply.
+    reached: Position,
+    /// The runs in a row that have got no further than that.
+    failed_runs: u32,
+    on_hold: bool,
+    evidence: Evidence,
+}
+
+/// Applies entries, and leaves a note of each batch.
+pub(crate) struct Marker {
+    /// Locked while it is written, which may block, so readers of the note never take this lock.
+    file: Mutex<File>,
+    note: Mutex<Note>,
+    /// These entries are applied one at a time, to tell which of them ends the process.
+    suspects: RangeInclusive<Position>,
+    run: Mutex<Run>,
+}
+
+/// How far this run has come.
+#[derive(Clone, Copy)]
+enum Run {
+    NotBegun,
+    Replaying { through: Position },
+    CaughtUp,
+}
+
+impl Marker {
+    /// Reads the note of the last run, beside a log that ends at `last`. Blocks.
+    pub(crate) fn open(folder: &Path, last: Position) -> io::Result<Self> {
+        let (path, boot) = (folder.join(FILE), fs::read_to_string(BOOT_ID).unwrap_or_default());
+        let mut note = read(&path).filter(|note| note.boot == boot && !boot.is_empty());
+        let note = note.get_or_insert_with(|| {
+            let evidence = Evidence { replied: last, ..Evidence::default() };
+            Note { boot, reached: last, evidence, ..Note::default() }
+        });
+        let suspects = match note.applying.take() {
+            Some(entries) => note.blame(entries),
+            None => Position::ZERO..=Position::ZERO,
+        };
+        // What an entry leaves for the machine's other threads can end the process much later.
+        let suspect_all = note.failed_runs >= MAX_CRASHES;
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
+        let marker = Self {
+            file: Mutex::new(file?),
+            suspects: if suspect_all { Position::ZERO..=note.reached } else { suspects },
+            note: Mutex::new(std::mem::take(note)),
+            run: Mutex::new(Run::NotBegun),
+        };
+        marker.update(|_| ());
+        Ok(marker)
+    }
+
+    pub(crate) fn evidence(&self) -> Evidence {
+        self.note.lock().evidence.clone()
+    }
+
+    pub(crate) fn is_on_hold(&self) -> bool {
+        self.note.lock().on_hold
+    }
+
+    /// Blocks.
+    pub(crate) fn set_on_hold(&self, on_hold: bool) {
+        self.update(|note| note.on_hold = on_hold);
+    }
+
+    /// Has `machine` apply `entries`. No reply may leave before this returns. Blocks.
+    pub(crate) fn apply(
+        &self,
+        machine: &mut dyn Machine,
+        entries: &[Committed],
+    ) -> io::Result<Vec<Bytes>> {
+        let mut run = self.run.lock();
+        if let Run::NotBegun = *run {
+            self.update(|note| note.failed_runs += 1);
+            *run = Run::Replaying { through: self.note.lock().reached };
+        }
+        let is_suspect = |entry: &Committed| self.suspects.contains(&entry.position);
+        let mut replies = Vec::with_capacity(entries.len());
+        for batch in entries.chunk_by(|one, next| !is_suspect(one) && !is_suspect(next)) {
+            let last = batch[batch.len() - 1].position;
+            replies.extend(self.attempt(machine, batch, is_suspect(&batch[0]))?);
+            self.update(|note| {
+                note.applying = None;
+                note.evidence.replied = note.evidence.replied.max(last);
+            });
+            if matches!(*run, Run::Replaying { through } if last > through) {
+                machine.flush();
+                self.update(|note| (note.failed_runs, note.evidence.crashes) = Default::default());
+                *run = Run::CaughtUp;
+            }
+        }
+        Ok(replies)
+    }
+
+    /// Has `machine` apply one entry whose reply goes to nobody. Blocks.
+    pub(super) fn replay(&self, machine: &mut dyn Machine, entry: Committed) -> io::Result<()> {
+        let has_command = matches!(entry.body, Body::Proposed { command: Some(_), .. });
+        self.attempt(machine, &[entry], has_command)?;
+        self.update(|note| note.applying = None);
+        Ok(())
+    }
+
+    /// With `isolated`, no work for another entry goes on meanwhile.
+    fn attempt(
+        &self,
+        machine: &mut dyn Machine,
+        batch: &[Committed],
+        isolated: bool,
+    ) -> io::Result<Vec<Bytes>> {
+        let entries = batch[0].position..=batch[batch.len() - 1].position;
+        if isolated {
+            machine.flush();
+        }
+        self.update(|note| {
+            note.reached = note.reached.max(*entries.end());
+            note.applying = Some(entries.clone());
+        });
+        let replies = machine
+            .apply(batch)
+            .map_err(|error| io::Error::other(format!("{error}. {}", advice(&entries))))?;
+        if isolated {
+            machine.flush();
+        }
+        Ok(replies)
+    }
+
+    /// A note that cannot be written is emptied, since an old one would understate the replies.
+    fn update(&self, change: impl FnOnce(&mut Note)) {
+        let file = self.file.lock();
+        let mut note = self.note.lock();
+        change(&mut note);
+        let bytes = postcard::to_stdvec(&*note).expect("a note is plain data");
+        drop(note);
+        let sealed = postcard::to_stdvec(&(xxh3_64(&bytes), bytes)).expect("so are bytes");
+        _ = file.write_all_at(&sealed, 0).or_else(|_| file.set_len(0));
+    }
+}
+
+impl Note {
+    /// The last run ended while it applied `entries`.
+    fn blame(&mut self, entries: RangeInclusive<Position>) -> RangeInclusive<Position> {
+        tracing::warn!(
+            "the last run ended abruptly, by a crash or a kill (for memory, see `dmesg`). {}",
+            advice(&entries)
+        );
+        if entries.start() == entries.end() {
+            let crashes = self.evidence.crashes.entry(*entries.start()).or_default();
+            *crashes += 1;
+            self.on_hold |= *crashes >= MAX_CRASHES;
+        }
+        entries
+    }
+}
+
+fn read(path: &Path) -> Option<Note> {
+    let file = fs::read(path).ok()?;
+    let (checksum, bytes): (u64, &[u8]) = postcard::from_bytes(&file).ok()?;
+    postcard::from_bytes(bytes).ok().filter(|_| checksum == xxh3_64(bytes))
+}
+
+fn advice(entries: &RangeInclusive<Position>) -> String {
+    let (first, last) = (entries.start().0, entries.end().0);
+    if first == last {
+        format!(
+            "The node was applying the entry at position {first}. If every node keeps crashing \
+             there, see the runbook, and run `inforce skip {first}`"
+        )
+    } else {
+        format!(
+            "The node was applying positions {first} to {last}. It takes them one at a time \
+             after a restart, to name the entry for `inforce skip`"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+    use crate::{Founding, WriteSnapshot};
+
+    const POISON: Position = Position(7);
+
+    /// Dies without a word, like a process that is killed: in the poison entry, or some time later.
+    struct Doomed {
+        late: bool,
+        poisoned: bool,
+    }
+
+    impl Machine for Doomed {
+        fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+            self.poisoned |= entries.iter().any(|entry| entry.position == POISON);
+            assert!(self.late || !self.poisoned);
+            Ok(vec![Bytes::new(); entries.len()])
+        }
+
+        fn flush(&mut self) {
+            assert!(!self.poisoned);
+        }
+
+        fn snapshot(&mut self) -> WriteSnapshot {
+            Box::new(|_| Ok(()))
+        }
+
+        fn restore(&mut self, _: &mut dyn io::Read, _: Option<Founding>) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_silent_death_is_traced_to_its_entry_even_if_it_comes_later() {
+        let entry = |at| Committed { position: Position(at), term: 1, body: Body::Blank };
+        let entries: Vec<_> = (1..=10).map(entry).collect();
+        for late in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut runs = (0..10).map(|_| Marker::open(folder.path(), Position::ZERO).unwrap());
+            let held = runs.find(|marker| {
+                let mut machine = Doomed { late, poisoned: false };
+                marker.is_on_hold() || {
+                    _ = catch_unwind(AssertUnwindSafe(|| marker.apply(&mut machine, &entries)));
+                    false
+                }
+            });
+            let evidence = held.expect("the node goes on hold").evidence();
+            assert_eq!(evidence.crashes, [(POISON, MAX_CRASHES)].into());
+            assert_eq!(evidence.replied >= POISON, late);
+        }
+    }
+}

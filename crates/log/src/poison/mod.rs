@@ -1,0 +1,46 @@
+//! The way past a poison entry: one that ends every process that applies it (D5).
+//!
+//! A node finds the entry by a [`marker`] that outlives the process, and then goes on [`hold`]
+//! instead of crashing again. An operator's [`skip`](command::skip) has one node [`refound`] the
+//! cluster from its log without that entry.
+
+mod command;
+mod hold;
+mod marker;
+mod refound;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use inforce_protocol::{NodeName, Position};
+use serde::{Deserialize, Serialize};
+
+pub use self::command::skip;
+pub(crate) use self::hold::Hold;
+pub(crate) use self::marker::{Evidence, Marker};
+
+/// An operator's request to go on without some entries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Skip {
+    /// The entries. A node must have crashed on each.
+    pub positions: BTreeSet<Position>,
+    /// Members that are stopped, and cannot be started.
+    pub without: BTreeSet<NodeName>,
+    /// Go on even if a change that was acknowledged may be lost.
+    pub accept_loss: bool,
+}
+
+/// An entry that the cluster has left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skipped {
+    /// Its place in the log.
+    pub position: Position,
+    /// Who asked, by the name in their certificate.
+    pub operator: String,
+    /// False only if no client can have been told that it, or any later entry, succeeded.
+    pub maybe_acknowledged: bool,
+    /// The node that has kept its bytes.
+    pub node: NodeName,
+    /// Where that node has kept them.
+    pub file: PathBuf,
+}

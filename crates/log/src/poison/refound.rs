@@ -1,0 +1,127 @@
+//! Founds the cluster anew from one node's log, less the skipped entries.
+//!
+//! As after a restore, the state is made once and has a new history and a higher term. So every
+//! other disk is merely an old one (D2), and every cache loads again (H1).
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use inforce_link::Identity;
+use openraft::{EntryPayload, LogIdOptionExt};
+
+use super::{Marker, Skip, Skipped};
+use crate::disk::{Disk, Edit, Folder, Header, off_thread};
+use crate::life::Life;
+use crate::net::Line;
+use crate::operate::unreachable;
+use crate::repair::Report;
+use crate::types::{Addresses, Vote, committed, position};
+use crate::{Body, Machine, OperateError};
+
+impl Life {
+    /// The entries to leave out, if every voter is on hold and none has a later log than this one.
+    pub(super) async fn plan_skip(
+        &self,
+        disk: &Disk,
+        voters: &[Line],
+        skip: &Skip,
+        operator: &Identity,
+    ) -> Result<Vec<Skipped>, OperateError> {
+        let own = Report::new(self.id, &disk.contents());
+        if !own.electorate.has_majority_without(&skip.without) {
+            return Err(OperateError::Failed("no majority remains; restore a backup".into()));
+        }
+        // Nothing is known of what a member that is left out has replied to.
+        let (mut replied, mut unknown) = (self.health().evidence.replied, false);
+        for (voter, health) in voters.iter().zip(join_all(voters.iter().map(Line::health)).await) {
+            let name = voter.peer().name;
+            match health {
+                _ if name == self.name => {}
+                None if skip.without.contains(&name) => unknown = true,
+                Some(peer) if peer.on_hold && peer.last <= own.last => {
+                    replied = replied.max(peer.evidence.replied);
+                }
+                Some(_) => return Err(unreachable(name, "it is not on hold; name it as a --peer")),
+                None => return Err(unreachable(name, "start it, or name it in --without")),
+            }
+        }
+        let log = disk.contents();
+        let commands = log.entries(log.snapshot().last.next_index()..u64::MAX).filter(
+            |entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.is_some()),
+        );
+        let positions = commands.map(|entry| position(Some(entry.log_id)));
+        let skipped = positions.filter(|it| skip.positions.contains(it)).map(|position| Skipped {
+            position,
+            operator: operator.to_string(),
+            maybe_acknowledged: unknown || position <= replied,
+            node: self.name,
+            file: self.config.data.join(format!("skipped-{}", position.0)),
+        });
+        let skipped: Vec<_> = skipped.collect();
+        match skipped.iter().find(|it| it.maybe_acknowledged && !skip.accept_loss) {
+            Some(first) => Err(OperateError::MaybeAcknowledged(first.position)),
+            None => Ok(skipped),
+        }
+    }
+
+    /// Replaces the node's log in one rename. Until then a crash leaves everything as it was.
+    pub(super) async fn refound(
+        &self,
+        (folder, old, marker): (&Folder, &Disk, &Arc<Marker>),
+        mut machine: Box<dyn Machine>,
+        skipped: Vec<Skipped>,
+    ) -> io::Result<Box<dyn Machine>> {
+        tracing::warn!(?skipped, "an operator has asked to found the cluster anew without these");
+        let (place, disk, marker) = (folder.clone(), old.clone(), marker.clone());
+        let written = off_thread(move || {
+            let header = replay(&disk, &marker, &mut *machine, &skipped)?;
+            let members = header.members.membership();
+            let voters = members.get_joint_config().last().into_iter().flatten();
+            let voters = voters.filter_map(|name| Some((*name, members.get_node(name)?.clone())));
+            let header = header.refounded(voters.collect::<Addresses>());
+            let copy = place.begin_copy()?;
+            let snapshot = copy.draft()?.fill(header, machine.snapshot())?;
+            io::Result::Ok((machine, copy, snapshot))
+        });
+        let (machine, copy, snapshot) = written.await?;
+        let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
+        copy.write(Edit::Vote(Vote::new(term, self.name)));
+        copy.start_from(snapshot).await?;
+        let (folder, old) = (folder.clone(), old.clone());
+        let swapped = off_thread(move || {
+            old.close();
+            folder.swap_in(&copy)
+        });
+        *self.disk.lock() = Some(swapped.await?);
+        Ok(machine)
+    }
+}
+
+/// Applies the whole log. Its end may not be committed, but then nobody was told that it failed.
+fn replay(
+    disk: &Disk,
+    marker: &Marker,
+    machine: &mut dyn Machine,
+    skipped: &[Skipped],
+) -> io::Result<Header> {
+    let mut header = Header::default();
+    if let Some(snapshot) = disk.snapshot()? {
+        machine.restore(&mut snapshot.body(), snapshot.header.founding())?;
+        header = snapshot.header;
+    }
+    let entries: Vec<_> =
+        disk.contents().entries(header.last.next_index()..u64::MAX).cloned().collect();
+    for entry in entries {
+        header.advance(&entry);
+        let mut entry = committed(entry);
+        if let Some(skipped) = skipped.iter().find(|it| it.position == entry.position)
+            && let Body::Proposed { stamp, command: Some(command) } = &entry.body
+        {
+            inforce_files::write(&skipped.file, command)?;
+            entry.body = Body::Skipped { stamp: *stamp, skipped: skipped.clone() };
+        }
+        marker.replay(machine, entry)?;
+    }
+    Ok(header)
+}

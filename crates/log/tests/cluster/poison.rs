@@ -1,0 +1,105 @@
+//! Entries that were acknowledged, and only later began to crash the machines (D5).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_log::{OperateError, Phase, Skip, Skipped, Stopped};
+use inforce_protocol::Position;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, name, unique_command, until};
+
+const POLL: Duration = Duration::from_millis(20);
+
+/// Does `work` while each of `nodes` is started again whenever it stops.
+async fn supervised<T>(cluster: &Cluster, nodes: &[usize], work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(timeout(Duration::from_secs(60), work));
+    loop {
+        if let Ok(outcome) = timeout(POLL, &mut work).await {
+            return outcome.expect("the work ends");
+        }
+        for &node in nodes {
+            if let Ok(why) = timeout(Duration::ZERO, cluster.log(node).stopped()).await {
+                assert!(
+                    matches!(why, Stopped::ForSkip) || why.to_string().contains("inforce skip")
+                );
+                cluster.stop(node).await;
+                cluster.boot(node);
+            }
+        }
+    }
+}
+
+async fn skip(cluster: &Cluster, skip: &Skip) -> Result<Vec<Skipped>, OperateError> {
+    loop {
+        match inforce_log::skip(&cluster.operator, &cluster.seeds(), skip).await {
+            Err(OperateError::Unreachable { .. }) => sleep(POLL).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Commits a command among others, which every machine fails on from its next start.
+async fn poison(cluster: &Cluster) -> (Position, Bytes) {
+    let command = unique_command();
+    cluster.write(0, 5).await;
+    let (position, _) = cluster.log(0).propose(command.clone()).await.unwrap();
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    cluster.poison.lock().push(command.clone());
+    (position, command)
+}
+
+fn is_on_hold(cluster: &Cluster, node: usize) -> bool {
+    matches!(cluster.log(node).status().phase, Phase::OnHold(_))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn acknowledged_entries_are_skipped_only_knowingly_and_nothing_else_is_lost() {
+    let cluster = Cluster::start(3, None).await;
+    let ((first, command), (second, _)) = (poison(&cluster).await, poison(&cluster).await);
+    // Node 2 has applied both, and runs on.
+    for node in 0..2 {
+        cluster.stop(node).await;
+    }
+    (0..2).for_each(|node| cluster.boot(node));
+    let skipped = supervised(&cluster, &[0, 1, 2], async {
+        until("a hold", || (0..2).all(|node| is_on_hold(&cluster, node))).await;
+        let mut request = Skip { positions: [first.next()].into(), ..Skip::default() };
+        assert_eq!(skip(&cluster, &request).await, Err(OperateError::NoCrash(first.next())));
+        request.positions = [first].into();
+        assert_eq!(skip(&cluster, &request).await, Err(OperateError::MaybeAcknowledged(first)));
+        request.accept_loss = true;
+        let outcome = skip(&cluster, &request).await;
+        assert!(matches!(outcome, Err(OperateError::SkipInterrupted(_))), "{outcome:?}");
+        request.positions.insert(second);
+        skip(&cluster, &request).await.unwrap()
+    });
+    let skipped = skipped.await;
+    assert!(skipped.len() == 2 && skipped.iter().all(|it| it.maybe_acknowledged));
+    assert_eq!(std::fs::read(&skipped[0].file).unwrap(), command);
+    cluster.agree(0..3).await;
+    assert_eq!(cluster.list(2).len(), 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_the_skip_gives_up_the_entry_that_its_snapshot_holds() {
+    let cluster = Cluster::start(3, None).await;
+    let (position, _) = poison(&cluster).await;
+    cluster.log(2).backup().await.unwrap();
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    (0..3).for_each(|node| cluster.boot(node));
+    supervised(&cluster, &[0, 1], until("a hold", || is_on_hold(&cluster, 0))).await;
+    cluster.stop(2).await;
+
+    let request = Skip { positions: [position].into(), without: [].into(), accept_loss: true };
+    let missed = inforce_log::skip(&cluster.operator, &cluster.seeds()[..2], &request).await;
+    assert!(missed.is_err(), "a member that is not named stands in the way");
+    let request = Skip { without: [name(2)].into(), ..request };
+    supervised(&cluster, &[0, 1], skip(&cluster, &request)).await.unwrap();
+    cluster.boot(2);
+    cluster.agree(0..3).await;
+    assert_eq!(cluster.list(2).len(), 10);
+}

@@ -1,0 +1,33 @@
+//! What the audit trail says in the place of an entry that an operator has skipped (D5).
+
+use std::io;
+
+use inforce_api::{Administration, AuditOutcome, Name};
+use inforce_audit::{Deed, Event, News, Sighting};
+use inforce_ledger::Edition;
+use inforce_log::{Skipped, Stamp};
+use inforce_rights::{Act, Actor};
+
+pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<News> {
+    let &Skipped { position, maybe_acknowledged, .. } = skipped;
+    let name = Name::new(skipped.operator.as_str()).map_err(io::Error::other)?;
+    let act = Act {
+        actor: Actor { name, ..Actor::root() },
+        id: None,
+        reason: None,
+        deed: Administration::Skip { maybe_acknowledged },
+        secret_hash: None,
+    };
+    let (outcome, deed) = (AuditOutcome::Applied, Deed::Act(Box::new(act)));
+    let in_force = Sighting::default();
+    Ok(Event {
+        position,
+        unix_ms: stamp.unix_ms,
+        in_force,
+        outcome,
+        deed,
+        api_token: None,
+        edition: Edition::CURRENT,
+    }
+    .into())
+}
