@@ -152,6 +152,7 @@ Each test fails without its fix.
 | --- | --- | --- |
 | **A revoked grant was allowed for good.** 2 agents with the same `--data` wrote one draft, and left a new head over an old state. Each half passed its own checksum. | [The directory is locked, each draft has its own name, and 1 checksum covers the whole checkpoint.](files-and-directories.md) | `a_new_head_over_an_old_state_is_not_loaded` in `crates/cache/src/checkpoint.rs`; `a_second_agent_with_the_same_data_directory_refuses_to_start` in `crates/cli/tests/cluster/directories.rs` |
 | A second node with the same `--data` deleted the first node's unfinished audit volume before it found the directory locked. | The audit directory is locked before it is tidied. | `a_second_node_with_the_same_data_directory_touches_nothing_in_it` in `crates/cli/tests/cluster/directories.rs` |
+| A backup that was overwritten in place while `restore` read it could be sealed under the first file's header. | `restore` verifies it again before the cluster is founded. | `a_snapshot_that_is_overwritten_by_another_after_it_was_opened_fails_its_checksum` in `crates/log/src/disk/tests.rs` |
 | The authority's key and revocation list were not synced, and 2 revocations at once could lose one. | They are written like every other file, under the directory's lock. | `revocations_at_the_same_time_all_count` in `crates/link/tests/links.rs` |
 | Under the usual umask, any user could read a node's log and an agent's checkpoint. | Files are made 0600, and directories 0700. | `whatever_holds_names_is_private` in `crates/cli/tests/cluster/directories.rs` |
 ## By reading the code about administrators

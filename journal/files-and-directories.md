@@ -20,7 +20,7 @@ A directory that an operator names keeps its mode, since it may be `.` or `/tmp`
 | stored | checksum | was it bound? |
 | --- | --- | --- |
 | checkpoint | 1 for the head, and a chain over the state's frames | **No.** Now 1 covers the whole file. |
-| node snapshot, backup | 1 over the mark, the header and the state | Yes |
+| node snapshot, backup | 1 over the mark, the header and the state | Yes, but `restore` verified the file and then read it again. It now verifies once more, against the checksum that it first saw, before the cluster is founded. |
 | shared snapshot | the node's hash of each frame, in order, from the head on | Yes |
 | audit volume | the hash chain, whose end is in the replicated state | Yes |
 

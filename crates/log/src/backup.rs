@@ -92,6 +92,10 @@ pub async fn restore(
         }
         command(&founder, Request::Restore(bytes.into())).await?;
     }
+    // The founder seals whatever it was sent, and a copy may have overwritten the file meanwhile.
+    let changed =
+        |error| OperateError::Failed(format!("the backup changed as it was read: {error}"));
+    backup.0.verify().map_err(changed)?;
     command(&founder, Request::EndRestore).await?;
     await_formation(dialer, members, FORMATION_TIMEOUT + started.elapsed() * LOADS_PER_UPLOAD).await
 }

@@ -84,6 +84,8 @@ pub(crate) struct Snapshot {
     file: File,
     /// Where the machine's bytes are. The checksum follows.
     body: Range<u64>,
+    /// Read with the header, so that a file that is overwritten later does not pass for this one.
+    checksum: [u8; CHECKSUM_BYTES as usize],
     /// Set until a new snapshot is committed, and removes its file if it never is.
     draft: Mutex<Option<AtomicFile>>,
 }
@@ -106,7 +108,9 @@ impl Snapshot {
             return Err(damaged("it is no snapshot, or one of another version"));
         }
         let Record(header) = Record::decode(&mut head)?;
-        Ok(Self { header, body: head.range, file, draft: Mutex::new(draft) })
+        let mut checksum = [0; CHECKSUM_BYTES as usize];
+        file.read_exact_at(&mut checksum, end)?;
+        Ok(Self { header, body: head.range, checksum, file, draft: Mutex::new(draft) })
     }
 
     /// Reads the whole file and compares its checksum.
@@ -117,8 +121,7 @@ impl Snapshot {
         while let count @ 1.. = covered.read(&mut buffer)? {
             hash.update(&buffer[..count]);
         }
-        let expected = self.bytes(self.body.end, CHECKSUM_BYTES)?;
-        let matches = expected == hash.digest128().to_le_bytes();
+        let matches = self.checksum == hash.digest128().to_le_bytes();
         matches.then_some(()).ok_or_else(|| damaged("the snapshot fails its checksum"))
     }
 

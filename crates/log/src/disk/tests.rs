@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use super::folder::sealed;
 use super::record::Record;
-use super::{Disk, Edit, Folder, Header};
+use super::{Disk, Draft, Edit, Folder, Header, Snapshot};
 use crate::error::Halt;
 use crate::types::{Entry, LogId, Proposal, Vote, log_id};
 use crate::{Stamp, Stopped};
@@ -170,4 +170,19 @@ fn a_log_of_another_version_is_refused_and_left_alone() {
     let refusal = Folder::open(folder.path().into(), Halt::default()).err().unwrap();
     assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 99")));
     assert!(folder.path().join("log-1/snapshot").exists());
+}
+
+#[test]
+fn a_snapshot_that_is_overwritten_by_another_after_it_was_opened_fails_its_checksum() {
+    let folder = TempDir::new().unwrap();
+    let [monday, tuesday] = [1, 2].map(|unix_ms| {
+        let path = folder.path().join(unix_ms.to_string());
+        let draft = Draft::create(&path).unwrap().headed(Header { unix_ms, ..Header::default() });
+        draft.unwrap().seal().unwrap().save_as(&path).unwrap();
+        path
+    });
+    let opened = Snapshot::open(monday.clone()).unwrap().unwrap();
+    opened.verify().unwrap();
+    fs::copy(tuesday, monday).unwrap();
+    assert!(opened.verify().is_err());
 }
