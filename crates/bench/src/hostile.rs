@@ -1,4 +1,6 @@
-//! Slow and hostile HTTP clients, set on every node while the load runs.
+//! Slow and hostile clients and servers, set on every node while the load runs.
+
+mod links;
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -33,7 +35,7 @@ pub(crate) fn during<T>(
     let stalled = addresses.clone().map(|address| stall(address, fleet.token()));
     let (_stalled, until) = (stalled.collect::<io::Result<Vec<_>>>()?, Instant::now() + length);
     thread::scope(|scope| {
-        let mut attackers = Vec::new();
+        let mut attackers = vec![scope.spawn(move || links::attack(fleet, until))];
         for address in addresses {
             for (request, status, gap) in &attacks {
                 attackers.push(scope.spawn(move || repeat(address, request, *status, *gap, until)));

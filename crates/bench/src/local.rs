@@ -64,7 +64,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
             })
         };
         let (writes, checks) = if scenario == Scenario::Hostile {
-            hostile::during(&fleet, size.length, play)?
+            hostile::during(&fleet, scenario.length(&size), play)?
         } else {
             play()
         };
