@@ -28,6 +28,7 @@ and trials that preceded the project, and is not in this repository.
 | [The ledger](ledger.md) | How do all nodes arrive at the same ids, and remember an hour of retries? |
 | [The log's engine](log-engine.md) | Which Raft, and which files? |
 | [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
+| [Admission control](admission-control.md) | How are silent connections and a stolen certificate kept from hurting the rest? |
 | [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
 | [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
 | [Administrators](administrators.md) | How is an operator kept from outlasting a lock-out, or erasing what he did? |

@@ -136,6 +136,20 @@ Each test fails without its fix.
 | **One `roster add` under the wrong name stopped all writes**, by moving a voter to where nothing listened. | The leader first hears that voter at the new address, and no other process at the old one. | `a_voter_is_not_moved_to_an_address_where_it_does_not_answer` in `crates/cli/tests/cluster/roster.rs` |
 | `roster replace` called a member "not a member", by the status of a node that had just restarted. | The command reads the members behind a barrier. | `a_node_that_has_just_restarted_calls_no_member_a_stranger` in `crates/cli/tests/cluster/roster.rs` |
 
+## By attacking the ports
+
+[Admission control](admission-control.md) has the design.
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **Silent connections with no certificate made every node exit**, by taking the files that the log needed. | Each kind of connection has a share of the files, and a stalled handshake makes way. | `strangers_that_stall_make_way_for_a_member_at_the_same_address` in `crates/link/tests/links.rs`; `connections_of_all_kinds_leave_files_for_the_log` in `crates/link/src/budget.rs` |
+| 8 silent connections closed an agent's share port. | It has the same listener as a node. | `silent_connections_do_not_keep_a_cache_from_its_source` in `crates/cache/src/load/tests.rs` |
+| Each silent connection kept its HTTP place for 1 s, so a crowd kept clients in the backlog. | It makes way after 50 ms. | `a_crowd_of_silent_connections_does_not_keep_a_client_waiting_in_the_backlog` in `crates/http/tests/hostile.rs` |
+| One certificate could hold thousands of links, which slowed every write. | A quota for each name, and one in all. | `links_are_bounded_for_each_member_and_in_all_but_not_between_nodes` in `crates/link/tests/links.rs` |
+| One certificate could invent incarnations and send reports without end. | One incarnation for each link, a rate limit on new ones, and one report for each frame sent. | `one_certificate_gets_only_so_many_links_incarnations_and_reports` in `crates/cli/tests/cluster/certificates.rs` |
+| Revoking a certificate closed no idle link. | A revocation wakes the links that wait. | `revoking_ends_an_idle_link_whether_the_log_or_a_file_says_so` in `crates/link/tests/links.rs` |
+| A revocation counted only where somebody copied a file, and was not audited. | It is an entry in the log. | `a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_snapshot` and `an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked` in `crates/cli/tests/cluster/certificates.rs` |
+
 ## By reviewing how snapshots are shared
 
 Each test fails without its fix.

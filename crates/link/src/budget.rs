@@ -43,6 +43,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn connections_of_all_kinds_leave_files_for_the_log() {
+        for (files, left) in [(256, 64), (2_048, 512), (65_536, 512), (usize::MAX, 512)] {
+            let FileBudget { http, handshakes, links } = FileBudget::of(files);
+            assert!(http + handshakes + links <= files - left && handshakes > 0, "{files}");
+        }
+    }
+
+    #[test]
     fn twenty_thousand_files_hold_9600_private_caches_while_one_node_of_three_is_down() {
         assert!(FileBudget::of(20_000).links > 9_600 + 9_600 / 2);
     }

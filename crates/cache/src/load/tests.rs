@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use inforce_link::{Acceptor, Authority, Credentials, Dialer, Frame, Identity, Spooler};
 use inforce_protocol::sharing::{PASSED_ON_WITHIN, SHARED_FOR, Source, Ticket};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, advance};
@@ -107,4 +107,20 @@ async fn a_reader_that_never_finishes_keeps_neither_the_port_open_nor_the_snapsh
     assert!(began.elapsed() >= PASSED_ON_WITHIN);
     relay.await.unwrap().unwrap();
     assert!(!pair.spooler.is_wanted());
+}
+
+#[tokio::test]
+async fn silent_connections_do_not_keep_a_cache_from_its_source() {
+    let mut pair = pair();
+    let (_offering, offers) = watch::channel(Some(pair.offered));
+    tokio::spawn(serve(pair.listener, pair.credentials, offers));
+    let mut silent = Vec::new();
+    for _ in 0..100 {
+        silent.push(TcpStream::connect(&pair.source.address).await.unwrap());
+    }
+    let frame = Frame::encode(&"a part");
+    pair.spooler.push(&frame);
+    let mut link = pair.dialer.dial_source(&pair.source).await.unwrap();
+    link.send(&pair.source.ticket).await.unwrap();
+    assert_eq!(link.receive_frame().await.unwrap().digest(), frame.digest());
 }

@@ -1,0 +1,58 @@
+# Admission control on the link port
+
+**The problem.** A node accepted every connection. 2,300 silent ones, against a limit of 2,048 files, made it exit when the log
+next opened a file. One cache certificate could hold thousands of links, each woken by every range, and name any number of
+incarnations, each a record that every vouch scans. Revoking the certificate closed no idle link, and meant copying a file to
+every machine.
+
+## Handshakes
+
+| option | why not |
+| --- | --- |
+| A plain limit | Silent connections take every place for the 5 s timeout, and honest ones wait in the backlog behind them. |
+| A limit for each address | An attacker may share an address with honest servers, behind NAT or on one machine. |
+| Always evict the oldest | Accepting is far quicker than a handshake, so a wave of honest dialers would evict each other. |
+| **Evict after a grace period, and only when the place is needed** | Chosen: 50 ms for a whole ClientHello, then 500 ms for the rest. |
+
+Measured: 5,000 dials at once on loopback, a listener on 2 threads, a debug build, and a load average near 90 on 32 cores. 2 runs each.
+
+| places for handshakes | silent connections | all connected after | dials repeated |
+| --- | --- | --- | --- |
+| no limit | 0 | 2.3 s, 2.1 s | 0, 0 |
+| 1,666 (20,000 files) | 0 | 1.9 s, 2.4 s | 0, 0 |
+| 1,666 | 2,300 | 1.9 s, 1.9 s | 0, 0 |
+| 170 (2,048 files) | 0 | 2.0 s, 1.8 s | 24, 59 |
+
+HTTP uses the same pool. Its share of the files fell from a third to an eighth, because with 20,000 files a node must hold the
+14,400 links of 9,600 private caches while one node of 3 is down. A wrong guess: that `readable()` on a new socket waits for the
+first byte. It returns at once, so the pool evicted nobody until a test showed it; HTTP now peeks.
+
+## Links and incarnations
+
+A link over the quota is refused. Evicting the oldest instead would make all caches of a server with one too many take turns to
+fail, with no clear error. The cost is that dead links count until they are noticed, so accepted sockets have TCP keepalive.
+
+A record with an unexpired lease may never be dropped, so incarnations are bounded before the grantor: a link speaks for one, and
+a server's new ones pass a token bucket. A fixed number would not do, since a crash loop makes new ones honestly. A silent record is
+kept for 10 minutes, so one certificate keeps about 2,500 at each node (calculated: 128 + 4 a second).
+
+## Revocation
+
+The log's list travels in `Membership`, which every snapshot, checkpoint and range already carries, so there is no new message.
+The cost is that the whole list, at 16 bytes each, is sent at each change; hence the limit of 10,000. A certificate is named by issuer
+and serial number, not by fingerprint, because its holder can turn an ECDSA signature into a second valid one.
+`crl.pem` stays, for the moments when a node has no log. Both feed one set, which wakes the links that wait.
+
+## Measured
+
+`inforce bench steady hostile --servers 20 --workers 2 --grants 100000 --seconds 10 --seed 1`, twice in a row on one fleet. Release nodes and
+agents, a debug driver, and a load average near 70 on 32 cores, so the figures are rough.
+
+| wait, ms | p50 | p99 | p99 in the first 10 s | refusals |
+| --- | --- | --- | --- | --- |
+| steady | 10.8, 11.9 | 43.2, 29.2 | | 0 |
+| hostile | 13.4, 14.5 | 35.3, 37.7 | 2,005, 1,995 | 0 |
+
+Each node kept 64 feed links and 64 lease links of the hoarder, and answered 207 and then 141 invented incarnations.
+**The first seconds miss the target**: an invented incarnation that takes a 2 s lease and falls silent must be waited for, until
+[its server's absences](fencing.md) keep it out. No limit on numbers prevents that, since one incarnation is enough.
