@@ -112,7 +112,7 @@ async fn invent(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
 async fn take_lease(link: &mut Link) -> Result<(), LinkError> {
     let (incarnation, mut applied) = (Incarnation(rand::random()), Mark::default());
     let length = MAX_LEASE.try_into().expect("the longest lease is a lease");
-    let condition = Condition { running_for: Duration::from_secs(3_600), pause: None };
+    let condition = Condition { running_for: Duration::from_secs(3_600), ..Condition::default() };
     for id in [0, 1].map(RequestId) {
         let request = LeaseRequest { incarnation, id, length, applied, condition };
         link.send(&ToGrantor::Request(request)).await?;
