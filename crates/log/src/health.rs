@@ -21,6 +21,7 @@ pub(crate) struct Health {
     pub(crate) stalled: bool,
     pub(crate) has_leader: bool,
     pub(crate) on_hold: bool,
+    pub(crate) is_voter: bool,
     /// The end of its log.
     pub(crate) last: Option<LogId>,
     pub(crate) evidence: Evidence,
@@ -28,12 +29,14 @@ pub(crate) struct Health {
 
 impl Life {
     pub(crate) fn health(&self) -> Health {
+        let report = self.disk().map(|disk| Report::new(self.id, &disk.contents()));
         Health {
             life: self.id,
             stalled: self.watchdog.stalled().is_some(),
             has_leader: self.router.leader().is_some(),
             on_hold: self.hold.is_on(),
-            last: self.disk().and_then(|disk| Report::new(self.id, &disk.contents()).last),
+            is_voter: report.as_ref().is_some_and(|it| it.electorate.will_include(&self.name)),
+            last: report.and_then(|it| it.last),
             evidence: self.marker.get().map(|marker| marker.evidence()).unwrap_or_default(),
         }
     }

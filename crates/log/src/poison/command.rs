@@ -8,7 +8,7 @@ use crate::OperateError;
 use crate::net::{Reply, Request};
 use crate::operate::{command, line, unreachable};
 
-/// Puts `nodes` on hold, and has the one with the latest log found the cluster anew without some
+/// Puts `nodes` on hold, and has the voter with the latest log found the cluster anew without some
 /// entries. An entry that this node's snapshot already includes is kept, and so is not returned.
 ///
 /// A node that is not on hold yet stops, and must be started again before a later call succeeds.
@@ -32,7 +32,9 @@ pub async fn skip(
     let hold = |on| join_all(lines.iter().map(move |line| command(line, Request::Hold(on))));
     hold(true).await.into_iter().collect::<Result<(), _>>()?;
 
-    let latest = lines.iter().zip(&healths).max_by_key(|(line, it)| (it.last, line.peer().name));
+    // Only for a voter do the others wait, should their holds end meanwhile.
+    let voters = lines.iter().zip(&healths).filter(|(_, health)| health.is_voter);
+    let latest = voters.max_by_key(|(line, it)| (it.last, line.peer().name));
     let (founder, _) = latest.ok_or(OperateError::BadMembers)?;
     let skipped = match founder.call(Request::Skip(skip.clone())).await {
         Ok(Reply::Skipped(outcome)) => outcome?,

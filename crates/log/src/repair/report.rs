@@ -47,6 +47,11 @@ impl Electorate {
         Self { voters: voters.collect(), sets: sets.unwrap_or_default() }
     }
 
+    /// Whether `name` votes once any change that is under way has ended.
+    pub(crate) fn will_include(&self, name: &NodeName) -> bool {
+        self.sets.last().is_some_and(|voters| voters.contains(name))
+    }
+
     /// D4.
     pub(crate) fn has_majority_without(&self, absent: &BTreeSet<NodeName>) -> bool {
         self.sets.iter().all(|set| set.difference(absent).count() > set.len() / 2)
