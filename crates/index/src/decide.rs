@@ -8,7 +8,7 @@ use crate::edge::Key;
 use crate::error::Damaged;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::walk::{Reached, Walk};
+use crate::walk::{Reached, Walk, visit_all};
 use crate::{Edge, Id, Relation, Space};
 
 /// May this subject do this action on this resource?
@@ -50,26 +50,27 @@ pub(crate) fn decide<'a>(
     [subject, action, resource]: [(Id, Record<'a>); 3],
 ) -> Result<Verdict, Damaged> {
     let (mut ancestors, mut roles, mut groups) = (Reached::new(), Reached::new(), Reached::new());
-    let mut parents = Walk::new(state, Relation::Parents, resource, &mut ancestors)?;
-    while parents.next()?.is_some() {}
+    visit_all(state, Relation::Parents, resource, &mut ancestors, |_, _| Ok(()))?;
     let ancestors = ancestors.ids();
     ancestors.sort_unstable();
     let mut roles = Roles::of(state, action, &mut roles)?;
-    let mut groups = Walk::new(state, Relation::Groups, subject, &mut groups)?;
 
-    let (mut holder, mut record) = subject;
     let mut verdict = Verdict::NotGranted;
     // A grant does not end the walk, since a farther group may be suspended.
-    while record.set(Relation::Suspended)?.is_none() {
-        if verdict == Verdict::NotGranted
+    visit_all(state, Relation::Groups, subject, &mut groups, |holder, record| {
+        if matches!(verdict, Verdict::Suspended(_)) {
+            return Ok(());
+        }
+        if record.set(Relation::Suspended)?.is_some() {
+            verdict = Verdict::Suspended(holder);
+        } else if verdict == Verdict::NotGranted
             && let Some(key) = matching_grant(state, record, &mut roles, ancestors)?
         {
             verdict = Verdict::Granted(Edge::with_key(Relation::Grants, holder, key));
         }
-        let Some(group) = groups.next()? else { return Ok(verdict) };
-        (holder, record) = (group, state.linked(Space::Subject, group)?);
-    }
-    Ok(Verdict::Suspended(holder))
+        Ok(())
+    })?;
+    Ok(verdict)
 }
 
 /// A grant in `holder`'s record of one of `roles` on one of `resources`, which are sorted.

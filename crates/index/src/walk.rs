@@ -1,4 +1,4 @@
-//! A breadth-first walk along one relation, taken a step at a time.
+//! A breadth-first walk along one relation.
 
 use std::collections::HashSet;
 
@@ -41,6 +41,18 @@ impl Reached {
         }
     }
 
+    /// Adds the next id of `edges` that is new.
+    #[inline]
+    fn add_from(&mut self, edges: &mut Keys) -> Result<Option<Id>, Damaged> {
+        while let Some(id) = edges.next()?.map(Key::to) {
+            if !self.contains(id) {
+                self.push(id);
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
     #[inline]
     fn push(&mut self, id: Id) {
         if self.few.try_push(id).is_err() {
@@ -57,7 +69,30 @@ impl Reached {
     }
 }
 
-/// Finds all that one id leads to, each once. Whoever stops early pays only for the steps taken.
+/// Visits `start` and all that it leads to along `relation`, nearest first and once each.
+///
+/// Ordinary checks spend their time here. A [`Walk`] would read each record twice.
+#[inline]
+pub(crate) fn visit_all<'a>(
+    state: State<'a>,
+    relation: Relation,
+    (mut id, mut record): (Id, Record<'a>),
+    reached: &mut Reached,
+    mut visit: impl FnMut(Id, Record<'a>) -> Result<(), Damaged>,
+) -> Result<(), Damaged> {
+    reached.push(id);
+    for visited in 1.. {
+        visit(id, record)?;
+        if let Some(mut edges) = state.keys(record, relation, Key::FIRST)? {
+            while reached.add_from(&mut edges)?.is_some() {}
+        }
+        let Some(&next) = reached.ids().get(visited) else { break };
+        (id, record) = (next, state.linked(relation.space(), next)?);
+    }
+    Ok(())
+}
+
+/// The same walk, a step at a time. Whoever stops early pays only for the steps taken.
 ///
 /// It borrows its [`Reached`], which is too large to move.
 pub(crate) struct Walk<'a, 'r> {
@@ -87,13 +122,10 @@ impl<'a, 'r> Walk<'a, 'r> {
     #[inline]
     pub(crate) fn next(&mut self) -> Result<Option<Id>, Damaged> {
         loop {
-            if let Some(edges) = &mut self.edges {
-                while let Some(id) = edges.next()?.map(Key::to) {
-                    if !self.reached.contains(id) {
-                        self.reached.push(id);
-                        return Ok(Some(id));
-                    }
-                }
+            if let Some(edges) = &mut self.edges
+                && let Some(id) = self.reached.add_from(edges)?
+            {
+                return Ok(Some(id));
             }
             let Some(&id) = self.reached.ids().get(self.opened) else { return Ok(None) };
             let record = self.state.linked(self.relation.space(), id)?;

@@ -45,7 +45,7 @@ pub(crate) struct Keys<'a> {
 }
 
 impl<'a> Keys<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn from(region: &'a Region, root: Node<'a>, first: Key) -> Result<Self, Damaged> {
         let (leaf, following) = leaf_for(region, root, first)?;
         let nth = leaf.partition_point(|key| key < first);

@@ -100,14 +100,17 @@ impl<'a> State<'a> {
     }
 
     /// The keys of one of `record`'s sets from `first` on, unless the set is empty.
-    #[inline]
+    ///
+    /// Most sets are empty, and a call to find that out cost 4% of a check.
+    #[inline(always)]
     pub(crate) fn keys(
         self,
         record: Record<'a>,
         relation: Relation,
         first: Key,
     ) -> Result<Option<Keys<'a>>, Damaged> {
-        record.set(relation)?.map(|root| Keys::from(self.region, root, first)).transpose()
+        let Some(root) = record.set(relation)? else { return Ok(None) };
+        Ok(Some(Keys::from(self.region, root, first)?))
     }
 
     /// The first of those keys.
