@@ -26,6 +26,7 @@ and trials that preceded the project, and is not in this repository.
 | [The index](index-layout.md) | How do 60 million grants fit in shared memory, with no lock? |
 | [Walks with no bound](unbounded-walks.md) | How does a check stay quick among 10,000 roles, whatever a ward's administrator does? |
 | [The ledger](ledger.md) | How do all nodes arrive at the same ids, and remember an hour of retries? |
+| [Bounded entries](bounded-entries.md) | What stops one request from costing every node too much? |
 | [The log's engine](log-engine.md) | Which Raft, and which files? |
 | [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
 | [Admission control](admission-control.md) | How are silent connections and a stolen certificate kept from hurting the rest? |

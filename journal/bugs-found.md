@@ -81,11 +81,19 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 
 ## By asking what one request can cost
 
+[The design](bounded-entries.md) has the figures. Tests without a path are in `crates/node/src/fuzz/cases.rs`.
+
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| **A request of 3.5 MB took every node past 800 MB, again at each start.** Its audit record spelled out a role's name for each of 600,000 actions. | A large record keeps each name once, under the same hash. A page of the trail is limited in bytes. | `a_packed_record_is_small_and_has_the_hash_of_the_spelled_out_one` in `crates/audit/src/stored.rs` |
+| **A request of 3.5 MB took every node past 800 MB, again at each start.** Its audit record spelled out a role's name for each of 600,000 actions. | A large record keeps each name once, under the same hash. | `a_packed_record_is_small_and_has_the_hash_of_the_spelled_out_one` in `crates/audit/src/stored.rs` |
 | The roles of one request could list 16 million actions, and counted as a few changes in the queue of writes. | They may list 250,000, and each counts as a change there. | `the_roles_of_one_request_list_up_to_the_limit_of_actions` in `crates/api/tests/decoding.rs` |
 | A SCIM or AuthZEN body of 16 MiB could hold 2 million objects, of about 600 bytes each once parsed. | Values are counted before they are parsed. | `a_short_body_of_too_many_values_is_not_parsed` in `crates/http/src/body.rs` |
+| Reading the trail spelled such a record out again, and a page could hold 10,000 large entries. | An entry shows effects on roles up to 32 MiB, and counts the rest. | `crates/audit/tests/large.rs` |
+| **Deleting a SCIM group of 250,000 members was refused**, and they kept its grants. | No limit counts what an operation takes away. | `a_group_is_deleted_however_many_members_it_has_but_an_old_refusal_stands` |
+| A SCIM rename of 1 kB could stand for 750 MB of changes. | What an operation adds must fit in 64 MiB. | `a_rename_that_would_write_over_64_mib_is_refused_but_its_deactivation_is_not` |
+| Removing 10,000 SCIM members who were none took 77 MB for their names. | Only a member leaves. | `removing_members_who_are_none_costs_nothing_for_their_names` |
+| Finding a user by name read every user who had that name as an email or `externalId`: 3.4 s for a write of 5,000 joins. | Names have an index of their own. | `a_name_that_many_users_have_as_their_external_id_is_quick_to_look_up` |
+| Every act copied every administrator's scopes, which could be 1 GB. | Copies of the register share them. | `an_act_does_not_copy_every_administrators_rights` |
 
 ## By asking what one administrator can do to other people's checks
 

@@ -23,11 +23,12 @@ impl Ledger {
     }
 
     /// Its own members, but no more than `limit` of them.
-    pub fn members_of(&self, group: &str, limit: usize) -> Vec<Name> {
-        let Some(group) = self.subject(group) else { return Vec::new() };
+    pub fn members_of(&self, group: &str, limit: usize) -> impl Iterator<Item = Name> + use<'_> {
         let reverse = self.reverse.pin();
-        let members = reverse.view().edges(Relation::Members, group);
-        members.take(limit).map(|edge| self.name(Space::Subject, edge.to)).collect()
+        let group = self.subject(group).into_iter();
+        let members = group.flat_map(|group| reverse.view().edges(Relation::Members, group));
+        let members: Vec<_> = members.take(limit).map(|edge| edge.to).collect();
+        members.into_iter().map(|member| self.name(Space::Subject, member))
     }
 
     /// Whether `subject` has joined `group` itself.

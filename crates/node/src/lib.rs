@@ -11,6 +11,8 @@ mod command;
 mod execute;
 mod expiry;
 mod feed;
+#[cfg(test)]
+mod fuzz;
 pub mod http;
 mod incarnations;
 mod lanes;

@@ -1,6 +1,7 @@
 //! The administrators at one position. It is part of the log's state, so it reads no clock.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_api::{
@@ -28,7 +29,8 @@ static EVERY_RIGHT: Rights =
 /// The administrators, and the hashes of their tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Register {
-    rights: BTreeMap<Name, Rights>,
+    /// Every act clones the register, and one administrator's scopes can take 100 kB.
+    rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
     attempts: VecDeque<Attempt>,
     /// Snapshots keep these apart from the rest, since those of the first edition lack them.
@@ -38,7 +40,7 @@ pub struct Register {
 
 /// For each token, its [`ApiToken::issued_by`].
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Issuers(BTreeMap<Position, Vec<Name>>);
+pub struct Issuers(BTreeMap<Position, Arc<[Name]>>);
 
 /// What a judgement depends on, besides the register.
 #[derive(Clone, Copy)]
@@ -148,7 +150,7 @@ impl Register {
 
     fn issuers_of(&self, credential: Credential) -> &[Name] {
         let Credential::Token(id) = credential else { return &[] };
-        self.issuers.0.get(&id).map_or(&[], Vec::as_slice)
+        self.issuers.0.get(&id).map_or(&[], Arc::as_ref)
     }
 
     /// What is known of the API token behind `credential`, unless it has been revoked.
@@ -248,7 +250,7 @@ impl Register {
                         "{MAX_ADMINISTRATORS} administrators are the most"
                     )));
                 }
-                self.rights.insert(name.clone(), rights.clone());
+                self.rights.insert(name.clone(), rights.clone().into());
             }
             // A misspelt name is an error: its sender must not believe that someone is locked out.
             RightsChange::Dismiss { name } => {
@@ -266,7 +268,7 @@ impl Register {
 
     fn end_tokens(&mut self, ends: impl Fn(&Issued, &[Name]) -> bool) {
         let Self { tokens, issuers: Issuers(issuers), .. } = self;
-        tokens.retain(|id, token| !ends(token, issuers.get(id).map_or(&[], Vec::as_slice)));
+        tokens.retain(|id, token| !ends(token, issuers.get(id).map_or(&[], Arc::as_ref)));
         issuers.retain(|id, _| tokens.contains_key(id));
     }
 
@@ -307,7 +309,7 @@ impl Register {
         }
         self.tokens.insert(id, token);
         if edition > Edition::First {
-            self.issuers.0.insert(id, chain);
+            self.issuers.0.insert(id, chain.into());
         }
         Ok(())
     }

@@ -4,8 +4,8 @@
 //! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the
 //! reach of a suspension is suspended in their own name, at the same position.
 
-use inforce_api::{Change, DEACTIVATED, HeldGrant, MAX_CHANGES, Name};
-use inforce_ledger::Ledger;
+use inforce_api::{Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name};
+use inforce_ledger::{Edition, Ledger, Op};
 
 use crate::Error;
 
@@ -13,12 +13,15 @@ use crate::Error;
 pub(crate) struct Access<'a> {
     /// The state before them.
     ledger: &'a Ledger,
+    edition: Edition,
     changes: Vec<Change>,
+    /// How many of them count towards the limits on a request, and the bytes of their names.
+    counted: (usize, usize),
 }
 
 impl<'a> Access<'a> {
-    pub(crate) fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, changes: Vec::new() }
+    pub(crate) fn new(ledger: &'a Ledger, edition: Edition) -> Self {
+        Self { ledger, edition, changes: Vec::new(), counted: (0, 0) }
     }
 
     pub(crate) fn finish(self) -> Vec<Change> {
@@ -31,7 +34,7 @@ impl<'a> Access<'a> {
 
     /// Whether others have joined `name`, and so share its grants and its lock-outs.
     pub(crate) fn is_group(&self, name: &Name) -> bool {
-        self.ledger.members_of(name, 2).iter().any(|member| member != name)
+        self.ledger.members_of(name, 2).any(|member| member != *name)
     }
 
     /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
@@ -43,8 +46,8 @@ impl<'a> Access<'a> {
 
     /// Suspends the group each time, so that the user is locked out whatever was done to it.
     pub(crate) fn deactivate(&mut self, user: &Name) -> Result<(), Error> {
-        self.push(Change::Suspend { subject: deactivated() })?;
-        self.join(user.clone(), deactivated())
+        self.take_away(Change::Suspend { subject: deactivated() })?;
+        self.take_away(Change::Join { subject: user.clone(), group: deactivated() })
     }
 
     pub(crate) fn activate(&mut self, user: &Name) -> Result<(), Error> {
@@ -54,7 +57,13 @@ impl<'a> Access<'a> {
         self.push(Change::Leave { subject: user.clone(), group: deactivated() })
     }
 
-    pub(crate) fn join(&mut self, subject: Name, group: Name) -> Result<(), Error> {
+    /// Joins a member whom the directory lists too. That takes twice the time, and so counts twice.
+    pub(crate) fn enroll(&mut self, member: Name, group: Name) -> Result<(), Error> {
+        self.counted.0 += usize::from(self.edition >= Edition::Second);
+        self.join(member, group)
+    }
+
+    fn join(&mut self, subject: Name, group: Name) -> Result<(), Error> {
         self.push(Change::Join { subject, group })
     }
 
@@ -64,27 +73,35 @@ impl<'a> Access<'a> {
         members: impl Iterator<Item = Name>,
         [before, now]: [&Name; 2],
     ) -> Result<(), Error> {
-        let suspended = [before, now].map(|group| (group, self.ledger.is_under_suspension(group)));
+        let ledger = self.ledger;
+        let groups = [before].into_iter().chain((now != before).then_some(now));
+        let groups = Vec::from_iter(groups.map(|it| (it, ledger.is_under_suspension(it))));
         for member in members {
-            if suspended.iter().any(|&(group, is)| is && self.ledger.is_member(&member, group)) {
-                self.push(Change::Suspend { subject: member.clone() })?;
+            let joined = groups.iter().filter(|(group, _)| ledger.is_member(&member, group));
+            // None if the member is in neither.
+            let suspended = joined.map(|&(_, suspended)| suspended).max();
+            if suspended.is_none() && self.edition >= Edition::Second {
+                continue;
             }
-            self.push(Change::Leave { subject: member, group: now.clone() })?;
+            if suspended == Some(true) {
+                self.take_away(Change::Suspend { subject: member.clone() })?;
+            }
+            self.take_away(Change::Leave { subject: member, group: now.clone() })?;
         }
         Ok(())
     }
 
     /// Takes every member out of a group, whoever put them there.
     pub(crate) fn disband(&mut self, group: &Name) -> Result<(), Error> {
-        self.remove(self.ledger.members_of(group, MAX_CHANGES + 1).into_iter(), [group; 2])
+        self.remove(self.ledger.members_of(group, usize::MAX), [group; 2])
     }
 
     /// Leaves nothing for the next holder of a name, except that a suspension stays with it.
     pub(crate) fn vacate(&mut self, name: &Name) -> Result<(), Error> {
         if self.ledger.is_under_suspension(name) {
-            self.push(Change::Suspend { subject: name.clone() })?;
+            self.take_away(Change::Suspend { subject: name.clone() })?;
         }
-        self.push(Change::RevokeAll { subject: name.clone() })
+        self.take_away(Change::RevokeAll { subject: name.clone() })
     }
 
     /// Moves grants, groups, members and any suspension to another name.
@@ -96,7 +113,7 @@ impl<'a> Access<'a> {
         for group in ledger.groups_of(old).filter(|it| it != old && it.as_str() != DEACTIVATED) {
             self.join(new.clone(), group)?;
         }
-        for member in ledger.members_of(old, MAX_CHANGES).into_iter().filter(|it| it != old) {
+        for member in ledger.members_of(old, MAX_CHANGES).filter(|it| it != old) {
             self.join(member.clone(), new.clone())?;
             self.push(Change::Leave { subject: member, group: old.clone() })?;
         }
@@ -106,9 +123,29 @@ impl<'a> Access<'a> {
         self.vacate(old)
     }
 
-    fn push(&mut self, change: Change) -> Result<(), Error> {
+    /// No limit refuses a change that takes access away, except in an entry of the first edition.
+    fn take_away(&mut self, change: Change) -> Result<(), Error> {
+        if self.edition == Edition::First {
+            return self.push(change);
+        }
         self.changes.push(change);
-        if self.changes.len() > MAX_CHANGES { Err(Error::TooMany) } else { Ok(()) }
+        Ok(())
+    }
+
+    /// A short operation can stand for a long write, which must keep to the limits on a request.
+    fn push(&mut self, change: Change) -> Result<(), Error> {
+        let (changes, bytes) = &mut self.counted;
+        *changes += 1;
+        if let Some((fact, _)) = Op::from(&change).fact().filter(|_| self.edition > Edition::First)
+        {
+            *bytes += fact.names().map(str::len).sum::<usize>();
+        }
+        self.changes.push(change);
+        if *changes > MAX_CHANGES || *bytes > MAX_REQUEST_BYTES {
+            Err(Error::TooMany)
+        } else {
+            Ok(())
+        }
     }
 }
 

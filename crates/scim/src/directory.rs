@@ -1,12 +1,13 @@
 //! The users and groups as the provider has described them, at one position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{Change, DEACTIVATED, Name, TypedId};
 use inforce_ledger::{Edition, Ledger, Op};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +18,7 @@ use crate::{Error, Id, Kind, Object, Operation, Revision, Turn};
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Directory {
     /// For each kind.
     records: [OrdMap<Id, Arc<Record>>; 2],
@@ -27,6 +29,30 @@ pub struct Directory {
     /// A member, then a group.
     groups: OrdSet<(Id, Id)>,
     closings: Closings,
+    /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
+    #[serde(skip)]
+    by_subject: OrdSet<(u64, Id)>,
+    /// Keys `by_subject` at random, so that no names can be chosen to collide.
+    #[serde(skip)]
+    hasher: RandomState,
+}
+
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut directory = Self::deserialize(from)?;
+        let records = directory.records.iter().flatten();
+        let keys = records.map(|(&id, record)| (directory.subject_key(&record.subject), id));
+        let mut keys: Vec<_> = keys.collect();
+        keys.sort_unstable();
+        directory.by_subject = keys.into_iter().collect();
+        Ok(directory)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,8 +110,10 @@ impl Directory {
     /// when they are repeated after a restore. A provider that sends back what it read then lets
     /// nobody in.
     pub fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        let mut seen = HashSet::new();
         for change in changes {
             if let Op::Join { subject, group: DEACTIVATED } = *change
+                && seen.insert(subject)
                 && let Some((id, record)) = self.user(subject)
                 && ledger.is_member(subject, DEACTIVATED)
             {
@@ -96,8 +124,19 @@ impl Directory {
     }
 
     fn user(&self, subject: &str) -> Option<(Id, &Record)> {
-        let named = self.called(Kind::User, TypedId::of_subject(subject)?.id);
-        named.filter_map(|id| Some((id, &**self.record(id)?))).find(|it| *it.1.subject == *subject)
+        self.named(Kind::User, subject).find(|it| *it.1.subject == *subject)
+    }
+
+    /// The resources whose subject this is, without regard to ASCII case.
+    fn named(&self, kind: Kind, subject: &str) -> impl Iterator<Item = (Id, &Record)> {
+        let ids =
+            paired(&self.by_subject, self.subject_key(subject)).filter(move |id| id.kind == kind);
+        let records = ids.filter_map(|id| Some((id, &**self.record(id)?)));
+        records.filter(move |it| it.1.subject.eq_ignore_ascii_case(subject))
+    }
+
+    fn subject_key(&self, subject: &str) -> u64 {
+        self.hasher.hash_one(subject.to_ascii_lowercase())
     }
 
     fn apply_whole(
@@ -106,7 +145,7 @@ impl Directory {
         ledger: &Ledger,
         turn: Turn,
     ) -> Result<Provisioned, Error> {
-        let (mut directory, mut access) = (self.clone(), Access::new(ledger));
+        let (mut directory, mut access) = (self.clone(), Access::new(ledger, turn.edition));
         let resource = match *operation {
             Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
                 if matches!(operation, Operation::Revise(..)) {
@@ -174,6 +213,7 @@ impl Directory {
             modified_unix_ms: turn.unix_ms,
         };
         self.by_key.extend(record.keys(id));
+        self.by_subject.insert((self.subject_key(&subject), id));
         self.records[id.kind as usize].insert(id, record.into());
 
         let before = old.as_ref().map_or(&subject, |old| &old.subject);
@@ -233,22 +273,25 @@ impl Directory {
         wanted.extend(revision.members.iter().copied());
         let mut leaving = Vec::new();
         for (member, is_in) in wanted {
-            let Some(name) = self.record(member).map(|it| it.subject.clone()) else { continue };
-            match (self.has_member(group, member), is_in) {
+            let Some(record) = self.record(member).cloned() else { continue };
+            let was_in = self.has_member(group, member);
+            match (was_in, is_in) {
                 (false, true) => {
                     earlier.may_open(Door::Group(group), turn)?;
                     earlier.may_open(Door::Membership(group, member), turn)?;
-                    access.join(name, now.clone())?;
+                    access.enroll(record.subject.clone(), now.clone())?;
                 }
                 (true, true) => continue,
                 (_, false) => {
                     self.closings.close(Door::Membership(group, member), turn);
-                    leaving.push(name);
+                    leaving.push(record);
                 }
             }
-            self.set_member(group, member, is_in);
+            if was_in != is_in {
+                self.set_member(group, member, is_in);
+            }
         }
-        access.remove(leaving.into_iter(), [before, now])
+        access.remove(leaving.iter().map(|record| record.subject.clone()), [before, now])
     }
 
     fn delete(&mut self, id: Id, turn: Turn, access: &mut Access<'_>) -> Result<(), Error> {
@@ -269,8 +312,7 @@ impl Directory {
         let name = attributes.get(kind.named_by()).and_then(Value::as_str).unwrap_or_default();
         let subject = TypedId { kind: kind.subject_type(), id: name }.subject();
         let subject = subject.map_err(|_| Error::Value(kind.named_by().to_owned()))?;
-        let mut others = self.called(kind, name).filter_map(|id| self.record(id));
-        if others.any(|other| other.subject.eq_ignore_ascii_case(&subject)) {
+        if self.named(kind, &subject).next().is_some() {
             return Err(Error::Taken(kind.named_by().to_owned()));
         }
         Ok(subject)
@@ -278,6 +320,7 @@ impl Directory {
 
     fn take(&mut self, id: Id) -> Option<Arc<Record>> {
         let record = self.records[id.kind as usize].remove(&id)?;
+        self.by_subject.remove(&(self.subject_key(&record.subject), id));
         for key in record.keys(id) {
             self.by_key.remove(&key);
         }

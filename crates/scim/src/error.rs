@@ -29,7 +29,9 @@ pub enum Error {
     #[error("this `{0}` is taken")]
     Taken(String),
     /// It would take more changes than one position may hold.
-    #[error("this takes over {MAX_CHANGES} changes at once; remove members or grants first")]
+    #[error(
+        "this takes over {MAX_CHANGES} changes or 64 MiB at once; remove members or grants first"
+    )]
     TooMany,
     /// There is no such endpoint or resource.
     #[error("there is no such resource")]

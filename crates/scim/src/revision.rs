@@ -49,6 +49,11 @@ impl Revision {
         Ok(revision)
     }
 
+    /// Whether a group loses every member that is not added again.
+    pub fn clears_members(&self) -> bool {
+        self.clears_members
+    }
+
     pub(crate) fn apply(&self, mut attributes: Object) -> Result<Object, Error> {
         if self.is_whole {
             // A document that says nothing of `active` lets nobody back in.

@@ -1,0 +1,40 @@
+//! Whole requests of hostile shapes against the real state machine, with a budget as the oracle.
+//!
+//! A seed fixes a run. CONTRIBUTING.md has the command for a long one.
+
+mod cases;
+mod requests;
+mod runner;
+
+use std::env;
+use std::ops::Range;
+
+use inforce_api::MAX_CHANGES;
+
+use self::requests::Generator;
+use self::runner::Runner;
+
+const REQUESTS_PER_SEED: usize = 40;
+
+/// Runs each seed on a new state, with up to `scale` items in a request.
+fn fuzz(seeds: Range<u64>, scale: usize) {
+    for seed in seeds {
+        println!("seed {seed}");
+        let (mut runner, mut generator) = (Runner::new(), Generator::new(seed, scale));
+        (0..REQUESTS_PER_SEED).for_each(|_| generator.send_one(&mut runner));
+        println!("{}", runner.summary());
+    }
+}
+
+#[test]
+fn requests_of_any_shape_stay_within_their_budget() {
+    fuzz(0..6, 4_000);
+}
+
+#[test]
+#[ignore = "takes a minute for each seed; CONTRIBUTING.md says how to run it"]
+fn requests_up_to_the_limits_stay_within_their_budget() {
+    let seeds = env::var("SEEDS").unwrap_or_else(|_| "0..10".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");
+    fuzz(first.parse().unwrap()..end.parse().unwrap(), MAX_CHANGES);
+}

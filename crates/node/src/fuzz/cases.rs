@@ -1,0 +1,93 @@
+//! Requests that once broke their budget, written out so that they outlive changes to the generator.
+
+use inforce_api::{Change, DEACTIVATED, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, WriteRequest};
+use inforce_ledger::Edition;
+use inforce_rights::Actor;
+use inforce_scim::{Directory, Kind, Operation};
+use serde_json::{Value, json};
+
+use super::requests::{Family, appointment, patch};
+use super::runner::Runner;
+
+const USERS: Family = Family { kind: Kind::User, length: 1 };
+const LONG_USERS: Family = Family { length: 1_018, ..USERS };
+const GROUPS: Family = Family { kind: Kind::Group, length: 1 };
+const LONG_GROUPS: Family = Family { length: 1_018, ..GROUPS };
+
+fn write(runner: &mut Runner, changes: impl Iterator<Item = Change>) {
+    assert!(runner.write("root's write", &Actor::root(), &WriteRequest::new(changes.collect())));
+}
+
+fn replace(path: &str, value: impl Into<Value>) -> Value {
+    json!({"op": "replace", "path": path, "value": value.into()})
+}
+
+#[test]
+fn an_old_entry_of_long_roles_with_many_actions_applies_cheaply() {
+    let mut runner = Runner::new();
+    runner.edition = Edition::First;
+    let actions = Vec::from_iter((0..MAX_ROLE_ACTIONS).map(|n| USERS.name(n)));
+    let define = |n| Change::DefineRole { role: LONG_USERS.name(n), actions: actions.clone() };
+    write(&mut runner, (0..30).map(define));
+}
+
+#[test]
+fn an_act_does_not_copy_every_administrators_rights() {
+    let mut runner = Runner::new();
+    let scopes = Vec::from_iter((0..MAX_SCOPES).map(|n| LONG_USERS.name(n)));
+    for n in 0..500 {
+        assert!(runner.act("an appointment", appointment(&USERS.name(n), &scopes)));
+    }
+}
+
+#[test]
+fn a_rename_that_would_write_over_64_mib_is_refused_but_its_deactivation_is_not() {
+    let mut runner = Runner::new();
+    assert!(runner.provision("a new user", &USERS.create(0)));
+    let join = |n| Change::Join { subject: USERS.name(0), group: GROUPS.name(n) };
+    write(&mut runner, (0..70_000).map(join));
+    let rename = replace("userName", LONG_USERS.scim_name(0));
+    let renaming = patch(USERS.id(0), std::slice::from_ref(&rename)).unwrap();
+    assert!(!runner.rename("a rename", &renaming));
+    let firing = patch(USERS.id(0), &[rename, replace("active", false)]).unwrap();
+    assert!(runner.rename("a rename and a deactivation", &firing));
+    assert!(runner.state.ledger.is_member(&USERS.name(0), DEACTIVATED));
+}
+
+#[test]
+fn removing_members_who_are_none_costs_nothing_for_their_names() {
+    let mut runner = Runner::new();
+    assert!(runner.provision("a new group", &LONG_GROUPS.create(0)));
+    (0..10_000).for_each(|n| assert!(runner.provision("a new user", &LONG_USERS.create(n))));
+    let members = Vec::from_iter((0..10_000).map(|n| LONG_USERS.id(n).to_string()));
+    let remove = json!({"op": "remove", "path": "members", "value": members});
+    let operation = patch(LONG_GROUPS.id(0), &[remove]).unwrap();
+    assert!(runner.provision("removing strangers", &operation));
+}
+
+#[test]
+fn a_name_that_many_users_have_as_their_external_id_is_quick_to_look_up() {
+    let mut runner = Runner::new();
+    (1..5_000).for_each(|n| assert!(runner.provision("a new user", &USERS.create(n))));
+    let join = |subject, group| Change::Join { subject, group };
+    write(&mut runner, (0..5_000).map(|n| join(GROUPS.name(n), USERS.name(0))));
+    write(&mut runner, (0..5_000).map(|_| join(USERS.name(0), DEACTIVATED.parse().unwrap())));
+    // No snapshot holds the index of names, so reading one must build it.
+    let snapshot = postcard::to_stdvec(&runner.state.directory).unwrap();
+    assert!(postcard::from_bytes::<Directory>(&snapshot).unwrap().has_user(&USERS.name(7)));
+}
+
+#[test]
+fn a_group_is_deleted_however_many_members_it_has_but_an_old_refusal_stands() {
+    let mut runner = Runner::new();
+    assert!(runner.provision("a new group", &GROUPS.create(0)));
+    let join = |n| Change::Join { subject: USERS.name(n), group: GROUPS.name(0) };
+    write(&mut runner, (0..MAX_CHANGES).map(join));
+    let delete = Operation::Delete(GROUPS.id(0));
+    runner.edition = Edition::First;
+    // The first edition gathered changes up to the limit, as a rename does.
+    assert!(!runner.rename("an old deletion", &delete));
+    runner.edition = Edition::Second;
+    assert!(runner.provision("a deletion", &delete));
+    assert!(runner.state.ledger.members_of(&GROUPS.name(0), 1).next().is_none());
+}

@@ -1,0 +1,215 @@
+//! Applies entries as a node does, writes their audit records, and holds each to its budget.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_api::{AuditOutcome, MAX_CHANGES, MAX_REQUEST_BYTES, RequestId, WriteRequest};
+use inforce_audit::{Deed, Event, News, Shelf, Sighting, Trail};
+use inforce_ledger::{Edition, Op, Request};
+use inforce_protocol::Position;
+use inforce_rights::{Act, Actor};
+use inforce_scim::{Id, Operation, Projection, View};
+use rustix::time::{ClockId, clock_gettime};
+use tempfile::TempDir;
+
+use crate::command::{Command, Provision};
+use crate::machine::{Consequences, State};
+
+/// Memory, as docs/guarantees.md states it.
+const BASE_BYTES: usize = 32 << 20;
+/// The entry that fills a volume of the audit trail also pays for the filter of its 8 MiB.
+const SEALING_BYTES: u64 = 96 << 20;
+const BYTES_PER_BYTE: usize = 5;
+const BYTES_PER_ITEM: usize = 1 << 10;
+
+/// Processor time for which the log is held. It is several times the usual, so that only work that
+/// grows faster than the request fails, whatever the machine.
+const BASE_TIME: Duration = Duration::from_millis(50);
+const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
+const TIME_PER_ITEM: Duration = Duration::from_micros(10);
+const SLOWDOWN: u32 = if cfg!(debug_assertions) { 3 } else { 1 };
+
+/// What a request carries and removes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Size {
+    /// The entry, and the names of each fact that it removes.
+    bytes: usize,
+    /// Changes, listed actions, members and removed facts.
+    items: usize,
+    removed: usize,
+}
+
+pub(super) struct Runner {
+    pub(super) state: State,
+    pub(super) now_ms: u64,
+    /// The rules that entries say that they were committed under.
+    pub(super) edition: Edition,
+    /// What the next entry counts as, besides what it carries and removes.
+    allowance: Size,
+    trail: Trail,
+    shelf: Shelf,
+    _folder: TempDir,
+    /// The longest hold of the log, and by what.
+    longest: (Duration, String),
+    applied: usize,
+    turned_down: usize,
+}
+
+impl Runner {
+    pub(super) fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        Self {
+            state: State::empty().unwrap(),
+            now_ms: 1_800_000_000_000,
+            edition: Edition::CURRENT,
+            allowance: Size::default(),
+            trail: Trail::default(),
+            shelf: Shelf::open(folder.path()).unwrap(),
+            _folder: folder,
+            longest: Default::default(),
+            applied: 0,
+            turned_down: 0,
+        }
+    }
+
+    /// Each of these returns whether the request applied. `what` names it in a failure.
+    pub(super) fn write(&mut self, what: &str, actor: &Actor, request: &WriteRequest) -> bool {
+        let command =
+            Command::Write { credential: actor.credential, sighting: Sighting::default() };
+        let entry = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
+        self.run(what, &entry, request.weight())
+    }
+
+    pub(super) fn provision(&mut self, what: &str, operation: &Operation) -> bool {
+        let (actor, id, sighting) = (Actor::root(), RequestId::random(), Sighting::default());
+        let provision = Provision { actor, id, sighting, arrived: self.state.ledger.position() };
+        let entry = [Command::Provision(provision.into()).encode(), operation.encode().into()];
+        // The provider's own list may hold members whom an administrator has taken out already.
+        let emptied = match *operation {
+            Operation::Delete(id) => self.members(id),
+            Operation::Revise(id, ref revision) if revision.clears_members() => self.members(id),
+            _ => None,
+        };
+        self.allowance.items += emptied.unwrap_or(0);
+        self.run(what, &entry.concat().into(), operation.members())
+    }
+
+    /// How many members the provider has given a resource, if it exists.
+    pub(super) fn members(&self, id: Id) -> Option<usize> {
+        let view = View { base: String::new(), projection: Projection::default() };
+        Some(view.get(&self.state.directory, id).ok()?["members"].as_array().map_or(0, Vec::len))
+    }
+
+    /// A rename moves all that a name holds, and learns only on the way if that is too much. So it
+    /// counts as a request at the limits.
+    pub(super) fn rename(&mut self, what: &str, operation: &Operation) -> bool {
+        self.allowance = Size { bytes: MAX_REQUEST_BYTES, items: MAX_CHANGES, removed: 0 };
+        self.provision(what, operation)
+    }
+
+    pub(super) fn act(&mut self, what: &str, act: Act) -> bool {
+        self.run(what, &Command::Act(act.into(), Sighting::default()).encode(), 0)
+    }
+
+    pub(super) fn expire(&mut self) -> bool {
+        self.run("expiry", &Command::Expire.encode(), 0)
+    }
+
+    pub(super) fn summary(&self) -> String {
+        let Self { applied, turned_down, longest: (time, what), .. } = self;
+        format!("{applied} applied and {turned_down} did not; the longest took {time:?}: {what}")
+    }
+
+    fn run(&mut self, what: &str, entry: &Bytes, items: usize) -> bool {
+        let (Command::Under(_), command) = postcard::take_from_bytes(entry).unwrap() else {
+            panic!("every entry starts with its edition");
+        };
+        let command = (self.edition, &entry.slice_ref(command));
+        let is_scim = matches!(postcard::from_bytes(command.1), Ok(Command::Provision(_)));
+        let (position, mut consequences) = (self.next_position(), Consequences::default());
+        // A node shares the register with its HTTP server, so an act cannot change it in place.
+        let (_shared, mut held) = (self.state.register.clone(), Duration::ZERO);
+        let applying = allocation_counter::measure(|| {
+            let started = thread_time();
+            self.state.execute(position, self.now_ms, command, &mut consequences).unwrap();
+            held = thread_time() - started;
+        });
+        if self.state.ledger.position() < position {
+            self.state.ledger.pass(position);
+        }
+        let mut size = std::mem::take(&mut self.allowance);
+        (size.bytes, size.items) = (size.bytes + entry.len(), size.items + items);
+        let (mut memory, mut applied) = (applying.bytes_max, false);
+        for news in consequences.news {
+            let News::Event(event) = news else { continue };
+            applied = event.outcome == AuditOutcome::Applied;
+            size.add(&event, is_scim);
+            let recording =
+                allocation_counter::measure(|| self.trail.record(*event, &self.shelf).unwrap());
+            let recording = recording.bytes_max.saturating_sub(SEALING_BYTES);
+            memory = memory.max(applying.bytes_current.max(0) as u64 + recording);
+        }
+        *(if applied { &mut self.applied } else { &mut self.turned_down }) += 1;
+        self.judge(what, size, held, memory as usize);
+        applied
+    }
+
+    fn next_position(&self) -> Position {
+        self.state.ledger.position().next()
+    }
+
+    fn judge(&mut self, what: &str, size: Size, held: Duration, memory: usize) {
+        let Size { bytes, items, .. } = size;
+        let most_memory = BASE_BYTES + BYTES_PER_BYTE * bytes + BYTES_PER_ITEM * items;
+        let most_time = BASE_TIME + TIME_PER_BYTE * bytes as u32 + TIME_PER_ITEM * items as u32;
+        assert!(memory <= most_memory, "{memory} bytes, of {most_memory}, for {size:?}: {what}");
+        assert!(held <= most_time * SLOWDOWN, "{held:?} for {size:?}: {what}");
+        if held > self.longest.0 {
+            self.longest = (held, format!("{what}, {size:?}"));
+        }
+    }
+}
+
+impl Size {
+    /// Adds what the entry removed. An identity provider's operation also counts as the write that
+    /// it amounts to, but what that write adds counts only up to the limit on a request.
+    fn add(&mut self, event: &Event, is_scim: bool) {
+        let (request, effects) = match &event.deed {
+            Deed::Write(request, effects) => (Some(request), effects),
+            Deed::Expiry(effects) => (None, effects),
+            Deed::Act(_) => return,
+        };
+        let implied = effects.implied();
+        let facts = implied.spelled_out(String::as_str).unwrap();
+        let removed = facts.iter().filter(|(_, added)| !added);
+        removed.for_each(|(fact, _)| self.remove(fact.names()));
+        let Some(request) = request.filter(|_| is_scim) else { return };
+        let mut added_bytes = 0;
+        for (op, &effective) in
+            Request::decode(request).unwrap().changes.iter().zip(effects.effective())
+        {
+            let Some((fact, adds)) = op.fact() else { continue };
+            if effective && (!adds || matches!(op, Op::Suspend { .. })) {
+                self.remove(fact.names());
+            } else if adds {
+                added_bytes += fact.names().map(str::len).sum::<usize>();
+                self.items += 1;
+            }
+        }
+        // Only one that adds members can get as far as the limit before it is turned down.
+        let is_cut_short = event.outcome != AuditOutcome::Applied && self.items > 0;
+        self.bytes +=
+            if is_cut_short { MAX_REQUEST_BYTES } else { added_bytes.min(MAX_REQUEST_BYTES) };
+    }
+
+    fn remove<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        self.bytes += names.map(str::len).sum::<usize>();
+        self.items += 1;
+        self.removed += 1;
+    }
+}
+
+/// Unlike the time on the wall, this does not grow while other programs have the processor.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}

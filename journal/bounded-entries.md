@@ -1,0 +1,58 @@
+# Bounded entries
+
+Every node applies every entry, and applies it again after a restart. So one entry that is too costly stops the whole
+cluster, for good. A request of 3.5 MB did: 60 roles with names of 1 kB and 10,000 actions each took a node to 1,405 MB,
+because the audit record spelled out the role's name for each action. The limits on a request counted only changes and bytes.
+
+Figures were measured on 32 shared cores under a load of 55 to 100, in a release build with a counting allocator, so times are
+on the high side. A time is the processor time of the thread that applies the log.
+
+## The audit record
+
+An entry that is already committed must apply, and must keep its hash, since other nodes and auditors hold that hash.
+
+| option | verdict |
+| --- | --- |
+| Refuse such requests, and nothing more | Old entries still kill the node, and `revoke_all` or an expiry repeats names in the same way. Neither may be refused. |
+| A new record with a table of names, hashed as stored | A node that replays an old entry would fork the chain from one that has it in a snapshot. Old entries would need the old, costly record. |
+| **Store each name once, and hash the record spelled out, as a stream** | Chosen. The chain has one definition, whatever the edition. |
+
+Only a record of 8 MiB or more is packed. Such a record fills its volume, so snapshots keep their format. The price is that writing
+or reading it still hashes every spelled-out byte, on the audit trail's thread or a reader's.
+
+The entry above, committed by b708eb6 and replayed by this build, gave the same anchor, and no node passed 307 MB (a debug build).
+Applying it takes 0.39 s and 112 MB. Reading it would have built the 600 MB again, so an entry now shows effects on roles only up to
+32 MiB, and a page ends by bytes, not by changes.
+
+## Where each bound is
+
+- **Before the proposal**, what the request alone shows: 250,000 changes, 250,000 listed actions, 64 MiB, and the number of values in a SCIM body.
+- **At its position**, what depends on the state: the write that a SCIM operation amounts to must fit in 250,000 changes and 64 MiB.
+  The bound counts, and reads no clock, so all nodes agree. Entries of the first edition keep their old limit.
+- **Never** what an entry takes away. Deleting a SCIM group of 250,000 used to be refused, and no longer is.
+
+## The fuzzer
+
+`crates/node/src/fuzz.rs` sends writes by root and by a scoped administrator, SCIM operations, acts and expiries through the real
+state machine and audit trail. Random bytes would only test the parser, and random names never meet. So a request is up to 3 runs of
+like changes, whose names follow patterns (a hub, a chain, a cycle, a grid) within 2 families that a seed fixes, 1 to 1,024 bytes long.
+
+The oracle is a budget that is linear in what the request carries and removes. Memory is the thread's peak on the heap. Time is the
+thread's processor time, with slack enough that only work that grows faster than the request fails. It does not see the index's
+mapped memory, the reverse index's thread, or parsing.
+
+The generator found the search through users who share an email (292 ms for one new user among 250,000), and the scoped
+administrator's stall before that was fixed (2.0 s for 62,500 revocations). Reading the code found [the rest](bugs-found.md#by-asking-what-one-request-can-cost),
+and the oracle confirmed each. Our first fix for that search remembered answers within a request. The fuzzer then showed that one
+answer was already too slow, and the directory got an index of names.
+
+After the fixes, seeds 0 to 15 at full size kept within the budget. Each seed's longest hold was 0.24 to 1.10 s. The 3 over 1 s were
+plain writes of about 250,000 grants or joins with long names, with 3 runnable threads to a core.
+
+## What is missed
+
+- **A removal takes 0.6 to 0.7 µs a fact, with no bound.** One request of `revoke_all` that removed 1 million grants took 0.74 s and
+  122 MB, and one that removed 4 million took 2.4 s and 640 MB. Removing 250,000 members through SCIM took 0.9 to 1.3 s. To stay under
+  1 s, such a request must be refused, which is worse, or the index must hide a subject's edges at once and free them later. We have not built that.
+- Asking whether a subject is locked out reads every group above it, however many there are.
+- A SCIM rename of the first edition still costs what it did.
