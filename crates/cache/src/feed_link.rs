@@ -26,7 +26,7 @@ const LIKELY_DELTA_BYTES: usize = 4 << 20;
 pub(crate) enum Event {
     Range(Range),
     /// A long range is on its way.
-    Stirred,
+    Part,
     Compacted(NodeName),
 }
 
@@ -129,7 +129,7 @@ impl Ranges {
                     self.pass_on(Event::Range(range)).await?;
                 }
                 FromFeeder::Part(first) => {
-                    return self.pass_on(Event::Stirred).await.map(|()| first);
+                    return self.pass_on(Event::Part).await.map(|()| first);
                 }
                 FromFeeder::Compacted => self.pass_on(Event::Compacted(self.node)).await?,
                 FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
@@ -145,7 +145,7 @@ impl Ranges {
             match self.link.receive().await? {
                 FromFeeder::Part(part) if delta.len() < MAX_DELTA_BYTES => {
                     delta.extend_from_slice(&part);
-                    self.arrived.try_send(Event::Stirred).ok();
+                    self.arrived.try_send(Event::Part).ok();
                 }
                 FromFeeder::Range(range) => {
                     delta.extend_from_slice(&range.delta);

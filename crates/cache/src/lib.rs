@@ -1,6 +1,6 @@
 //! Runs one cache on a thread of its own: in an agent for a whole server, or privately in a worker.
 //!
-//! Every decision is the protocol's [`Follower`](inforce_protocol::cache::Follower)'s. This crate
+//! Every decision is the protocol's [`Replica`](inforce_protocol::cache::Replica)'s. This crate
 //! gives it sockets, a clock, a region and a checkpoint, and starts a new incarnation when the
 //! state has to be loaded again.
 

@@ -1,11 +1,11 @@
-//! One incarnation: tells the follower what happens, and carries out its effects in order.
+//! One incarnation: tells the replica what happens, and carries out its effects in order.
 
 use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use inforce_index::{Gate, Writer, boottime};
-use inforce_protocol::cache::{Effect, Follower, Reload};
+use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::{Membership, Moment, NodeAddress, NodeName, Position, ToFeeder, Withheld};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -26,7 +26,7 @@ pub(crate) struct Life<'a> {
     stop: &'a CancellationToken,
     progress: &'a watch::Sender<Progress>,
     checkpoints: &'a mut Checkpoints,
-    follower: Follower,
+    replica: Replica,
     gate: Gate,
     /// Away while `applying`.
     writer: Option<Writer>,
@@ -54,7 +54,7 @@ impl<'a> Life<'a> {
             stop,
             progress,
             checkpoints,
-            follower: Follower::new(
+            replica: Replica::new(
                 boottime(),
                 process_started,
                 state.incarnation,
@@ -80,7 +80,7 @@ impl<'a> Life<'a> {
         known: &mut Vec<NodeAddress>,
     ) -> Result<Option<Reload>, CacheError> {
         let served = self.stop.run_until_cancelled(self.serve(known)).await.unwrap_or(Ok(()));
-        self.follower.leave();
+        self.replica.leave();
         let left = self.carry_out_effects();
         self.leases.close().await;
         served.and(left).map(|()| self.reload)
@@ -88,7 +88,7 @@ impl<'a> Life<'a> {
 
     async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
         let turn = Alarm::new()?;
-        turn.set(self.follower.next_tick())?;
+        turn.set(self.replica.next_tick())?;
         while self.reload.is_none() {
             self.link_to_members(known);
             tokio::select! {
@@ -106,7 +106,7 @@ impl<'a> Life<'a> {
     /// Links to the nodes that the log names, and to those configured that it does not: after a
     /// long absence, they may be the only ones left.
     fn link_to_members(&mut self, known: &mut Vec<NodeAddress>) {
-        let membership = &self.follower.head().membership;
+        let membership = &self.replica.head().membership;
         if self.linked.as_ref().is_some_and(|linked| Arc::ptr_eq(linked, membership)) {
             return;
         }
@@ -117,24 +117,24 @@ impl<'a> Life<'a> {
         *known = membership.nodes.iter().chain(others).cloned().collect();
         self.linked = Some(Arc::clone(membership));
         for dropped in self.leases.keep(known) {
-            self.follower.disconnected(dropped);
+            self.replica.disconnected(dropped);
         }
     }
 
     /// Returns when it is next due.
     fn tick(&mut self) -> Moment {
-        self.follower.tick(boottime());
+        self.replica.tick(boottime());
         if let Some(writer) = &self.writer {
-            self.checkpoints.write_if_due(self.follower.head(), writer);
+            self.checkpoints.write_if_due(self.replica.head(), writer);
         }
         self.progress.send_modify(|progress| {
-            progress.position = self.follower.head().history.position();
+            progress.position = self.replica.head().history.position();
             progress.feed_bytes += std::mem::take(&mut self.bytes_this_turn);
-            progress.feeder = self.follower.feeder();
+            progress.feeder = self.replica.feeder();
             progress.region_bytes =
                 self.writer.as_ref().map_or(progress.region_bytes, Writer::bytes);
         });
-        self.follower.next_tick()
+        self.replica.next_tick()
     }
 
     fn on_lease_event(&mut self, node: NodeName, event: lease_links::Event) {
@@ -142,16 +142,16 @@ impl<'a> Life<'a> {
             lease_links::Event::Opened => {
                 // A node is back, so the next feeder need not wait out the pause that failures built up.
                 self.feed_failures = 0;
-                self.follower.connected(boottime(), node);
+                self.replica.connected(boottime(), node);
             }
             lease_links::Event::Reply(reply) => {
                 if reply.floor != Err(Withheld::Starting) {
                     // This node feeds. A long pause before dialing it could pass for a dead feed.
                     self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_PAUSING);
                 }
-                self.follower.lease_reply(boottime(), node, reply);
+                self.replica.lease_reply(boottime(), node, reply);
             }
-            lease_links::Event::Closed => self.follower.disconnected(node),
+            lease_links::Event::Closed => self.replica.disconnected(node),
         }
     }
 
@@ -159,28 +159,28 @@ impl<'a> Life<'a> {
         match event {
             Some(feed_link::Event::Range(range)) => {
                 self.feed_failures = 0;
-                self.follower.range(boottime(), range);
+                self.replica.range(boottime(), range);
             }
-            Some(feed_link::Event::Stirred) => self.follower.feed_stirred(),
+            Some(feed_link::Event::Part) => self.replica.part_arrived(),
             Some(feed_link::Event::Compacted(node)) => {
                 self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_PAUSING);
-                self.follower.compacted(boottime(), node);
+                self.replica.compacted(boottime(), node);
             }
             None => {
                 self.feed = None;
                 self.feed_failures = self.feed_failures.saturating_add(1);
-                self.follower.feed_lost(boottime());
+                self.replica.feed_lost(boottime());
             }
         }
     }
 
     fn on_applied(&mut self, writer: Writer) {
         self.writer = Some(writer);
-        self.follower.published();
+        self.replica.published();
     }
 
     fn carry_out_effects(&mut self) -> Result<(), CacheError> {
-        while let Some(effect) = self.follower.next_effect() {
+        while let Some(effect) = self.replica.next_effect() {
             match effect {
                 Effect::Apply { delta, position } => self.apply(delta, position)?,
                 Effect::SetDeadline(deadline) => self.gate.set_deadline(deadline),

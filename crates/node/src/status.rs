@@ -122,7 +122,7 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
         _ if cache.refusing => CacheState::Refusing,
         Standing::Current => CacheState::Current,
         Standing::Delaying => CacheState::Lagging,
-        Standing::FencedOut | Standing::Lapsed => CacheState::Refusing,
+        Standing::Suppressed | Standing::Lapsed => CacheState::Refusing,
     };
     CacheStatus {
         name: cache.name,

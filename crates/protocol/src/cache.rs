@@ -1,12 +1,9 @@
-//! A cache's side of the protocol: it follows the log, holds leases and publishes a deadline.
+//! The rules for a cache: it applies the log, holds leases and publishes a deadline.
 
-mod attendance;
 mod effect;
-mod feeders;
-mod follower;
 mod leases;
-mod turns;
+mod replica;
 
-pub use attendance::Attendance;
 pub use effect::{Effect, Reload};
-pub use follower::Follower;
+pub(crate) use leases::Leases;
+pub use replica::Replica;

@@ -4,11 +4,13 @@
 //! only with vouches from a majority. Some node is in both, and it would not have vouched while
 //! its lease let that cache answer from before the write.
 //!
+//! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that ARCHITECTURE.md gives them: C1 to C7 for a cache, K1 to K3
 //! for a check, N1 to N4 for a node, W1 for a write, H1 for histories and R1 to R3 for the roster.
 
 pub mod cache;
 pub mod node;
+pub mod policy;
 
 mod address;
 mod head;
@@ -20,6 +22,7 @@ mod reason;
 mod roster;
 pub mod sharing;
 mod time;
+mod timeline;
 mod token;
 
 pub use address::{BadAddress, NodeAddress};

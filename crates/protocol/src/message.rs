@@ -37,7 +37,7 @@ pub struct LeaseRequest {
     pub condition: Condition,
 }
 
-/// A cache's account of its own failures. It decides who is fenced out and what operators are
+/// A cache's account of its own failures. It decides who is suppressed and what operators are
 /// shown, never what is safe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
@@ -67,13 +67,13 @@ pub struct LeaseReply {
     pub id: RequestId,
     /// The lease's floor, or why there is no lease.
     pub floor: Result<Mark, Withheld>,
-    /// How much shorter the lease is than was asked for (N1).
-    pub shortened_by: Duration,
+    /// How long the lease lasts, which need not be what was asked for (N1).
+    pub length: LeaseLength,
     /// What the node has applied, by which a cache notices that it is being left behind.
     pub latest: Mark,
     /// The origin of that log, which tells a restored one where `latest` is too old to compare (H1).
     pub origin: Origin,
-    /// The cache is on its way to being fenced out. The fault may be its feeder's, which only it
+    /// The cache is on its way to being suppressed. The fault may be its feeder's, which only it
     /// can put right.
     pub warning: bool,
 }
@@ -86,7 +86,7 @@ pub enum Withheld {
     /// The cache can use no lease until it has caught up, so another would only delay writes.
     Behind,
     /// The cache has been delaying writes, and must keep up for a while first.
-    FencedOut,
+    Suppressed,
     /// The incarnation has left.
     Left,
 }

@@ -1,17 +1,13 @@
-//! A node's side of the protocol: it grants leases, vouches, collects vouches and feeds caches.
+//! The rules for a node: it grants leases, vouches, collects vouches and feeds caches.
 
-mod absences;
 mod collector;
-mod conduct;
 mod grantor;
-mod pace;
-mod presence;
 mod record;
-mod reputation;
-mod timeline;
+mod view;
 mod window;
 
 pub use collector::{Collector, InForce};
 pub use grantor::{Grantor, SURVEY_EVERY};
-pub use record::{CacheView, Standing};
+pub use record::Record;
+pub use view::{CacheView, Standing};
 pub use window::Window;

@@ -68,9 +68,14 @@ impl LeaseLength {
         self.0
     }
 
-    /// The part of a lease, `shortened_by` its grantor, that the holder may answer in (C2).
-    pub fn usable(self, shortened_by: Duration) -> Duration {
-        self.0.saturating_sub(shortened_by) * USABLE_PERCENT / 100
+    /// The allowed length that is nearest to `length`.
+    pub fn clamped(length: Duration) -> Self {
+        Self(length.clamp(MIN_LEASE, MAX_LEASE))
+    }
+
+    /// The part of the lease that the holder may answer in (C2).
+    pub fn usable(self) -> Duration {
+        self.0 * USABLE_PERCENT / 100
     }
 }
 

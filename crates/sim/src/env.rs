@@ -11,7 +11,7 @@ use crate::judge::Judge;
 use crate::log::Log;
 use crate::network::{Lane, Network};
 use crate::party::{NodeId, Party, ServerId};
-use crate::plan::{LONGEST_FAULT, Weather};
+use crate::plan::{LONGEST_FAULT, Regime, Weather};
 use crate::tally::{Count, Tally};
 
 /// Nothing arrives in no time, or a run could go on for ever without its clock moving.
@@ -23,6 +23,7 @@ const FEED_BACKOFF: Duration = Duration::from_millis(100);
 pub(crate) struct Env {
     pub(crate) now: Time,
     pub(crate) dice: Dice,
+    pub(crate) regime: Regime,
     pub(crate) weather: Weather,
     /// How many ranges a feeder keeps.
     pub(crate) window: usize,

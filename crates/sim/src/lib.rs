@@ -7,6 +7,7 @@
 //!
 //! A run has a storm of faults, then calm, in which the cluster must recover by itself, and
 //! sometimes a drill with one misbehaving member. The promises are checked at every step of all three.
+//! Each seed is run once in each [`Regime`](plan::Regime).
 
 mod agenda;
 mod batch;
@@ -20,6 +21,7 @@ mod network;
 mod node;
 mod party;
 mod plan;
+mod policy;
 mod server;
 mod store;
 mod tally;

@@ -17,9 +17,20 @@ pub(crate) const LONGEST_FAULT: Duration = ms(3_000);
 
 const LEASES_MS: [u64; 7] = [100, 250, 500, 500, 1_000, 2_000, 2_000];
 
+/// How leases are decided in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+pub(crate) enum Regime {
+    /// Each server asks for a length of its own, and the nodes have the product's policy.
+    Fixed,
+    /// The nodes grant any length, or withhold, at random. Nothing need make progress, but every
+    /// promise must hold: that shows that none of them rests on the policy.
+    RandomPolicy,
+}
+
 /// One run's cluster and faults.
 #[derive(Debug)]
 pub(crate) struct Plan {
+    pub(crate) regime: Regime,
     pub(crate) nodes: usize,
     /// One for each server.
     pub(crate) leases: Vec<LeaseLength>,
@@ -88,7 +99,7 @@ pub(crate) enum Drill {
 }
 
 impl Plan {
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
+    pub(crate) fn draw(regime: Regime, dice: &mut Dice) -> Self {
         let servers = dice.within(1..ServerId::MAX_COUNT + 1);
         let (usual, mixed) = (dice.pick(&LEASES_MS), dice.chance(0.3));
         let leases = (0..servers).map(|_| if mixed { dice.pick(&LEASES_MS) } else { usual });
@@ -98,6 +109,7 @@ impl Plan {
             faults.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 1, 4])));
         }
         Self {
+            regime,
             nodes: dice.pick(&[3, 3, 5]),
             leases,
             window: dice.pick(&[8, 32, 1_000]),

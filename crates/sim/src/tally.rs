@@ -11,6 +11,7 @@ use strum::{EnumCount, IntoStaticStr, VariantArray};
 pub(crate) enum Count {
     Seeds,
     SeedsWithTheRealLedgerAndIndex,
+    StormsWithARandomPolicy,
     SimulatedSeconds,
     Steps,
     Writes,
@@ -50,12 +51,12 @@ pub(crate) enum Count {
     ReloadsAfterRestore,
     SilentCachesWaitedOut,
     DeafenedCachesWaitedOut,
-    SlowCachesFencedAndReadmitted,
-    FlappingCachesFencedAndReadmitted,
-    SeldomFlappingCachesFencedAndReadmitted,
-    BrieflyPausingCachesFencedAndReadmitted,
-    CrashingCachesFencedAndReadmitted,
-    DeafCachesFencedAndReadmitted,
+    SlowCachesSuppressedAndReadmitted,
+    FlappingCachesSuppressedAndReadmitted,
+    SeldomFlappingCachesSuppressedAndReadmitted,
+    BrieflyPausingCachesSuppressedAndReadmitted,
+    CrashingCachesSuppressedAndReadmitted,
+    DeafCachesSuppressedAndReadmitted,
     LaggingFeedersLeft,
 }
 

@@ -8,6 +8,7 @@ mod storm;
 use std::time::Duration;
 
 use inforce_protocol::Position;
+use strum::VariantArray;
 
 use crate::clock::Time;
 use crate::dice::Dice;
@@ -17,20 +18,28 @@ use crate::judge::{Verdict, Violation};
 use crate::log::Log;
 use crate::node::Node;
 use crate::party::{NodeId, ServerId};
-use crate::plan::Plan;
+use crate::plan::{Plan, Regime};
 use crate::server::Server;
 use crate::store::{Bits, Hospital, Model};
 use crate::tally::{Count, Tally};
 
 /// Runs one seed from beginning to end.
 pub(crate) fn run(seed: u64, traced: bool) -> Result<Tally, Violation> {
-    let mut dice = Dice::new(seed);
-    let plan = Plan::draw(&mut dice);
-    if plan.real_index {
-        World::<Hospital>::new(&plan, dice, traced).run(&plan)
-    } else {
-        World::<Bits>::new(&plan, dice, traced).run(&plan)
+    let mut tally = Tally::default();
+    for &regime in Regime::VARIANTS {
+        let mut dice = Dice::new(seed);
+        let plan = Plan::draw(regime, &mut dice);
+        // The index knows nothing of leases, and costs the most, so one regime is enough for it.
+        let real_index = plan.real_index && regime == Regime::Fixed;
+        tally.add(Count::SeedsWithTheRealLedgerAndIndex, real_index.into());
+        tally += if real_index {
+            World::<Hospital>::new(&plan, dice, traced).run(&plan)?
+        } else {
+            World::<Bits>::new(&plan, dice, traced).run(&plan)?
+        };
     }
+    tally.count(Count::Seeds);
+    Ok(tally)
 }
 
 struct World<M: Model> {
@@ -57,6 +66,7 @@ impl<M: Model> World<M> {
         let env = Env {
             now: Time::ZERO,
             dice,
+            regime: plan.regime,
             weather: plan.weather,
             window: plan.window,
             agenda: Default::default(),
@@ -80,12 +90,12 @@ impl<M: Model> World<M> {
         self.env.after(Duration::ZERO, Event::Write);
 
         self.storm(plan)?;
-        self.recover(plan)?;
-        if let Some(drill) = plan.drill {
-            self.drill(drill)?;
+        if plan.regime == Regime::RandomPolicy {
+            self.env.tally.count(Count::StormsWithARandomPolicy);
+        } else {
+            self.recover(plan)?;
+            plan.drill.map_or(Ok(()), |drill| self.drill(drill))?;
         }
-        self.env.tally.count(Count::Seeds);
-        self.env.tally.add(Count::SeedsWithTheRealLedgerAndIndex, plan.real_index.into());
         self.env.tally.add(Count::SimulatedSeconds, self.env.now.as_secs());
         Ok(self.env.tally)
     }

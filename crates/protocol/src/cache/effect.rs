@@ -9,7 +9,7 @@ use crate::{Moment, NodeName, Position, Reason, ToFeeder, ToGrantor};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
     /// Apply `delta`, publish it as `position`, pass a full fence (C4), and only then call
-    /// [`Follower::published`](super::Follower::published). Deliver no range in the meantime.
+    /// [`Replica::published`](super::Replica::published). Deliver no range in the meantime.
     Apply {
         /// In the index's encoding.
         delta: Bytes,

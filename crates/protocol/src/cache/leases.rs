@@ -1,6 +1,6 @@
 //! A cache's leases from one node (C2).
 
-use crate::{History, LeaseLength, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
+use crate::{History, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
 
 /// A lease as its holder counts it.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +21,7 @@ struct Asked {
 /// There is one request at a time. A cache that is heard but hears nothing therefore stops
 /// collecting leases that it cannot use and that writes would have to wait out.
 #[derive(Debug, Default)]
-pub(super) struct Leases {
+pub(crate) struct Leases {
     held: Vec<Held>,
     asked: Option<Asked>,
     connected: bool,
@@ -69,17 +69,17 @@ impl Leases {
 
     /// C2: a lease counts from the moment that its own request was sent, since the node's
     /// clock may have started at any time after that.
-    pub(super) fn receive(&mut self, now: Moment, reply: LeaseReply, length: LeaseLength) {
+    pub(super) fn receive(&mut self, now: Moment, reply: LeaseReply) {
         let Some(asked) = self.asked.take_if(|asked| asked.id == reply.id) else { return };
         self.held.retain(|lease| now < lease.until);
         if let Ok(floor) = reply.floor {
-            self.held.push(Held { floor, until: asked.at + length.usable(reply.shortened_by) });
+            self.held.push(Held { floor, until: asked.at + reply.length.usable() });
         }
         (self.last_reply, self.answered) = (Some(reply), asked.at);
     }
 
     /// Since when the newest lease counts, if the node has granted the last thing that it was asked.
-    pub(super) fn renewed(&self) -> Option<Moment> {
+    pub(crate) fn renewed(&self) -> Option<Moment> {
         (self.asked.is_none() && self.last_answer()?.is_ok()).then_some(self.answered)
     }
 

@@ -44,6 +44,7 @@ impl Collector {
         }
         let position = rosters.in_force(|node| self.vouched_by(node));
         if position > self.in_force.position {
+            assert!(position <= history.position(), "W1: only what is applied here is in force");
             let witnesses = self.vouches.values().filter(|heard| heard.matched >= position);
             let census = witnesses.map(|heard| heard.vouch.census).max().unwrap_or_default();
             self.in_force = InForce { position, census };

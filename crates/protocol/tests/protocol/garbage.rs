@@ -2,7 +2,7 @@
 //! but it must never crash its receiver, take a position back, or stand in for a majority.
 
 use bytes::Bytes;
-use inforce_protocol::cache::Follower;
+use inforce_protocol::cache::Replica;
 use inforce_protocol::node::Collector;
 use inforce_protocol::{
     Author, FromFeeder, Gossip, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Position,
@@ -66,7 +66,7 @@ fn rich_range(stage: &Stage, head: &Head) -> FromFeeder {
 fn garble_for_cache(stage: &mut Stage, damage: &[Damage]) {
     let before = stage.cache.head().history.position();
     stage.wait(ROUND);
-    stage.tell_cache(Follower::tick);
+    stage.tell_cache(Replica::tick);
     let heard = stage.grant().into_iter().filter(|&(number, _)| number == 0);
     stage.deliver(
         heard.filter_map(|(_, it)| Some((0, damaged::<LeaseReply>(&it, damage)?))).collect(),

@@ -1,11 +1,11 @@
 //! The protocol through its public interface. The simulation, in `crates/sim`, does the rest.
 
-mod absences;
-mod attendance;
 mod garbage;
+mod pauses;
 mod races;
 mod recoveries;
+mod reference_models;
 mod stage;
 mod stragglers;
+mod suppression;
 mod turns;
-mod twins;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inforce_protocol::cache::{Effect, Follower, Reload};
+use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::node::Window;
 use inforce_protocol::{Membership, Moment, Position, Range, ToFeeder, ToGrantor};
 
@@ -89,7 +89,7 @@ fn a_cache_says_that_it_has_left_only_once_it_refuses_for_good() {
     let mut stage = Stage::new();
     stage.renew();
     stage.wait(ROUND);
-    stage.tell_cache(Follower::tick);
+    stage.tell_cache(Replica::tick);
     let late_replies = stage.grant();
 
     stage.effects.clear();

@@ -1,6 +1,6 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
-use inforce_protocol::cache::{Effect, Follower, Reload};
+use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::{Author, Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, server};
@@ -55,7 +55,7 @@ fn a_cache_with_the_longest_lease_leaves_a_dead_feed_within_a_second() {
 }
 
 #[test]
-fn a_fenced_out_cache_is_not_let_in_again_by_reloading() {
+fn a_suppressed_cache_is_not_let_in_again_by_reloading() {
     let mut stage = Stage::new();
     stage.renew();
     let position = stage.commit().0 as usize;
@@ -72,13 +72,13 @@ fn a_fenced_out_cache_is_not_let_in_again_by_reloading() {
         grantor.request(now, server(name), request(incarnation, mark, LeaseLength::DEFAULT)).floor
     };
     assert!(ask(now, "theatre", 2).is_ok(), "another server");
-    assert_eq!(ask(now, "ward", 3), Err(Withheld::FencedOut));
+    assert_eq!(ask(now, "ward", 3), Err(Withheld::Suppressed));
     assert!(ask(now, "ward", 4).is_ok(), "another worker's private cache");
-    assert!(ask(now + 2 * MAX_LEASE, "ward", 3).is_ok(), "after its probation");
+    assert!(ask(now + 2 * MAX_LEASE, "ward", 3).is_ok(), "after its suppression");
 }
 
 #[test]
-fn a_cache_that_reloads_after_each_outage_is_fenced_out_like_one_that_does_not() {
+fn a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not() {
     let mut stage = Stage::new();
     let mut answers = Vec::new();
     for life in [2, 3] {
@@ -92,7 +92,7 @@ fn a_cache_that_reloads_after_each_outage_is_fenced_out_like_one_that_does_not()
         answers.push(stage.nodes[0].request(stage.now, server("ward"), request).floor);
         stage.nodes[0].report(stage.now, Report::Left(request.incarnation));
     }
-    assert_eq!(answers, [Err(Withheld::Behind), Err(Withheld::FencedOut)]);
+    assert_eq!(answers, [Err(Withheld::Behind), Err(Withheld::Suppressed)]);
 }
 
 /// Its last requests are granted after the write, with floors from before it.
@@ -105,7 +105,7 @@ fn a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease() {
     for _ in 0..8 {
         assert!(stage.in_force() < position);
         stage.wait(LEASE / 8);
-        stage.tell_cache(Follower::tick);
+        stage.tell_cache(Replica::tick);
         stage.grant();
     }
     assert_eq!(stage.in_force(), position);
@@ -120,7 +120,7 @@ fn so_does_one_whose_clock_is_slow() {
     set_the_pace(&mut stage, position.0 as usize);
     let round = ROUND * 100 / 89;
     stage.wait(round);
-    stage.tell_cache(Follower::tick);
+    stage.tell_cache(Replica::tick);
     assert!(stage.grant().iter().filter(|(_, reply)| reply.floor.is_ok()).count() >= 2);
     stage.wait(LEASE - round);
     assert_eq!(stage.in_force(), position);
@@ -137,7 +137,7 @@ fn set_the_pace(stage: &mut Stage, position: usize) {
 
 /// Its feeder answers in time and has the log, but the data and the reports crawl.
 #[test]
-fn a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out() {
+fn a_late_cache_is_warned_and_changes_its_feeder_before_it_is_suppressed() {
     let mut stage = Stage::new();
     stage.renew();
     let first = stage.cache.feeder();
@@ -147,7 +147,7 @@ fn a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out() {
         stage.wait(ROUND);
         stage.feed(stage.range(behind - 1, behind));
         stage.renew();
-        assert!(stage.check().is_some(), "it is not fenced out");
+        assert!(stage.check().is_some(), "it is not suppressed");
         if stage.cache.feeder() != first {
             return;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_protocol::cache::{Effect, Follower};
+use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::{Collector, Grantor};
 use inforce_protocol::{
     Author, CacheName, Condition, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest,
@@ -52,7 +52,7 @@ pub(crate) struct Stage {
     pub(crate) nodes: [Grantor; 3],
     collector: Collector,
     committed: usize,
-    pub(crate) cache: Follower,
+    pub(crate) cache: Replica,
     deadline: Moment,
     /// The requests that the cache has sent, and that are still on their way.
     requests: Vec<(usize, LeaseRequest)>,
@@ -74,7 +74,7 @@ impl Stage {
             nodes: [(); 3].map(|()| Grantor::new(Moment::ZERO)),
             collector: Collector::default(),
             committed: 0,
-            cache: Follower::new(now, Moment::ZERO, Incarnation([0; 16]), lease, head),
+            cache: Replica::new(now, Moment::ZERO, Incarnation([0; 16]), lease, head),
             deadline: Moment::ZERO,
             requests: Vec::new(),
             effects: Vec::new(),
@@ -134,7 +134,7 @@ impl Stage {
 
     /// A round of the cache's begins, and its requests are answered at once.
     pub(crate) fn renew(&mut self) {
-        self.tell_cache(Follower::tick);
+        self.tell_cache(Replica::tick);
         while !self.requests.is_empty() {
             let replies = self.grant();
             self.deliver(replies);
@@ -149,7 +149,7 @@ impl Stage {
         self.tell_cache(|cache, now| cache.range(now, range));
     }
 
-    pub(crate) fn tell_cache(&mut self, tell: impl FnOnce(&mut Follower, Moment)) {
+    pub(crate) fn tell_cache(&mut self, tell: impl FnOnce(&mut Replica, Moment)) {
         tell(&mut self.cache, self.now);
         self.carry_out_effects();
     }

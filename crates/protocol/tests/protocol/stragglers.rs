@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_protocol::cache::{Effect, Follower};
+use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
     Author, Head, Incarnation, LeaseLength, MAX_LEASE, Membership, Moment, NodeAddress, Position,
@@ -19,7 +19,7 @@ const fn ms(count: u64) -> Duration {
 
 struct Cache {
     number: u8,
-    follower: Follower,
+    replica: Replica,
     takes: Duration,
     done_at: Option<Moment>,
     deadline: Moment,
@@ -28,19 +28,19 @@ struct Cache {
 impl Cache {
     fn new(now: Moment, number: u8, head: &Head, takes: Duration) -> Self {
         let (start, incarnation) = (now + ms(13) * number.into(), Incarnation([number; 16]));
-        let mut follower =
-            Follower::new(start, start, incarnation, LeaseLength::DEFAULT, head.clone());
-        head.membership.nodes.iter().for_each(|it| follower.connected(now, it.name));
-        Self { number, follower, takes, done_at: None, deadline: Moment::ZERO }
+        let mut replica =
+            Replica::new(start, start, incarnation, LeaseLength::DEFAULT, head.clone());
+        head.membership.nodes.iter().for_each(|it| replica.connected(now, it.name));
+        Self { number, replica, takes, done_at: None, deadline: Moment::ZERO }
     }
 
     /// Every node hears its reports, but only the one that is asked hears a request.
     fn step(&mut self, now: Moment, nodes: &mut [Grantor]) {
         if self.done_at.take_if(|at| *at <= now).is_some() {
-            self.follower.published();
+            self.replica.published();
         }
-        self.follower.tick(now);
-        while let Some(effect) = self.follower.next_effect() {
+        self.replica.tick(now);
+        while let Some(effect) = self.replica.next_effect() {
             match effect {
                 Effect::Apply { .. } => self.done_at = Some(now + self.takes),
                 Effect::SetDeadline(deadline) => self.deadline = deadline,
@@ -53,7 +53,7 @@ impl Cache {
                     let server = server(&format!("server-{}", self.number));
                     let reply = nodes[asked].request(now, server, request);
                     assert!(reply.floor.is_ok(), "{server} at {now:?}: {reply:?}");
-                    self.follower.lease_reply(now, name, reply);
+                    self.replica.lease_reply(now, name, reply);
                 }
                 _ => {}
             }
@@ -87,7 +87,7 @@ fn play(size: usize, peers_take: Duration, straggler_takes: Duration, burst_ever
             head.history.append(author);
             nodes.iter_mut().for_each(|it| it.advance(now, head.history.clone()));
             let range = head.range_since(&before, Bytes::new());
-            caches.iter_mut().for_each(|it| it.follower.range(now, range.clone()));
+            caches.iter_mut().for_each(|it| it.replica.range(now, range.clone()));
         }
         caches.iter_mut().for_each(|it| it.step(now, &mut nodes));
         for grantor in &mut nodes {
@@ -102,7 +102,7 @@ fn play(size: usize, peers_take: Duration, straggler_takes: Duration, burst_ever
 
 /// Renewing in turn, it is not heard by some nodes for over half a lease, which once passed for an absence.
 #[test]
-fn a_cache_that_renews_on_time_while_it_applies_bursts_is_not_absent() {
+fn a_cache_that_renews_on_time_while_it_applies_bursts_is_not_charged() {
     for size in [3, 5] {
         for (peers, straggler) in [(300, 400), (300, 500), (300, 600), (200, 400), (100, 250)] {
             for every in [700, 1_010, 1_130, 2_010, 3_010] {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_protocol::cache::{Effect, Follower};
+use inforce_protocol::cache::{Effect, Replica};
 
 use crate::stage::{LEASE, ROUND, Stage};
 
@@ -12,7 +12,7 @@ const STEP: Duration = Duration::from_millis(1);
 fn run(stage: &mut Stage, span: Duration, up: &[usize]) {
     for _ in 0..span.div_duration_f32(STEP) as u32 {
         stage.wait(STEP);
-        stage.tell_cache(Follower::tick);
+        stage.tell_cache(Replica::tick);
         let replies = stage.grant().into_iter().filter(|(node, _)| up.contains(node)).collect();
         stage.deliver(replies);
     }

@@ -16,6 +16,7 @@ use crate::event::{Event, Life, NodeTimer, Proposal, ToNode, ToServer, TrueRange
 use crate::judge::{Lease, Verdict, require};
 use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Party, ServerId};
+use crate::policy::SimPolicy;
 use crate::store::Ledger;
 use crate::tally::Count;
 
@@ -32,7 +33,7 @@ pub(super) struct Process<L> {
     applied: Rc<Entry>,
     ledger: L,
     pub(super) feed: Feed,
-    grantor: Grantor,
+    grantor: Grantor<SimPolicy>,
     collector: Collector,
     in_force: Position,
     /// What the other nodes are to be told next.
@@ -56,7 +57,7 @@ impl<L: Ledger> Process<L> {
             ledger: L::restore(disk.as_ref().map(|disk| &*disk.bytes)),
             feed: Feed::new(env, id, applied.position()),
             applied,
-            grantor: Grantor::new(clock.read(env.now)),
+            grantor: Grantor::with_policy(clock.read(env.now), SimPolicy::new(env)),
             collector: Collector::default(),
             in_force: Position::ZERO,
             news: Gossip::default(),
@@ -147,7 +148,7 @@ impl<L: Ledger> Process<L> {
         if let Ok(floor) = reply.floor {
             env.tally.count(Count::Leases);
             let floor = Rc::clone(env.log.at(floor.position));
-            let expiry = self.clock.reaches(now + (request.length.get() - reply.shortened_by));
+            let expiry = self.clock.reaches(now + reply.length.get());
             env.judge.granted(env.now, request.incarnation, Lease { node: self.id, floor, expiry });
         }
         env.tell_server(self.id, to, ToServer::Reply(self.id, reply));

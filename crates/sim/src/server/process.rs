@@ -1,11 +1,11 @@
-//! One incarnation of a cache: a model of the driver around the production follower.
+//! One incarnation of a cache: a model of the driver around the production replica.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_protocol::cache::{Effect, Follower, Reload};
+use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::{Incarnation, Moment, Position, ToFeeder};
 
 use super::Host;
@@ -33,7 +33,7 @@ pub(super) enum Ending {
 }
 
 pub(super) struct Process<I> {
-    follower: Follower,
+    replica: Replica,
     index: I,
     region: Rc<Region>,
     /// The state before the region's. A deadline that was on its way may rest on that one (R2).
@@ -43,9 +43,9 @@ pub(super) struct Process<I> {
     dialing: Nodes,
     feeder: Option<NodeId>,
     inbox: VecDeque<TrueRange>,
-    /// The true end of the range that the follower was last given.
+    /// The true end of the range that the replica was last given.
     incoming: Rc<Entry>,
-    /// Whether the follower has been given a range that it has not yet seen published.
+    /// Whether the replica has been given a range that it has not yet seen published.
     busy: bool,
     applying: Option<(Bytes, Position)>,
     leaving: bool,
@@ -62,7 +62,7 @@ impl<I: Index> Process<I> {
         let (incarnation, entry) = (Incarnation(name.to_le_bytes()), &from.entry);
         let now = host.clock.read(env.now);
         let mut process = Self {
-            follower: Follower::new(now, host.started, incarnation, host.lease, entry.head.clone()),
+            replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone()),
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry))),
             earlier: Rc::clone(entry),
@@ -100,9 +100,9 @@ impl<I: Index> Process<I> {
                 return self.publish(env, host).map(|()| None);
             }
             ToServer::Timer(_, timer) => self.timer(env, host, now, timer),
-            ToServer::Reply(from, reply) => self.follower.lease_reply(now, from.name(), reply),
+            ToServer::Reply(from, reply) => self.replica.lease_reply(now, from.name(), reply),
             ToServer::LeaseLinkClosed(node) => {
-                self.follower.disconnected(node.name());
+                self.replica.disconnected(node.name());
                 self.dial(env, host, node, REDIAL_BACKOFF);
             }
             ToServer::Range(from, range) if self.feeder == Some(from) => {
@@ -110,10 +110,10 @@ impl<I: Index> Process<I> {
             }
             ToServer::Range(from, _) => host.tell(env, from, ToNode::FeedLinkClosed(host.id)),
             ToServer::Compacted(from) if self.feeder == Some(from) => {
-                self.follower.compacted(now, from.name());
+                self.replica.compacted(now, from.name());
             }
             ToServer::FeedLinkClosed(from) if self.feeder == Some(from) => {
-                self.follower.feed_lost(now);
+                self.replica.feed_lost(now);
             }
             _ => {}
         }
@@ -124,19 +124,19 @@ impl<I: Index> Process<I> {
         match timer {
             CacheTimer::Round if !self.leaving => {
                 self.dial_members(env, host);
-                self.follower.tick(now);
-                let next = host.clock.reaches(self.follower.next_tick());
+                self.replica.tick(now);
+                let next = host.clock.reaches(self.replica.next_tick());
                 host.set_timer(env, next.saturating_sub(env.now).max(ms(1)), CacheTimer::Round);
             }
             CacheTimer::Dialed(node) => self.dialed(env, host, now, node),
             CacheTimer::Published => {
                 self.busy = false;
-                self.follower.published();
+                self.replica.published();
             }
             CacheTimer::Stop => {
                 env.tally.count(Count::CachesLeft);
                 self.leaving = true;
-                self.follower.leave();
+                self.replica.leave();
                 // It lingers, so that replies still on their way find it.
                 let linger = env.outage();
                 host.set_timer(env, linger, CacheTimer::Exit);
@@ -148,7 +148,7 @@ impl<I: Index> Process<I> {
     /// Carries out effects, and hands over waiting ranges, until it is done or paused.
     fn work(&mut self, env: &mut Env, host: &mut Host) -> Result<Option<Ending>, Violation> {
         loop {
-            let Some(effect) = self.follower.next_effect() else {
+            let Some(effect) = self.replica.next_effect() else {
                 let Some(next) = self.inbox.pop_front_if(|_| !self.busy) else { return Ok(None) };
                 self.offer(env, host, next);
                 continue;
@@ -168,7 +168,7 @@ impl<I: Index> Process<I> {
         }
     }
 
-    /// Hands the follower a range, joined with those that wait behind it.
+    /// Hands the replica a range, joined with those that wait behind it.
     fn offer(&mut self, env: &mut Env, host: &Host, TrueRange { mut range, mut end }: TrueRange) {
         while let Some(next) = self.inbox.pop_front_if(|next| range.join(&next.range)) {
             env.tally.count(Count::RangesJoined);
@@ -178,7 +178,7 @@ impl<I: Index> Process<I> {
         let overlaps = range.span.after < position && position < range.span.upto;
         env.tally.add(Count::OverlappingRanges, overlaps.into());
         self.incoming = end;
-        self.follower.range(host.clock.read(env.now), range);
+        self.replica.range(host.clock.read(env.now), range);
     }
 
     fn perform(
@@ -316,7 +316,7 @@ impl<I: Index> Process<I> {
         if is_cut(here, there) || is_cut(there, here) {
             self.dial(env, host, node, REDIAL_BACKOFF);
         } else {
-            self.follower.connected(now, node.name());
+            self.replica.connected(now, node.name());
         }
     }
 }

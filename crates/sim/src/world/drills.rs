@@ -15,7 +15,7 @@ use crate::tally::Count;
 /// A cache that has recovered answers again within this.
 const READMISSION: Duration = ms(5_000);
 
-/// How long writes are watched once the culprit should have been fenced out.
+/// How long writes are watched once the culprit should have been suppressed.
 const WATCH: Duration = ms(4_000);
 
 impl<M: Model> World<M> {
@@ -70,7 +70,7 @@ impl<M: Model> World<M> {
         self.servers[culprit.0].host.slow = (self.env.now + grace + WATCH, lease / 2);
         self.run_for(grace)?;
         self.watch(culprit, WATCH, PROMPT)?;
-        Ok(Count::SlowCachesFencedAndReadmitted)
+        Ok(Count::SlowCachesSuppressedAndReadmitted)
     }
 
     /// It is paused for longer than a lease, over and over, with a good second in between.
@@ -82,13 +82,13 @@ impl<M: Model> World<M> {
             let wait = if flap < FORGIVEN_FLAPS { on_slowest_node(lease) } else { Time::ZERO };
             self.watch(culprit, pause + ms(1_000), wait + PROMPT)?;
         }
-        Ok(Count::FlappingCachesFencedAndReadmitted)
+        Ok(Count::FlappingCachesSuppressedAndReadmitted)
     }
 
-    /// Its good spells are long enough to clear an incarnation's debt.
+    /// Its good spells are long enough to clear an incarnation's lateness.
     fn seldom_flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
         self.fail_repeatedly(culprit, lease, 3, |it| it.pause(culprit, lease + ms(100)))?;
-        Ok(Count::SeldomFlappingCachesFencedAndReadmitted)
+        Ok(Count::SeldomFlappingCachesSuppressedAndReadmitted)
     }
 
     /// The same, but no node finds it silent for a lease. Shorter pauses take longer to add up.
@@ -97,7 +97,7 @@ impl<M: Model> World<M> {
             it.pause(culprit, lease * 3 / 5);
             it.write();
         })?;
-        Ok(Count::BrieflyPausingCachesFencedAndReadmitted)
+        Ok(Count::BrieflyPausingCachesSuppressedAndReadmitted)
     }
 
     /// It comes back as a new incarnation each time.
@@ -106,7 +106,7 @@ impl<M: Model> World<M> {
             it.servers[culprit.0].crash();
             it.servers[culprit.0].host.start_after(&mut it.env, lease + ms(100));
         })?;
-        Ok(Count::CrashingCachesFencedAndReadmitted)
+        Ok(Count::CrashingCachesSuppressedAndReadmitted)
     }
 
     /// Every few seconds `fail` takes the culprit away. Only the first few may delay a write.
@@ -141,7 +141,7 @@ impl<M: Model> World<M> {
         }
         self.run_for(grace)?;
         self.watch(culprit, WATCH, PROMPT)?;
-        Ok(Count::DeafCachesFencedAndReadmitted)
+        Ok(Count::DeafCachesSuppressedAndReadmitted)
     }
 
     /// Its feeder answers requests for leases, but has stopped learning the log.

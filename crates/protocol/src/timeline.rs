@@ -8,13 +8,13 @@ use crate::{MAX_LEASE, Moment, Position};
 /// The recent steps of a position that never goes back. Nothing asks about times longer ago than
 /// [`MAX_LEASE`], so older steps collapse into one.
 #[derive(Debug, Default)]
-pub(super) struct Timeline {
+pub(crate) struct Timeline {
     steps: VecDeque<(Moment, Position)>,
 }
 
 impl Timeline {
     /// Notes that the position is `position` from `from` on, and forgets the distant past.
-    pub(super) fn raise(&mut self, now: Moment, from: Moment, position: Position) {
+    pub(crate) fn raise(&mut self, now: Moment, from: Moment, position: Position) {
         let (last_from, last) = self.steps.back().copied().unwrap_or_default();
         if position > last {
             self.steps.push_back((from.max(last_from), position));
@@ -25,13 +25,13 @@ impl Timeline {
     }
 
     /// The position as it was `age` before `now`.
-    pub(super) fn ago(&self, now: Moment, age: Duration) -> Position {
+    pub(crate) fn ago(&self, now: Moment, age: Duration) -> Position {
         let taken = self.steps.partition_point(|&(from, _)| from + age <= now);
         taken.checked_sub(1).map_or(Position::ZERO, |last| self.steps[last].1)
     }
 
     /// When the position first exceeded `position`, if it has.
-    pub(super) fn passed(&self, position: Position) -> Option<Moment> {
+    pub(crate) fn passed(&self, position: Position) -> Option<Moment> {
         let below = self.steps.partition_point(|&(_, reached)| reached <= position);
         self.steps.get(below).map(|&(from, _)| from)
     }

@@ -8,35 +8,33 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::leases::Leases;
+use super::tuning::{ROUND, Scale};
+use crate::cache::Leases;
 use crate::{LeaseLength, Moment, NodeName, Roster};
-
-/// A lease is usable for three and a half rounds, of which a healthy cache needs one.
-const ROUNDS_PER_LEASE: u32 = 4;
 
 /// The timetable of renewals. A round has one turn for each node of a majority.
 #[derive(Debug)]
-pub(super) struct Turns {
+pub(crate) struct Turns {
     round: Duration,
     next_round: Moment,
     next_turn: Moment,
 }
 
 impl Turns {
-    pub(super) fn new(now: Moment, length: LeaseLength) -> Self {
-        Self { round: length.get() / ROUNDS_PER_LEASE, next_round: now, next_turn: now }
+    pub(crate) fn new(now: Moment, length: LeaseLength) -> Self {
+        Self { round: ROUND.at(Scale::of(length)), next_round: now, next_turn: now }
     }
 
-    pub(super) fn round(&self) -> Duration {
+    pub(crate) fn round(&self) -> Duration {
         self.round
     }
 
-    pub(super) fn next_turn(&self) -> Moment {
+    pub(crate) fn next_turn(&self) -> Moment {
         self.next_turn
     }
 
     /// Begins a turn, and says whether it is the first of a round.
-    pub(super) fn begin(&mut self, now: Moment, roster: &Roster) -> bool {
+    pub(crate) fn begin(&mut self, now: Moment, roster: &Roster) -> bool {
         // Rounded up, or the turns of a round would leave a sliver for one more.
         let turn = self.round / roster.majority() as u32 + Duration::from_nanos(1);
         self.next_turn = now + turn;
@@ -49,7 +47,7 @@ impl Turns {
 
     /// Picks the next of the roster's nodes that have been granting, and as many more as it takes
     /// for a majority to have been asked within a round. `first` goes ahead of its turn.
-    pub(super) fn pick(
+    pub(crate) fn pick(
         &self,
         now: Moment,
         roster: &Roster,

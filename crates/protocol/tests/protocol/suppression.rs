@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use inforce_protocol::cache::Attendance;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
+use inforce_protocol::policy::PauseDetector;
 use inforce_protocol::{
     Author, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment, Position,
     Report,
@@ -29,7 +29,7 @@ struct Ward {
     /// The caches that are running, and whether each got a lease when it last asked.
     running: BTreeMap<u8, bool>,
     /// Each cache is a process of its own, which starts when it first runs.
-    attendance: BTreeMap<u8, Attendance>,
+    pauses: BTreeMap<u8, PauseDetector>,
 }
 
 impl Ward {
@@ -37,8 +37,8 @@ impl Ward {
         let mut node = Grantor::new(Moment::ZERO);
         node.confirm_read_index(Position(1));
         let running = (ELSEWHERE..ELSEWHERE + 40).chain(caches).map(|it| (it, false)).collect();
-        let (now, history, attendance) = (Moment::ZERO + MAX_LEASE, History::default(), [].into());
-        let mut ward = Self { now, history, node, held_up: false, running, attendance };
+        let (now, history, pauses) = (Moment::ZERO + MAX_LEASE, History::default(), [].into());
+        let mut ward = Self { now, history, node, held_up: false, running, pauses };
         ward.run(ms(5_000));
         ward
     }
@@ -64,13 +64,13 @@ impl Ward {
 
     fn hear_caches(&mut self, renewing: bool) {
         for (&cache, leased) in &mut self.running {
-            let attendance = self
-                .attendance
+            let pauses = self
+                .pauses
                 .entry(cache)
-                .or_insert_with(|| Attendance::new(self.now, LeaseLength::DEFAULT));
-            attendance.present(self.now);
+                .or_insert_with(|| PauseDetector::new(self.now, LeaseLength::DEFAULT));
+            pauses.present(self.now);
             let request = LeaseRequest {
-                condition: attendance.condition(self.now),
+                condition: pauses.condition(self.now),
                 ..request(cache, self.history.mark(), LeaseLength::DEFAULT)
             };
             self.node.report(self.now, Report::Applied(request.incarnation, request.applied));
@@ -93,7 +93,7 @@ impl Ward {
     fn lose_feed(&mut self, cache: u8, span: Duration) {
         for _ in 0..span.div_duration_f64(SURVEY_EVERY) as u32 {
             self.fail(cache, SURVEY_EVERY, cache);
-            self.attendance.entry(cache).and_modify(|it| it.present(self.now));
+            self.pauses.entry(cache).and_modify(|it| it.present(self.now));
         }
     }
 
@@ -162,7 +162,7 @@ fn a_pause_that_has_been_judged_is_not_blamed_for_later_lateness() {
 }
 
 #[test]
-fn a_cache_that_is_late_but_was_running_all_along_is_not_absent() {
+fn a_cache_that_is_late_but_was_running_all_along_is_not_charged() {
     let mut ward = Ward::with([0]);
     for _ in 0..20 {
         ward.lose_feed(0, ms(400));
@@ -210,13 +210,13 @@ fn a_reload_is_not_taken_for_another_crash() {
         ward.fail(0, ms(1_000), 0);
         ward.run(ms(3_000));
     }
-    ward.attendance.insert(1, Attendance::new(Moment::ZERO, LeaseLength::DEFAULT));
+    ward.pauses.insert(1, PauseDetector::new(Moment::ZERO, LeaseLength::DEFAULT));
     ward.fail(0, ms(5_000), 1);
     assert_eq!(ward.time_to_lease(1), SURVEY_EVERY);
 }
 
 #[test]
-fn the_probation_grows_ends_within_five_seconds_of_the_crash_and_is_lived_down() {
+fn the_suppression_grows_ends_within_five_seconds_of_the_crash_and_decays() {
     let mut ward = Ward::with([0]);
     let crash = |ward: &mut Ward, life| {
         ward.fail(life, LEASE, life + 1);
@@ -292,7 +292,7 @@ fn a_pause_that_the_node_shared_is_not_held_against_a_cache() {
 }
 
 #[test]
-fn private_caches_that_are_killed_together_are_one_absence() {
+fn private_caches_that_are_killed_together_are_one_outage() {
     let mut ward = Ward::with(0..8);
     ward.running.retain(|&cache, _| cache >= ELSEWHERE);
     ward.fail(0, LEASE, 8);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::attendance::Attendance;
 use super::effect::{Effect, Reload};
-use super::feeders::{Feeders, Progress};
 use super::leases::Leases;
-use super::turns::Turns;
+use crate::policy::PauseDetector;
+use crate::policy::feeder::{Feeders, Progress};
+use crate::policy::turns::Turns;
 use crate::{
     Condition, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment,
     NodeName, Range, Reason, RequestId, ToFeeder, ToGrantor, Withheld,
@@ -22,7 +22,7 @@ const REDIAL_AFTER: Duration = MAX_LEASE;
 /// a clock that keeps running while the machine is suspended. An incarnation has one region and
 /// never loads a snapshot into it, so its position cannot go back (C6).
 #[derive(Debug)]
-pub struct Follower {
+pub struct Replica {
     incarnation: Incarnation,
     length: LeaseLength,
     /// What workers can see.
@@ -32,7 +32,7 @@ pub struct Follower {
     nodes: BTreeMap<NodeName, Leases>,
     last_request: RequestId,
     turns: Turns,
-    attendance: Attendance,
+    pauses: PauseDetector,
     feeders: Feeders,
     /// The nodes that have said so since the cache last advanced.
     compacted: BTreeSet<NodeName>,
@@ -42,7 +42,7 @@ pub struct Follower {
     effects: VecDeque<Effect>,
 }
 
-impl Follower {
+impl Replica {
     /// An incarnation whose region has published the state that `head` describes, and no deadline.
     pub fn new(
         now: Moment,
@@ -64,7 +64,7 @@ impl Follower {
             applying: None,
             last_request: RequestId::default(),
             turns: Turns::new(now, length),
-            attendance: Attendance::new(process_started, length),
+            pauses: PauseDetector::new(process_started, length),
             feeders: Feeders::new(incarnation),
             compacted: BTreeSet::new(),
             deadline: Moment::ZERO,
@@ -136,13 +136,13 @@ impl Follower {
         {
             return self.reload(Reload::Foreign);
         }
-        self.nodes.entry(node).or_default().receive(now, reply, self.length);
+        self.nodes.entry(node).or_default().receive(now, reply);
         self.publish_deadline();
         self.ask_for_leases(now);
     }
 
     /// Part of a long range has arrived.
-    pub fn feed_stirred(&mut self) {
+    pub fn part_arrived(&mut self) {
         self.feeders.keep_busy();
     }
 
@@ -151,7 +151,7 @@ impl Follower {
         if self.left || self.applying.is_some() {
             return;
         }
-        self.feeders.stir();
+        self.feeders.note_range();
         match self.head.after(&range) {
             Ok(head) => {
                 self.applying = Some(head);
@@ -167,6 +167,7 @@ impl Follower {
     /// Workers can see the state of the last [`Effect::Apply`].
     pub fn published(&mut self) {
         let Some(head) = self.applying.take().filter(|_| !self.left) else { return };
+        assert!(head.history.position() > self.head.history.position(), "C6: never backwards");
         self.head = head;
         self.compacted.clear();
         // C3 and R2: the state, then the deadline under its roster, and only then the report.
@@ -177,7 +178,7 @@ impl Follower {
     /// The feed link has closed, or could not be opened.
     pub fn feed_lost(&mut self, now: Moment) {
         if !self.left {
-            self.feeders.shun(now);
+            self.feeders.back_off(now);
             let next = self.feeders.choose(now, &self.progress());
             self.follow(next);
         }
@@ -244,10 +245,9 @@ impl Follower {
 
     fn ask_for_leases(&mut self, now: Moment) {
         if self.nodes.values().any(Leases::is_ready) {
-            self.attendance.present(now);
+            self.pauses.present(now);
         }
-        let condition =
-            Condition { refusing: self.deadline <= now, ..self.attendance.condition(now) };
+        let condition = Condition { refusing: self.deadline <= now, ..self.pauses.condition(now) };
         let (incarnation, length, applied) =
             (self.incarnation, self.length, self.head.history.mark());
         for (&node, leases) in &mut self.nodes {
@@ -262,6 +262,7 @@ impl Follower {
 
     /// C3: the time until which a majority of the published state's roster lets the cache answer.
     fn publish_deadline(&mut self) {
+        assert!(!self.left, "C5: no deadline follows leaving");
         let Head { history, membership } = &self.head;
         let deadline = membership.roster.reached_by_majority(|node| {
             self.nodes.get(node).map_or(Moment::ZERO, |leases| leases.usable_until(history))
@@ -282,7 +283,7 @@ impl Follower {
             Ok(floor) => !self.head.history.contains(floor),
             Err(withheld) => withheld == Withheld::Behind,
         };
-        if answers().any(|answer| answer == Err(Withheld::FencedOut)) {
+        if answers().any(|answer| answer == Err(Withheld::Suppressed)) {
             Reason::Fenced
         } else if answers().any(unusable) {
             Reason::CatchingUp

@@ -1,27 +1,25 @@
 //! What it means to keep up: a cache is measured against its peers, never against the log.
 //!
-//! When most of the fleet lags, the fault is not theirs. The pace then slows with them, nobody is
+//! When most of the fleet lags, the fault is not theirs. Positions then fall due later, nobody is
 //! late, and the writers wait instead.
 
 use std::time::Duration;
 
-use super::timeline::Timeline;
-use crate::{LeaseLength, Moment, Position};
+use super::tuning::{Scale, TOLERATED_LAG};
+use crate::timeline::Timeline;
+use crate::{Moment, Position};
 
 /// The slowest quarter never sets the pace. That is less than the third which one of three nodes
-/// feeds, so a slow feeder cannot get its caches fenced out.
+/// feeds, so a slow feeder cannot get its caches suppressed.
 const STRAGGLERS_ONE_IN: usize = 4;
 
 /// A cache may take this many times as long again as its peers did. The allowance grows with a
 /// burst, or a busy network, just as the spread between healthy caches does.
 const SLACK_FACTOR: u32 = 2;
 
-/// And this fraction of its lease on top, so a distant server is accommodated by a longer lease.
-pub(super) const PATIENCE_ONE_IN: u32 = 8;
-
 /// When each position falls due, given how fast the leaseholders applied it.
 #[derive(Debug, Default)]
-pub(super) struct Pace {
+pub(super) struct FleetProgress {
     /// When this node *began* on each position. Nodes differ by as much as a heavy batch takes, and
     /// their caches with them, so that time has to count towards the slack.
     offered: Timeline,
@@ -30,13 +28,14 @@ pub(super) struct Pace {
     due: Timeline,
 }
 
-impl Pace {
+impl FleetProgress {
     pub(super) fn offer(&mut self, now: Moment, position: Position) {
         self.offered.raise(now, now, position);
     }
 
-    pub(super) fn offered_ago(&self, now: Moment, age: Duration) -> Position {
-        self.offered.ago(now, age)
+    /// For how long this node has been ahead of a cache that is still at `applied`.
+    pub(super) fn behind_log(&self, now: Moment, applied: Position) -> Duration {
+        self.offered.passed(applied).map_or(Duration::ZERO, |since| now.since(since))
     }
 
     /// Takes note of what the leaseholders have `reported`.
@@ -51,7 +50,7 @@ impl Pace {
     }
 
     /// For how long its peers have been ahead of a cache that is still at `applied`.
-    pub(super) fn behind_for(&self, now: Moment, applied: Position) -> Duration {
+    pub(super) fn behind_peers(&self, now: Moment, applied: Position) -> Duration {
         self.reached.passed(applied).map_or(Duration::ZERO, |since| now.since(since))
     }
 
@@ -60,9 +59,9 @@ impl Pace {
         &self,
         now: Moment,
         applied: Position,
-        lease: LeaseLength,
+        scale: Scale,
     ) -> Option<Moment> {
         let due = self.due.passed(applied)?;
-        Some(due + lease.get() / PATIENCE_ONE_IN).filter(|&since| since < now)
+        Some(due + TOLERATED_LAG.at(scale)).filter(|&since| since < now)
     }
 }

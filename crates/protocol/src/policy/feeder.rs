@@ -13,11 +13,11 @@ use crate::{Incarnation, Moment, NodeName, Position};
 
 /// How long a feeder that failed is the last choice. Up to as much again is added, differently for
 /// each cache, so that they do not all go back to it at once.
-const SHUN: Duration = Duration::from_secs(5);
+const BACKOFF: Duration = Duration::from_secs(5);
 
 /// A feeder that made the cache late may be slow in a way that lease replies do not show. Trying it
-/// again costs the cache more of its good name, so that waits for longer.
-const SHUN_AFTER_WARNING: Duration = Duration::from_secs(60);
+/// again adds to the cache's penalty, so that waits for longer.
+const BACKOFF_AFTER_WARNING: Duration = Duration::from_secs(60);
 
 /// A cache that is late through its own fault gains nothing by changing feeders over and over.
 const HEED_WARNINGS_EVERY: Duration = Duration::from_secs(1);
@@ -30,18 +30,18 @@ const QUIET_ROUNDS: u32 = 4;
 const LONGEST_QUIET: Duration = Duration::from_millis(500);
 
 /// For each node, how far it has applied the log, or `None` if it is not answering.
-pub(super) type Progress = BTreeMap<NodeName, Option<Position>>;
+pub(crate) type Progress = BTreeMap<NodeName, Option<Position>>;
 
 /// The choice of feeder.
 #[derive(Debug)]
-pub(super) struct Feeders {
+pub(crate) struct Feeders {
     seed: u64,
     current: Option<NodeName>,
-    shunned: BTreeMap<NodeName, Range<Moment>>,
+    avoided: BTreeMap<NodeName, Range<Moment>>,
     /// The highest position that any node had reported by the last round.
     target: Position,
     /// Whether the feed has shown life since the last round.
-    stirred: bool,
+    active: bool,
     quiet_rounds: u32,
     /// Whether a long range has been arriving or being applied since the last round.
     busy: bool,
@@ -49,55 +49,55 @@ pub(super) struct Feeders {
 }
 
 impl Feeders {
-    pub(super) fn new(incarnation: Incarnation) -> Self {
+    pub(crate) fn new(incarnation: Incarnation) -> Self {
         Self {
             seed: xxh3_64(&incarnation.0),
             current: None,
-            shunned: BTreeMap::new(),
+            avoided: BTreeMap::new(),
             target: Position::ZERO,
-            stirred: false,
+            active: false,
             quiet_rounds: 0,
             busy: false,
             heed_warnings_from: Moment::ZERO,
         }
     }
 
-    pub(super) fn current(&self) -> Option<NodeName> {
+    pub(crate) fn current(&self) -> Option<NodeName> {
         self.current
     }
 
     /// Whether a node that has got as far as `latest` is fit to follow.
-    pub(super) fn is_well(&self, latest: Option<Position>) -> bool {
+    pub(crate) fn is_well(&self, latest: Option<Position>) -> bool {
         latest >= Some(self.target)
     }
 
     /// A range has arrived.
-    pub(super) fn stir(&mut self) {
-        self.stirred = true;
+    pub(crate) fn note_range(&mut self) {
+        self.active = true;
     }
 
     /// A long range is arriving or being applied. Changing feeders would only start it again.
-    pub(super) fn keep_busy(&mut self) {
-        (self.stirred, self.busy) = (true, true);
+    pub(crate) fn keep_busy(&mut self) {
+        (self.active, self.busy) = (true, true);
     }
 
     /// Gives up on the current feeder.
-    pub(super) fn shun(&mut self, now: Moment) {
-        self.shun_for(now, SHUN);
+    pub(crate) fn back_off(&mut self, now: Moment) {
+        self.back_off_for(now, BACKOFF);
     }
 
     /// A node has said that the cache is late. Returns another feeder, if that is worth a try.
-    pub(super) fn heed_warning(&mut self, now: Moment, nodes: &Progress) -> Option<NodeName> {
+    pub(crate) fn heed_warning(&mut self, now: Moment, nodes: &Progress) -> Option<NodeName> {
         if self.busy || now < self.heed_warnings_from {
             return None;
         }
         self.heed_warnings_from = now + HEED_WARNINGS_EVERY;
-        self.shun_for(now, SHUN_AFTER_WARNING);
+        self.back_off_for(now, BACKOFF_AFTER_WARNING);
         self.choose(now, nodes)
     }
 
     /// Judges the feeder, once a `round`, and returns a better one if there is one.
-    pub(super) fn review(
+    pub(crate) fn review(
         &mut self,
         now: Moment,
         round: Duration,
@@ -105,19 +105,19 @@ impl Feeders {
         nodes: &Progress,
     ) -> Option<NodeName> {
         let highest = nodes.values().flatten().copied().max();
-        let stirred = std::mem::take(&mut self.stirred);
+        let active = std::mem::take(&mut self.active);
         self.busy = false;
-        let starved = !stirred && highest > Some(applied);
+        let starved = !active && highest > Some(applied);
         self.quiet_rounds = if starved { self.quiet_rounds + 1 } else { 0 };
 
         let feeder = self.current.and_then(|node| *nodes.get(&node)?);
         // A feeder whose ranges still come is only slow to reply. Leaving it would add a handshake
         // to whatever load has slowed it, and a whole fleet doing so would never recover.
-        let silent = feeder.is_none() && highest.is_some() && !stirred;
+        let silent = feeder.is_none() && highest.is_some() && !active;
         let lagging = feeder.is_some_and(|latest| latest.max(applied) < self.target);
         let quiet = self.quiet_rounds >= QUIET_ROUNDS || round * self.quiet_rounds >= LONGEST_QUIET;
         if silent || lagging || quiet {
-            self.shun(now);
+            self.back_off(now);
         }
         let better = self.choose(now, nodes);
         self.target = highest.unwrap_or(self.target);
@@ -125,27 +125,27 @@ impl Feeders {
     }
 
     /// Settles on the best node, and returns it unless it is the current one.
-    pub(super) fn choose(&mut self, now: Moment, nodes: &Progress) -> Option<NodeName> {
-        self.shunned.retain(|_, spell| now < spell.end);
+    pub(crate) fn choose(&mut self, now: Moment, nodes: &Progress) -> Option<NodeName> {
+        self.avoided.retain(|_, spell| now < spell.end);
         let merit = |(node, latest): &(&NodeName, &Option<Position>)| {
             let well = self.current == Some(**node) || self.is_well(**latest);
-            let shunned_since = self.shunned.get(*node).map(|spell| spell.start);
+            let avoided_since = self.avoided.get(*node).map(|spell| spell.start);
             let rank = xxh3_64_with_seed(node.as_str().as_bytes(), self.seed);
-            // Among shunned nodes the one shunned longest ago wins, so failures go round them all.
-            (well, std::cmp::Reverse(shunned_since), rank)
+            // Among avoided nodes the one avoided longest ago wins, so failures go round them all.
+            (well, std::cmp::Reverse(avoided_since), rank)
         };
         let (&best, _) = nodes.iter().max_by_key(merit)?;
         if self.current.replace(best) == Some(best) {
             return None;
         }
-        (self.stirred, self.quiet_rounds) = (true, 0);
+        (self.active, self.quiet_rounds) = (true, 0);
         Some(best)
     }
 
-    fn shun_for(&mut self, now: Moment, span: Duration) {
+    fn back_off_for(&mut self, now: Moment, span: Duration) {
         if let Some(node) = self.current.take() {
             let jitter = span * u32::from(self.seed as u8) / u32::from(u8::MAX);
-            self.shunned.insert(node, now..now + span + jitter);
+            self.avoided.insert(node, now..now + span + jitter);
         }
     }
 }

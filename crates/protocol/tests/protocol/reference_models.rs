@@ -80,31 +80,27 @@ impl SlowNode {
 fn compare_vouches(steps: Vec<Step>) {
     let log = log_of(MAX_STEPS, 7);
     let (mut now, mut caches) = (Moment::ZERO, [0; CACHES as usize]);
-    let (mut grantor, mut twin) = (Grantor::new(now), SlowNode::default());
+    let (mut grantor, mut model) = (Grantor::new(now), SlowNode::default());
     grantor.confirm_read_index(Position(1));
     for step in steps {
         let mut mark_of = |cache: u8| {
-            twin.reported[usize::from(cache)] = caches[usize::from(cache)];
+            model.reported[usize::from(cache)] = caches[usize::from(cache)];
             log[caches[usize::from(cache)] as usize].history.mark()
         };
         match step {
             Step::Wait(span) => now = now + span,
             Step::NodeApplies => {
-                twin.applied.push(now);
-                grantor.advance(now, log[twin.applied.len()].history.clone());
+                model.applied.push(now);
+                grantor.advance(now, log[model.applied.len()].history.clone());
             }
             Step::CacheApplies(cache) => caches[usize::from(cache)] += 1,
             Step::Request(cache, length) => {
                 let request = request(cache, mark_of(cache), length);
                 let reply = grantor.request(now, server("ward"), request);
                 if let Ok(floor) = reply.floor {
-                    assert_eq!(floor.position.0, twin.floor(now, length));
-                    assert!(reply.shortened_by <= length.get() * 2 / 7);
-                    twin.leases.push((
-                        cache,
-                        floor.position.0,
-                        now + (length.get() - reply.shortened_by),
-                    ));
+                    assert_eq!(floor.position.0, model.floor(now, reply.length));
+                    assert!((length.get() * 5 / 7..=length.get()).contains(&reply.length.get()));
+                    model.leases.push((cache, floor.position.0, now + reply.length.get()));
                 }
             }
             Step::Report(cache) => {
@@ -112,11 +108,11 @@ fn compare_vouches(steps: Vec<Step>) {
             }
             Step::Leave(cache) => {
                 grantor.report(now, Report::Left(Incarnation([cache; 16])));
-                twin.leases.retain(|&(holder, ..)| holder != cache);
+                model.leases.retain(|&(holder, ..)| holder != cache);
             }
             Step::Survey => grantor.survey(now),
         }
-        assert_eq!(grantor.vouch(now).map(|vouch| vouch.position()), twin.vouch(now));
+        assert_eq!(grantor.vouch(now).map(|vouch| vouch.position()), model.vouch(now));
     }
 }
 

@@ -5,43 +5,40 @@
 
 use std::ops::Range;
 
+use super::tuning::{OUTAGE, PAUSE, Scale};
 use crate::{Condition, LeaseLength, Moment, Pause};
 
-/// A cache is ready to ask some node at every turn, even while the others fail, and a turn is a
-/// quarter of a lease at most. So a gap of this many eighths of one is a pause, or a cut from all nodes.
-const PAUSE_EIGHTHS: u32 = 3;
-
-/// One incarnation's account of when it was running and in touch with the nodes.
+/// Finds the gaps in which an incarnation was not running, or not in touch with any node.
 #[derive(Debug)]
-pub struct Attendance {
+pub struct PauseDetector {
     process_started: Moment,
-    length: LeaseLength,
+    scale: Scale,
     last_present: Option<Moment>,
     last_pause: Option<Range<Moment>>,
 }
 
-impl Attendance {
-    /// The account of an incarnation that has yet to reach a node.
+impl PauseDetector {
+    /// For an incarnation that has yet to reach a node.
     pub fn new(process_started: Moment, length: LeaseLength) -> Self {
-        Self { process_started, length, last_present: None, last_pause: None }
+        Self { process_started, scale: Scale::of(length), last_present: None, last_pause: None }
     }
 
     /// The cache is running, and some node has answered all that it was asked.
     pub fn present(&mut self, now: Moment) {
         if let Some(last) = self.last_present.replace(now)
-            && now.since(last) > self.length.get() * PAUSE_EIGHTHS / 8
+            && now.since(last) > PAUSE.at(self.scale)
         {
             self.last_pause = Some(last..now);
         }
     }
 
-    /// What to tell a node. A pause is told for one lease, in which every node has had a turn. After
+    /// What to tell a node. A pause is told for 500 ms, in which every node has had a turn. After
     /// much longer, the two clocks would no longer agree on when it was.
     pub fn condition(&self, now: Moment) -> Condition {
         let pause = self
             .last_pause
             .as_ref()
-            .filter(|it| now.since(it.end) < self.length.get())
+            .filter(|it| now.since(it.end) < OUTAGE.at(self.scale))
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
         Condition { running_for: now.since(self.process_started), pause, refusing: false }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_protocol::cache::{Effect, Follower};
+use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::{Condition, Moment, ToGrantor};
 
 use crate::stage::{LEASE, ROUND, Stage};
@@ -21,7 +21,7 @@ fn run(stage: &mut Stage, span: Duration, answer: &[usize]) {
     let end = stage.now + span;
     while stage.now < end {
         stage.wait(stage.cache.next_tick().since(stage.now));
-        stage.tell_cache(Follower::tick);
+        stage.tell_cache(Replica::tick);
         let mut replies = stage.grant();
         replies.retain(|(node, _)| answer.contains(node));
         stage.deliver(replies);

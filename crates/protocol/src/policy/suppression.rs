@@ -1,0 +1,212 @@
+//! The node's policy: a cache that keeps delaying writes is suppressed, and gets no lease for a while.
+//!
+//! A cache that has trailed its peers for 750 ms in all is suppressed until it has kept up for 2 s
+//! ([`lateness`]). A server that crashes, pauses or falls silent repeatedly is suppressed for longer
+//! each time, up to 4.5 s from the start of its last fault ([`flaps`]). One fault alone is free.
+
+mod flaps;
+mod lateness;
+mod servers;
+mod spells;
+
+use std::collections::BTreeMap;
+
+use self::flaps::Outage;
+use self::lateness::Penalty;
+use self::servers::ServerPenalties;
+use self::spells::Spells;
+use super::progress::FleetProgress;
+use super::tuning::{NODE_STALL, OUTAGE, SLOW_ROUND, STUCK, Scale, TOLERATED_LAG};
+use super::{Cache, Decision, Policy};
+use crate::node::Record;
+use crate::{CacheName, LeaseLength, LeaseRequest, Moment, Position, Report, Withheld};
+
+/// Grants every lease that is asked for, except to caches that would only delay writes.
+#[derive(Debug, Default)]
+pub struct Suppression {
+    progress: FleetProgress,
+    servers: ServerPenalties,
+    /// The penalties of incarnations that have left. Each passes to the next incarnation on its
+    /// server, or a cache so slow that it has to reload would start afresh each time.
+    left_behind: BTreeMap<CacheName, Penalty>,
+    surveyed_at: Moment,
+    had_leaseholders: bool,
+}
+
+/// What is held against one incarnation. Boxed to keep the lease table small, since a vouch scans it.
+#[derive(Debug, Default)]
+pub struct Account(Option<Box<Watched>>);
+
+/// An incarnation that has had a lease or has a penalty to answer for, and has not left.
+#[derive(Debug)]
+struct Watched {
+    server: CacheName,
+    scale: Scale,
+    penalty: Penalty,
+    /// It has had no lease and inherited no penalty, so the time that it takes to catch up is free.
+    newcomer: bool,
+    spells: Spells,
+}
+
+impl Policy for Suppression {
+    type Account = Account;
+
+    fn decide(
+        &mut self,
+        now: Moment,
+        server: CacheName,
+        request: &LeaseRequest,
+        Cache { record, account }: Cache<'_, Account>,
+    ) -> Decision {
+        let scale = Scale::of(request.length);
+        self.charge_past_faults(now, server, request, account);
+        let length = if self.is_suppressed(now, account) {
+            Err(Withheld::Suppressed)
+        } else if !record.may_answer(now) && self.would_only_delay(now, scale, record) {
+            Err(Withheld::Behind)
+        } else {
+            let watched = account.watch(now, server, scale);
+            (watched.scale, watched.newcomer) = (scale, false);
+            self.servers.readmit(server, watched.spells.present_since());
+            Ok(self.length(now, request, record))
+        };
+        let warning = account.0.as_ref().is_some_and(|it| it.penalty.needs_warning(now, it.scale));
+        Decision { length, warning }
+    }
+
+    fn on_entries(&mut self, now: Moment, position: Position) {
+        self.progress.offer(now, position);
+    }
+
+    fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
+        let Some(watched) = &mut cache.account.0 else { return };
+        match report {
+            Report::Applied(..) => {
+                let applied = cache.record.applied();
+                watched.judge(now, self.progress.late_since(now, applied, watched.scale));
+            }
+            // A cache that is behind as it leaves has usually died, and its successor speaks for it.
+            Report::Left(_) => {
+                self.charge_silence(now, cache.record, watched);
+                let left = cache.account.0.take().filter(|it| !it.penalty.is_clean(now));
+                self.left_behind.extend(left.map(|it| (it.server, it.penalty)));
+            }
+        }
+    }
+
+    fn on_survey(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
+        self.left_behind.retain(|_, penalty| !penalty.is_clean(now));
+        self.servers.forget_decayed(now);
+        self.find_silent(now, caches);
+        let leaseholders = caches.iter().filter(|cache| cache.record.holds_lease(now));
+        let mut reported: Vec<_> = leaseholders.map(|cache| cache.record.applied()).collect();
+        (self.surveyed_at, self.had_leaseholders) = (now, !reported.is_empty());
+        self.progress.observe(now, &mut reported);
+    }
+
+    fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
+        account.0.as_ref().is_some_and(|watched| watched.penalty.is_suppressed(now))
+    }
+}
+
+impl Suppression {
+    /// Charges a cache for a pause that it reports, and for the faults of its predecessors.
+    fn charge_past_faults(
+        &mut self,
+        now: Moment,
+        server: CacheName,
+        request: &LeaseRequest,
+        account: &mut Account,
+    ) {
+        let scale = Scale::of(request.length);
+        if let Some(watched) = &mut account.0 {
+            let pause = request.condition.pause.filter(|_| self.may_judge(now));
+            if let Some(pause) = pause
+                && let Some(began) = watched.spells.take_pause(now, pause)
+            {
+                let outage = Outage { began, lasted: pause.lasted, scale: watched.scale };
+                watched.penalty.charge_pause(now, outage);
+            }
+        } else if let Some(penalty) = self.left_behind.remove(&server) {
+            let watched = account.watch(now, server, scale);
+            (watched.penalty, watched.newcomer) = (penalty.inherited(now), false);
+        }
+        let present_since = account.0.as_ref().map_or(now, |it| it.spells.present_since());
+        let started = now - request.condition.running_for;
+        // Watched even if the suppression is over, since it may crash before it gets a lease.
+        if let Some(until) = self.servers.suppression(now, server, present_since, started, scale) {
+            account.watch(now, server, scale).penalty.suppress_until(until);
+        }
+    }
+
+    /// Whether a cache is behind its peers, or, since it may have none yet, behind the log and not
+    /// gaining on it. A cache that is gaining is let in, so that writers slow down for a slow fleet.
+    fn would_only_delay(&self, now: Moment, scale: Scale, record: &Record) -> bool {
+        let gaining = record.advanced_at().is_some_and(|at| now.since(at) < OUTAGE.at(scale));
+        let trails_log = self.progress.behind_log(now, record.applied()) >= STUCK.at(scale);
+        trails_log && !gaining || self.progress.late_since(now, record.applied(), scale).is_some()
+    }
+
+    /// A cache that has gone deaf is still heard for a round, and is granted leases that never reach
+    /// it. So that a write waits for one lease and no more, these count from when it fell behind.
+    fn length(&self, now: Moment, request: &LeaseRequest, record: &Record) -> LeaseLength {
+        let behind = self.progress.behind_peers(now, record.applied());
+        let deaf_for = behind.min(SLOW_ROUND.at(Scale::of(request.length)));
+        LeaseLength::clamped(request.length.get().saturating_sub(deaf_for))
+    }
+
+    /// A node that has itself been paused or cut off blames nobody.
+    fn may_judge(&self, now: Moment) -> bool {
+        now.since(self.surveyed_at) <= NODE_STALL && self.had_leaseholders
+    }
+
+    /// Charges each cache that has been silent for an outage, well into which others were heard.
+    /// Less proves nothing: a cache that renews in turn may pass a node over for most of that.
+    fn find_silent(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
+        let may_judge = self.may_judge(now);
+        let last_heard = caches.iter().map(|cache| cache.record.heard_at()).max().unwrap_or(now);
+        for Cache { record, account } in caches {
+            let Some(watched) = &mut account.0 else { continue };
+            let (heard_at, outage) = (record.heard_at(), OUTAGE.at(watched.scale));
+            if !may_judge {
+                watched.spells.excuse();
+            } else if now.since(heard_at) >= outage && last_heard.since(heard_at) > outage / 2 {
+                self.charge_silence(now, record, watched);
+            }
+        }
+    }
+
+    /// Charges a cache's server for the present silence, once, if writes have had to wait for it.
+    fn charge_silence(&mut self, now: Moment, record: &Record, watched: &mut Watched) {
+        let scale = watched.scale;
+        if self.progress.behind_peers(now, record.applied()) > TOLERATED_LAG.at(scale)
+            && let Some(began) = watched.spells.take_silence(now)
+        {
+            let outage = Outage { began, lasted: now.since(began), scale };
+            self.servers.charge(now, watched.server, outage);
+        }
+    }
+}
+
+impl Account {
+    fn watch(&mut self, now: Moment, server: CacheName, scale: Scale) -> &mut Watched {
+        self.0.get_or_insert_with(|| {
+            let (penalty, spells) = (Penalty::default(), Spells::new(now));
+            Box::new(Watched { server, scale, penalty, newcomer: true, spells })
+        })
+    }
+}
+
+impl Watched {
+    /// The cache has been heard from, and was on time unless it has been `late_since`.
+    fn judge(&mut self, now: Moment, late_since: Option<Moment>) {
+        let Some(since) = late_since else {
+            self.spells.on_time(now);
+            return self.penalty.credit(now);
+        };
+        self.spells.late(now);
+        if !self.newcomer {
+            self.penalty.charge(now, since, self.scale);
+        }
+    }
+}
