@@ -19,7 +19,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
 pub(crate) use self::caches::{qualify, serve_cache};
-use self::gossip::Newsroom;
+use self::gossip::Outbox;
 pub(crate) use self::gossip::{Service, tell_peer};
 use self::tally::Tally;
 use crate::clock;
@@ -30,21 +30,21 @@ pub(crate) struct Leases {
     grantor: Mutex<Grantor>,
     /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
     tally: Mutex<Tally>,
-    newsroom: Newsroom,
+    outbox: Outbox,
     /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
     pub(crate) stalled: AtomicBool,
-    /// No lease depends on it. It is here because the bulletins carry the nodes' clocks.
+    /// No lease depends on it. It is here because the messages carry the nodes' clocks.
     pub(crate) wall_clock: WallClock,
     membership: watch::Sender<Arc<Membership>>,
 }
 
-/// Starts a life of the node `name`, which vouches for nothing at first (N4).
+/// Starts the node `name`'s leases. It vouches for nothing at first (N4).
 pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases> {
     let leases = Arc::new(Leases {
         name,
         grantor: Mutex::new(Grantor::new(clock::now())),
         tally: Mutex::default(),
-        newsroom: Newsroom::default(),
+        outbox: Outbox::default(),
         stalled: AtomicBool::new(false),
         wall_clock: WallClock::default(),
         membership: watch::Sender::default(),
@@ -76,7 +76,7 @@ impl Leases {
 
     /// Takes note of what a cache has told this node alone, and passes it on to the others.
     pub(crate) fn report(&self, report: Report) {
-        self.newsroom.pass_on(report);
+        self.outbox.pass_on(report);
         self.update(|grantor, now| grantor.report(now, report));
     }
 
@@ -124,7 +124,7 @@ impl Leases {
 
     /// What `node` is doing, if it has been heard from lately.
     pub(crate) fn service_of(&self, node: &NodeName) -> Option<Service> {
-        if *node == self.name { Some(self.service()) } else { self.newsroom.service_of(node) }
+        if *node == self.name { Some(self.service()) } else { self.outbox.service_of(node) }
     }
 
     fn service(&self) -> Service {
@@ -143,7 +143,7 @@ impl Leases {
         let vouch = grantor.vouch(now);
         drop(grantor);
         if let Some(vouch) = vouch {
-            self.newsroom.announce(vouch);
+            self.outbox.announce(vouch);
             self.tally.lock().hear(self.name, vouch);
         }
         result

@@ -65,8 +65,9 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
         ToFeeder::Load => node.snapshots.recent().send(link).await?,
         ToFeeder::Follow { incarnation, applied } => {
             node.incarnations.admit(Instant::now(), name, incarnation)?;
-            hand_over(&node.lanes.feeds.clone(), link, move |link| {
-                feed::serve_follower(node, leases::qualify(name, incarnation), applied, link)
+            hand_over(&node.lanes.feeds.clone(), link, async move |link| {
+                let incarnation = leases::qualify(name, incarnation);
+                feed::serve_subscriber(&node.feed, &node.leases, incarnation, applied, link).await
             })
         }
         ToFeeder::Applied(_) => {}

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use crate::audit::Lookout;
 use crate::expiry::NextExpiry;
-use crate::feed::Cutter;
+use crate::feed::Batcher;
 use crate::leases::Leases;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -80,7 +80,7 @@ pub(crate) struct Machine {
     pub(crate) credentials: Credentials,
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
-    pub(crate) cutter: Cutter,
+    pub(crate) batcher: Batcher,
     pub(crate) next_expiry: NextExpiry,
     pub(crate) register: SharedRegister,
     pub(crate) scribe: Scribe,
@@ -111,7 +111,7 @@ impl inforce_log::Machine for Machine {
         self.lookout.expect(consequences.last_event());
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
-        self.cutter.add(state.head.clone(), consequences.delta);
+        self.batcher.add(state.head.clone(), consequences.delta);
         drop(state);
         self.scribe.record(consequences.news, position);
         Ok(replies)
@@ -169,7 +169,7 @@ impl inforce_log::Machine for Machine {
         self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);
-        self.cutter.restart(state.head.clone());
+        self.batcher.restart(state.head.clone());
         Ok(())
     }
 }

@@ -122,7 +122,7 @@ impl Node {
         let register = SharedRegister::new(state.standing());
         let state = Arc::new(Mutex::new(state));
         let leases = leases::start(name, dialer.clone(), &lanes.vouches);
-        let (feed, cutter) = Feed::start(leases.watch_in_force())?;
+        let (feed, batcher) = Feed::start(leases.watch_in_force())?;
         let audit_folder = data.join(AUDIT_FOLDER);
         let (scribe, archive) = Scribe::start(&audit_folder)?;
         let audit = Audit::new(archive);
@@ -132,7 +132,7 @@ impl Node {
             next_expiry: next_expiry.clone(),
             state: state.clone(),
             leases: leases.clone(),
-            cutter,
+            batcher,
             register: register.clone(),
             scribe,
             lookout: audit.lookout.clone(),

@@ -1,9 +1,9 @@
 //! How long to wait between two ranges.
 //!
-//! A range costs every follower a wake-up, whatever it holds, so ranges sent too often leave the
+//! A range costs every subscriber a wake-up, whatever it holds, so ranges sent too often leave the
 //! fleet no time for checks or leases. What is too often depends on the fleet, the machines and the
-//! network, so it is measured: a follower reports later than it has at its quickest by however long
-//! it had to queue, and the pause is a multiple of that.
+//! network, so it is measured: a subscriber reports later than it has at its quickest by however long
+//! it had to queue, and the interval is a multiple of that.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,24 +11,24 @@ use std::time::{Duration, Instant};
 
 use inforce_protocol::Position;
 
-/// The queueing that counts is that of the follower at this fraction of the way from the quickest
-/// to the slowest. Frozen followers then count for nothing.
+/// The queueing that counts is that of the subscriber at this fraction of the way from the quickest
+/// to the slowest. Frozen subscribers then count for nothing.
 const QUANTILE_ONE_IN: u64 = 4;
 
-/// The pause, as a multiple of that queueing.
-const PAUSE_FACTOR: u32 = 5;
+/// The interval, as a multiple of that queueing.
+const INTERVAL_FACTOR: u32 = 5;
 
-/// The pause stays within these, for each follower, whatever is measured. Jitter looks just like
+/// The interval stays within these, for each subscriber, whatever is measured. Jitter looks just like
 /// queueing, and the upper bound keeps it from costing a handful of caches much.
-const LEAST_PAUSE_EACH: Duration = Duration::from_micros(15);
-const MOST_PAUSE_EACH: Duration = Duration::from_micros(500);
+const LEAST_INTERVAL_EACH: Duration = Duration::from_micros(15);
+const MOST_INTERVAL_EACH: Duration = Duration::from_micros(500);
 
-/// Where it starts. Too long a pause costs the first writes some time; too short a one can swamp a
+/// Where it starts. Too long an interval costs the first writes some time; too short a one can swamp a
 /// large fleet before the estimate has caught up.
-const FIRST_PAUSE_EACH: Duration = Duration::from_micros(100);
+const FIRST_INTERVAL_EACH: Duration = Duration::from_micros(100);
 
 /// A cache takes a feed that is quiet for much longer than this to be broken.
-pub(super) const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
 
 /// One range raises the estimate by at most about one part in this many, so a burst barely does.
 const INERTIA: u64 = 8;
@@ -37,10 +37,10 @@ const INERTIA: u64 = 8;
 /// "no queueing", most of all when an overloaded fleet keeps changing feeders.
 const WARM_UP_REPORTS: u32 = 8;
 
-/// A running estimate of the pause that each follower adds. It is kept by the follower so that the
-/// pause is right at once when followers arrive, as they do when another node fails.
+/// A running estimate of the interval that each subscriber adds. It is kept by the subscriber so that the
+/// interval is right at once when subscribers arrive, as they do when another node fails.
 ///
-/// Every follower updates it, without a lock. A step that is lost to another's does no harm.
+/// Every subscriber updates it, without a lock. A step that is lost to another's does no harm.
 #[derive(Debug)]
 pub(super) struct Pacing {
     picoseconds_each: AtomicU64,
@@ -48,29 +48,30 @@ pub(super) struct Pacing {
 
 impl Default for Pacing {
     fn default() -> Self {
-        Self { picoseconds_each: picoseconds(FIRST_PAUSE_EACH).into() }
+        Self { picoseconds_each: picoseconds(FIRST_INTERVAL_EACH).into() }
     }
 }
 
 impl Pacing {
     /// The least time from one range to the next.
-    pub(super) fn pause(&self, followers: usize) -> Duration {
-        let each = self.picoseconds_each.load(Relaxed).max(picoseconds(LEAST_PAUSE_EACH));
-        Duration::from_nanos(each * followers as u64 / 1_000).min(LONGEST_PAUSE)
+    pub(super) fn interval(&self, subscribers: usize) -> Duration {
+        let each = self.picoseconds_each.load(Relaxed).max(picoseconds(LEAST_INTERVAL_EACH));
+        Duration::from_nanos(each * subscribers as u64 / 1_000).min(LONGEST_INTERVAL)
     }
 
-    /// Notes that a follower has `queued` this long for a range.
+    /// Notes that a subscriber has `queued` this long for a range.
     ///
     /// The estimate steps towards the sample, by an amount that does not depend on how far away
     /// that is, and so settles where the steps up and down cancel: on the quantile.
-    pub(super) fn observe(&self, queued: Duration, followers: usize) {
+    pub(super) fn observe(&self, queued: Duration, subscribers: usize) {
         let estimate = self.picoseconds_each.load(Relaxed);
-        let step = estimate / (INERTIA * followers.max(1) as u64) + 1;
-        let next = if (queued * PAUSE_FACTOR).min(LONGEST_PAUSE) > self.pause(followers) {
-            (estimate + step).min(picoseconds(MOST_PAUSE_EACH))
+        let step = estimate / (INERTIA * subscribers.max(1) as u64) + 1;
+        let next = if (queued * INTERVAL_FACTOR).min(LONGEST_INTERVAL) > self.interval(subscribers)
+        {
+            (estimate + step).min(picoseconds(MOST_INTERVAL_EACH))
         } else {
-            // It may sink below the least pause, so that a few slow followers do not lift that.
-            (estimate - step * (QUANTILE_ONE_IN - 1)).max(picoseconds(LEAST_PAUSE_EACH) / 2)
+            // It may sink below the least interval, so that a few slow subscribers do not lift that.
+            (estimate - step * (QUANTILE_ONE_IN - 1)).max(picoseconds(LEAST_INTERVAL_EACH) / 2)
         };
         self.picoseconds_each.store(next, Relaxed);
     }
@@ -81,7 +82,7 @@ fn picoseconds(span: Duration) -> u64 {
     span.as_nanos() as u64 * 1_000
 }
 
-/// Times one follower's reports, one range at a time.
+/// Times one subscriber's reports, one range at a time.
 #[derive(Debug, Default)]
 pub(super) struct Stopwatch {
     timing: Option<(Position, Instant)>,
@@ -96,7 +97,7 @@ impl Stopwatch {
         self.timing.get_or_insert((upto, cut_at));
     }
 
-    /// How long the follower queued, if a report of `applied` at `now` tells.
+    /// How long the subscriber queued, if a report of `applied` at `now` tells.
     pub(super) fn stop(&mut self, applied: Position, now: Instant) -> Option<Duration> {
         let (_, cut_at) = self.timing.take_if(|(upto, _)| *upto <= applied)?;
         let took = now - cut_at;
@@ -114,26 +115,26 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    /// The pause after a hundred ranges to 400 followers, each of which has `queued` this long.
+    /// The interval after a hundred ranges to 400 subscribers, each of which has `queued` this long.
     fn settle(pacing: &Pacing, queued: impl Fn(u32) -> Duration) -> Duration {
-        let followers = (0..400).map(|nth| nth * 7 % 400).cycle().take(40_000);
-        followers.for_each(|follower| pacing.observe(queued(follower), 400));
-        pacing.pause(400)
+        let subscribers = (0..400).map(|nth| nth * 7 % 400).cycle().take(40_000);
+        subscribers.for_each(|subscriber| pacing.observe(queued(subscriber), 400));
+        pacing.interval(400)
     }
 
     #[test]
-    fn the_pause_follows_the_queue_up_and_down() {
+    fn the_interval_follows_the_queue_up_and_down() {
         let pacing = Pacing::default();
         for queue in [ms(12), ms(22), ms(6)] {
-            let expected = queue / QUANTILE_ONE_IN as u32 * PAUSE_FACTOR;
+            let expected = queue / QUANTILE_ONE_IN as u32 * INTERVAL_FACTOR;
             assert!(settle(&pacing, |nth| queue * nth / 400).abs_diff(expected) < expected / 8);
         }
     }
 
     #[test]
-    fn frozen_followers_do_not_slow_the_rest() {
+    fn frozen_subscribers_do_not_slow_the_rest() {
         let queued = |nth| if nth < 200 { ms(0) } else { ms(3_000) };
-        assert_eq!(settle(&Pacing::default(), queued), LEAST_PAUSE_EACH * 400);
+        assert_eq!(settle(&Pacing::default(), queued), LEAST_INTERVAL_EACH * 400);
     }
 
     #[test]

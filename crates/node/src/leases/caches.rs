@@ -10,7 +10,7 @@ use super::Leases;
 use crate::incarnations::Incarnations;
 
 /// A cache that has said nothing for this long dials again if it ever wakes.
-const IDLE: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The name by which nodes know an incarnation: the one that it chose, bound to its certificate's.
 /// No cache can therefore report or leave for one on another server.
@@ -31,7 +31,7 @@ pub(crate) async fn serve_cache(
 ) -> Result<(), LinkError> {
     let mut permit = None;
     loop {
-        let message = link.receive_within(IDLE).await?;
+        let message = link.receive_within(IDLE_TIMEOUT).await?;
         let (ToGrantor::Request(LeaseRequest { incarnation, .. }) | ToGrantor::Left(incarnation)) =
             message;
         let permit = match &permit {
@@ -45,7 +45,9 @@ pub(crate) async fn serve_cache(
                     LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };
                 let reply = leases.update(|grantor, now| grantor.request(now, server, request));
                 let reply = LeaseReply { incarnation: asked.incarnation, ..reply };
-                timeout(IDLE, link.send(&reply)).await.map_err(|_| LinkError::TimedOut)??;
+                timeout(IDLE_TIMEOUT, link.send(&reply))
+                    .await
+                    .map_err(|_| LinkError::TimedOut)??;
             }
             ToGrantor::Left(incarnation) => {
                 leases.report(Report::Left(qualify(server, incarnation)));

@@ -18,20 +18,20 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
 
-/// After a bulletin, reports gather for this long before the next. A vouch never waits.
+/// After a message, reports gather for this long before the next. A vouch never waits.
 const GATHER: Duration = Duration::from_millis(1);
 
 /// A node with no news says so this often.
 const HEARTBEAT: Duration = Duration::from_millis(100);
 
 /// A peer that is silent for this long is dialed again, and shown as unreachable.
-const SILENCE: Duration = Duration::from_secs(1);
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const REDIAL_BACKOFF: Duration = Duration::from_millis(50);
 
-/// What may wait for a slow peer. Dropping the rest costs only time: each bulletin repeats the
+/// What may wait for a slow peer. Dropping the rest costs only time: each message repeats the
 /// vouch, and each lease request repeats the cache's report.
-const MAX_BULLETINS: usize = 256;
+const MAX_MESSAGES: usize = 256;
 const MAX_REPORTS: usize = 100_000;
 
 /// What a node is doing for the caches.
@@ -46,7 +46,7 @@ pub(crate) struct Service {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Bulletin {
+struct Message {
     gossip: Gossip,
     service: Service,
     /// The sender's own wall clock.
@@ -54,27 +54,27 @@ struct Bulletin {
 }
 
 /// What this node has yet to tell the others, and what they last said of themselves.
-pub(super) struct Newsroom {
+pub(super) struct Outbox {
     unsent: Mutex<Gossip>,
     reported: Notify,
     vouched: Notify,
-    bulletins: broadcast::Sender<Frame>,
+    messages: broadcast::Sender<Frame>,
     peers: Mutex<BTreeMap<NodeName, (Instant, Service, Position)>>,
 }
 
-impl Default for Newsroom {
+impl Default for Outbox {
     fn default() -> Self {
         Self {
             unsent: Mutex::default(),
             reported: Notify::new(),
             vouched: Notify::new(),
-            bulletins: broadcast::Sender::new(MAX_BULLETINS),
+            messages: broadcast::Sender::new(MAX_MESSAGES),
             peers: Mutex::default(),
         }
     }
 }
 
-impl Newsroom {
+impl Outbox {
     pub(super) fn pass_on(&self, report: Report) {
         let mut unsent = self.unsent.lock();
         if unsent.reports.is_empty() {
@@ -101,7 +101,7 @@ impl Newsroom {
     /// What a node is doing and has vouched for, unless it has fallen silent.
     fn last_word_of(&self, node: &NodeName) -> Option<(Service, Position)> {
         let (heard, service, vouched) = *self.peers.lock().get(node)?;
-        (heard.elapsed() < SILENCE).then_some((service, vouched))
+        (heard.elapsed() < PEER_TIMEOUT).then_some((service, vouched))
     }
 
     async fn await_news(&self) {
@@ -126,7 +126,7 @@ impl Leases {
     /// acknowledged write has the vouch of one of them, or has been applied here.
     pub(crate) fn highest_vouch_of_majority(&self) -> Option<Position> {
         let roster = &self.membership().roster.0;
-        let vouch_of = |node| match self.newsroom.last_word_of(node) {
+        let vouch_of = |node| match self.outbox.last_word_of(node) {
             None if *node == self.name => Some(Position::ZERO),
             word => word.map(|(_, vouched)| vouched),
         };
@@ -135,24 +135,26 @@ impl Leases {
     }
 }
 
-/// Encodes each bulletin once, for all the peers that are listening.
+/// Encodes each message once, for all the peers that are listening.
 pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
     loop {
-        leases.newsroom.await_news().await;
-        let bulletin = Bulletin {
-            gossip: leases.newsroom.take(),
+        leases.outbox.await_news().await;
+        let message = Message {
+            gossip: leases.outbox.take(),
             service: leases.service(),
             unix_ms: WallClock::local_ms(),
         };
-        leases.newsroom.bulletins.send(Frame::encode(&bulletin)).ok();
+        leases.outbox.messages.send(Frame::encode(&message)).ok();
     }
 }
 
-/// Sends bulletins to a peer that has dialed, until it is gone or too far behind.
+/// Sends messages to a peer that has dialed, until it is gone or too far behind.
 pub(crate) async fn tell_peer(leases: Arc<Leases>, mut link: Link) -> Result<(), LinkError> {
-    let mut bulletins = leases.newsroom.bulletins.subscribe();
-    while let Ok(bulletin) = bulletins.recv().await {
-        timeout(SILENCE, link.send_frame(&bulletin)).await.map_err(|_| LinkError::TimedOut)??;
+    let mut messages = leases.outbox.messages.subscribe();
+    while let Ok(message) = messages.recv().await {
+        timeout(PEER_TIMEOUT, link.send_frame(&message))
+            .await
+            .map_err(|_| LinkError::TimedOut)??;
     }
     Ok(())
 }
@@ -182,7 +184,7 @@ async fn keep_hearing(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) ->
     loop {
         let Err(error) = hear(&leases, &dialer, &peer).await;
         tracing::debug!(%peer, %error, "no vouches from this node for now");
-        sleep(REDIAL_PAUSE).await;
+        sleep(REDIAL_BACKOFF).await;
     }
 }
 
@@ -191,10 +193,10 @@ async fn hear(
     dialer: &Dialer,
     peer: &NodeAddress,
 ) -> Result<Infallible, LinkError> {
-    let dialing = timeout(2 * SILENCE, dialer.dial(peer, Purpose::Vouch));
+    let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Bulletin { gossip, service, unix_ms } = link.receive_within(SILENCE).await?;
+        let Message { gossip, service, unix_ms } = link.receive_within(PEER_TIMEOUT).await?;
         leases.wall_clock.hear(peer.name, unix_ms);
         if !gossip.reports.is_empty() {
             leases.update(|grantor, now| {
@@ -203,6 +205,6 @@ async fn hear(
         }
         leases.tally.lock().hear(peer.name, gossip.vouch);
         let word = (Instant::now(), service, gossip.vouch.position());
-        leases.newsroom.peers.lock().insert(peer.name, word);
+        leases.outbox.peers.lock().insert(peer.name, word);
     }
 }

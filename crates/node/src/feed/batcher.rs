@@ -15,14 +15,14 @@ use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Head, Position, Range};
 use tokio::sync::watch;
 
-use super::pacing::LONGEST_PAUSE;
-use super::{Cut, Feed, PART_BYTES, WINDOW_BYTES};
+use super::pacing::LONGEST_INTERVAL;
+use super::{EncodedRange, Feed, PART_BYTES, WINDOW_BYTES};
 
 /// No write after a range of this size can be in force before that range is. Until then, more
 /// ranges would only take time and bandwidth from the caches that are still busy with it.
 const BURST_BYTES: usize = 32 << 10;
 
-/// How often the cutter looks whether a burst is in force.
+/// How often the batcher looks whether a burst is in force.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
@@ -39,12 +39,12 @@ enum Step {
 }
 
 /// The way into the feed, whose ranges are cut and encoded on a thread of its own.
-pub(crate) struct Cutter(SyncSender<Step>);
+pub(crate) struct Batcher(SyncSender<Step>);
 
-impl Cutter {
+impl Batcher {
     pub(super) fn start(feed: Arc<Feed>, in_force: watch::Receiver<Position>) -> io::Result<Self> {
         let (steps, queue) = sync_channel(QUEUE);
-        let uncut = Uncut {
+        let pending = Pending {
             feed,
             from: Head::default(),
             upto: Head::default(),
@@ -52,21 +52,23 @@ impl Cutter {
             cut_at: Instant::now(),
             burst_upto: Position::ZERO,
         };
-        thread::Builder::new().name("cutter".into()).spawn(move || uncut.run(&queue, &in_force))?;
+        thread::Builder::new()
+            .name("batcher".into())
+            .spawn(move || pending.run(&queue, &in_force))?;
         Ok(Self(steps))
     }
 
     pub(crate) fn add(&self, head: Head, delta: Delta) {
-        self.0.send(Step::Applied(head, delta)).expect("the cutter outlives its queue");
+        self.0.send(Step::Applied(head, delta)).expect("the batcher outlives its queue");
     }
 
     pub(crate) fn restart(&self, head: Head) {
-        self.0.send(Step::Restored(head)).expect("the cutter outlives its queue");
+        self.0.send(Step::Restored(head)).expect("the batcher outlives its queue");
     }
 }
 
 /// What has been applied since the last range.
-struct Uncut {
+struct Pending {
     feed: Arc<Feed>,
     from: Head,
     upto: Head,
@@ -76,18 +78,18 @@ struct Uncut {
     burst_upto: Position,
 }
 
-impl Uncut {
+impl Pending {
     fn run(mut self, steps: &Receiver<Step>, in_force: &watch::Receiver<Position>) {
         while let Ok(first) = steps.recv() {
             self.take(first);
             loop {
                 let awaiting_burst = *in_force.borrow() < self.burst_upto;
-                let pause = if awaiting_burst {
-                    LONGEST_PAUSE
+                let interval = if awaiting_burst {
+                    LONGEST_INTERVAL
                 } else {
-                    self.feed.pacing.pause(self.feed.followers())
+                    self.feed.pacing.interval(self.feed.subscribers())
                 };
-                let Some(wait) = pause.checked_sub(self.cut_at.elapsed()) else { break };
+                let Some(wait) = interval.checked_sub(self.cut_at.elapsed()) else { break };
                 let wait = if awaiting_burst { wait.min(LOOK_AGAIN) } else { wait };
                 steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
             }
@@ -120,7 +122,7 @@ impl Uncut {
                 self.burst_upto = upto;
             }
             self.cut_at = Instant::now();
-            let cut = Cut { at: self.cut_at, frames };
+            let cut = EncodedRange { at: self.cut_at, frames };
             self.feed.window.send_modify(|window| window.push(upto, cut, bytes));
             self.from = self.upto.clone();
         }

@@ -10,50 +10,53 @@ use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, Report, ToFeeder
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Cut;
 use super::pacing::Stopwatch;
-use crate::Node;
+use super::{EncodedRange, Feed};
+use crate::leases::Leases;
 
 /// A cache that is catching up gets this many ranges in one write.
 const RANGES_A_WRITE: usize = 256;
 
 /// A cache that takes nothing for this long asks again if it ever wakes.
-const STALLED: Duration = Duration::from_secs(30);
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A cache reports once for a range at most, and may still be applying what another feeder sent.
 const SPARE_REPORTS: isize = 16;
 
 /// Feeds the cache that has `applied` this much, until the link ends.
-pub(crate) async fn serve_follower(
-    node: Node,
+pub(crate) async fn serve_subscriber(
+    feed: &Feed,
+    leases: &Leases,
     incarnation: Incarnation,
     applied: Mark,
     link: Link,
 ) -> Result<(), LinkError> {
-    node.leases.report(Report::Applied(incarnation, applied));
-    let follower = Follower {
-        node,
+    leases.report(Report::Applied(incarnation, applied));
+    let subscriber = Subscriber {
+        feed,
+        leases,
         incarnation,
         stopwatch: Mutex::default(),
         reports_due: SPARE_REPORTS.into(),
     };
     let (sender, receiver) = link.split();
     tokio::select! {
-        ended = follower.send_ranges(applied.position, sender) => ended,
-        ended = follower.hear_reports(receiver) => ended,
+        ended = subscriber.send_ranges(applied.position, sender) => ended,
+        ended = subscriber.hear_reports(receiver) => ended,
     }
 }
 
-struct Follower {
-    node: Node,
+struct Subscriber<'a> {
+    feed: &'a Feed,
+    leases: &'a Leases,
     incarnation: Incarnation,
     stopwatch: Mutex<Stopwatch>,
     reports_due: AtomicIsize,
 }
 
-impl Follower {
+impl Subscriber<'_> {
     async fn send_ranges(&self, mut sent: Position, mut link: Sender) -> Result<(), LinkError> {
-        let mut window = self.node.feed.window.subscribe();
+        let mut window = self.feed.window.subscribe();
         let mut frames = Vec::new();
         loop {
             let next = next_frames(&window.borrow_and_update(), sent, &mut frames);
@@ -63,7 +66,7 @@ impl Follower {
                 Next::Frames { upto, cut_at } => {
                     self.reports_due.fetch_add(frames.len() as isize, Relaxed);
                     self.stopwatch.lock().start(upto, cut_at);
-                    timeout(STALLED, link.send_frames(&frames))
+                    timeout(SEND_TIMEOUT, link.send_frames(&frames))
                         .await
                         .map_err(|_| LinkError::TimedOut)??;
                     sent = upto;
@@ -76,16 +79,16 @@ impl Follower {
         while let ToFeeder::Applied(mark) = link.receive().await?
             && self.reports_due.fetch_sub(1, Relaxed) > 0
         {
-            self.node.leases.report(Report::Applied(self.incarnation, mark));
+            self.leases.report(Report::Applied(self.incarnation, mark));
             if let Some(queued) = self.stopwatch.lock().stop(mark.position, Instant::now()) {
-                self.node.feed.pacing.observe(queued, self.node.feed.followers());
+                self.feed.pacing.observe(queued, self.feed.subscribers());
             }
         }
         Ok(())
     }
 }
 
-/// What the window has for a follower.
+/// What the window has for a subscriber.
 enum Next {
     Compacted,
     Nothing,
@@ -93,7 +96,7 @@ enum Next {
 }
 
 /// Replaces `frames` with those that follow `sent`.
-fn next_frames(window: &Window<Cut>, sent: Position, frames: &mut Vec<Frame>) -> Next {
+fn next_frames(window: &Window<EncodedRange>, sent: Position, frames: &mut Vec<Frame>) -> Next {
     frames.clear();
     let Some(ranges) = window.after(sent) else { return Next::Compacted };
     ranges.take(RANGES_A_WRITE).fold(Next::Nothing, |_, (upto, cut)| {
