@@ -5,7 +5,7 @@ use std::fmt;
 use crate::Identity;
 
 /// Raised whenever a message changes shape. Peers of different versions refuse each other.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 4;
 
 /// The largest frame of all: room for a request of 64 MiB and its envelope.
 pub const MAX_FRAME_BYTES: usize = 96 << 20;
