@@ -313,3 +313,14 @@ fn a_node_that_keeps_hearing_nobody_blames_nobody() {
         ward.run(ms(2_500));
     }
 }
+
+/// The node must find this out by itself: nothing that such a server says of itself can be believed.
+#[test]
+fn a_server_that_invents_incarnations_and_claims_an_old_process_stops_delaying_writes() {
+    let mut ward = Ward::with([0]);
+    for life in 0..60 {
+        ward.pauses.insert(life + 1, PauseDetector::new(Moment::ZERO, LeaseLength::DEFAULT));
+        let held_up = ward.fail(life, ms(0), life + 1) + ward.run(ms(300));
+        assert!(life < 15 || held_up.is_zero(), "incarnation {life} cost {held_up:?}");
+    }
+}
