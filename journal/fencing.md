@@ -134,3 +134,43 @@ refused 0 to 66 in 100,000, so it did not clearly help, and it was removed. The 
 A killed agent's workers go on answering until its deadline, so writes must wait its lease out. But its successor
 holds the region's lock, which proves the writer dead, and can zero the deadline itself. It then tells the nodes
 that the old incarnation has left, and the wait is only as long as the restart.
+
+## Flap damping on a stable identity
+
+This replaced the rules for absences above, which were many: a penalty for each incarnation, another for its pauses, a third for the server's name, inheritance, and exceptions for siblings.
+We tried to replace them with one decaying penalty for each *slot*, which is a server's name and a number that outlives a crash. The tests' limits, timing,
+workloads and seeds stayed as they were, and the harnesses passed a slot in each request.
+
+A program searched the weights, the threshold, the cap and the rate of decay, by random starts and hill climbing, against the 17 scenarios of
+`tests/protocol/suppression.rs` (with 4 healthy peers instead of 40, for speed) and the 3 unit tests of lateness. All figures are measured.
+
+| Variant | Settings tried | Fewest of the 20 failed | Which |
+| --- | --- | --- | --- |
+| One number, linear decay | 2,639 | 2 | frequent hiccups keep a cache out; an agent that crashes every few seconds |
+| One number, exponential decay | 2,389 | 3 | a feeder that fails after a bad spell; a pause that has been judged; a cache that is late but was running. Or all 3 of lateness |
+| Two numbers that only decay, linear or exponential | 2,420 | 1 | frequent hiccups keep a cache out |
+| Two numbers, and 2 good seconds clear lateness | 2,797 | 0 | |
+
+**One number cannot do it, even for lateness alone.** Of 291,600 settings on a grid, for each kind of decay, none passed the 3 tests of lateness. Being late for 150 ms
+of every second must add up, so the penalty has to decay slowly. A feeder that fails 4.6 s after a bad spell must find it gone, so it has to decay fast.
+Clearing lateness after 2 good seconds does both, and a crash loop must survive that clearing, so it needs a second number.
+
+**Two numbers on a slot take 262 lines instead of 474**, without unit tests. A cache that has been late for 750 ms in all is suppressed until it has kept up for 2 s.
+A crash or a pause adds 4 to 10 s to a penalty, which falls by 1 s each second. A cache is also suppressed while that penalty is above 16 s, but never past 4.5 s from
+the start of its last fault. A node no longer looks for silence: a fault is charged when the cache reports a pause, when it leaves while late, or when a new process
+turns up in a slot whose last cache never left.
+
+The simulation refuted two drafts:
+
+- **66 of 30,000 seeds.** A pause was charged only for the part in which the cache was late, which is next to nothing on a 100 ms lease (62 seeds). And a cache that was cut off and
+  then reloaded paid for the pause and again for leaving, which broke promise 18 (4 seeds).
+- **1 of 30,000 seeds** (6680). A healthy cache whose feeder lagged reloaded four times in 1.5 s, and paid 4 s for each, even for an incarnation that lived for 3 ms. Now an
+  incarnation pays for leaving only if it has itself been late for over 62.5 ms. A node still cannot tell such a reload from a crash when the cache leaves.
+
+The third draft passes all 30,000 seeds and every scripted case, so we took it. `inforce verify` and the benchmarks have not been run against it, and the costs above are
+those of the old rules. Two things differ. A crash whose cache never leaves now counts even if no write waited. And a cache that is cut off from some nodes only is charged just for lateness.
+
+**A real private cache has no slot yet.** It could take the lowest number for which it can bind an abstract Unix socket named after its certificate and that number.
+The kernel frees the name when the process dies, so the successor gets the same slot, and no folder is needed. Containers that share a certificate but not a network
+namespace would have to be given their slots. Caches that share a slot add up each other's faults.
+
