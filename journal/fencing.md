@@ -137,7 +137,7 @@ that the old incarnation has left, and the wait is only as long as the restart.
 
 ## Flap damping on a stable identity
 
-This replaced the rules for absences above, which were many: a penalty for each incarnation, another for its pauses, a third for the server's name, inheritance, and exceptions for siblings.
+The rules above are many: a penalty for each incarnation, another for its pauses, a third for the server's name, inheritance, and exceptions for siblings.
 We tried to replace them with one decaying penalty for each *slot*, which is a server's name and a number that outlives a crash. The tests' limits, timing,
 workloads and seeds stayed as they were, and the harnesses passed a slot in each request.
 
@@ -167,10 +167,16 @@ The simulation refuted two drafts:
 - **1 of 30,000 seeds** (6680). A healthy cache whose feeder lagged reloaded four times in 1.5 s, and paid 4 s for each, even for an incarnation that lived for 3 ms. Now an
   incarnation pays for leaving only if it has itself been late for over 62.5 ms. A node still cannot tell such a reload from a crash when the cache leaves.
 
-The third draft passes all 30,000 seeds and every scripted case, so we took it. `inforce verify` and the benchmarks have not been run against it, and the costs above are
-those of the old rules. Two things differ. A crash whose cache never leaves now counts even if no write waited. And a cache that is cut off from some nodes only is charged just for lateness.
+The third draft passes all 30,000 seeds and the 20 scenarios. **We still kept the old rules**, behind the `Policy` trait. The draft is commit `COMMIT_OF_DAMPING`. It lost for 3 reasons:
 
-**A real private cache has no slot yet.** It could take the lowest number for which it can bind an abstract Unix socket named after its certificate and that number.
+- **It believes the cache.** The slot and the age of the process are the cache's own word, and the node no longer looks for silence. A server that invents incarnations and claims an old
+  process is never suppressed, and delays every write. The old rules suppress it within 15 incarnations (`a_server_that_invents_incarnations_and_claims_an_old_process_stops_delaying_writes`).
+- **It passes the tests only once their harnesses hand out slots**, and a real private cache has no safe way to get one (below).
+- **It promises less.** A cache that is cut off from only some nodes is charged just for lateness.
+
+`inforce verify` and the benchmarks were never run against it.
+
+**A real private cache has no slot.** It could take the lowest number for which it can bind an abstract Unix socket named after its certificate and that number.
 The kernel frees the name when the process dies, so the successor gets the same slot, and no folder is needed. Containers that share a certificate but not a network
 namespace would have to be given their slots. Caches that share a slot add up each other's faults.
 

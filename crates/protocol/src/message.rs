@@ -41,8 +41,6 @@ pub struct LeaseRequest {
 /// shown, never what is safe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
-    /// Tells the private caches of one server apart, and is the same after a restart. An agent has 0.
-    pub slot: u16,
     /// Since its process started, which may have been before this incarnation did.
     pub running_for: Duration,
     /// If it has just been paused, or cut off from every node.

@@ -40,6 +40,6 @@ impl PauseDetector {
             .as_ref()
             .filter(|it| now.since(it.end) < OUTAGE.at(self.scale))
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
-        Condition { slot: 0, running_for: now.since(self.process_started), pause, refusing: false }
+        Condition { running_for: now.since(self.process_started), pause, refusing: false }
     }
 }

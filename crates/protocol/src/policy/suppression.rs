@@ -1,60 +1,51 @@
-//! The node's policy: flap damping on a stable identity, which is a server's name and a slot.
+//! The node's policy: a cache that keeps delaying writes is suppressed, and gets no lease for a while.
 //!
-//! A cache that has trailed its peers for 750 ms in all is suppressed until it has kept up for 2 s.
-//! A crash or a pause adds 4 to 10 s to a penalty, which falls by 1 s each second. A cache is also
-//! suppressed while that penalty is above 16 s, but never past 4.5 s from the start of its last fault.
+//! A cache that has trailed its peers for 750 ms in all is suppressed until it has kept up for 2 s
+//! ([`lateness`]). A server that crashes, pauses or falls silent repeatedly is suppressed for longer
+//! each time, up to 4.5 s from the start of its last fault ([`flaps`]). One fault alone is free.
 
-mod penalty;
+mod flaps;
+mod lateness;
+mod servers;
+mod spells;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::time::Duration;
 
-use self::penalty::Penalty;
+use self::flaps::Outage;
+use self::lateness::Penalty;
+use self::servers::ServerPenalties;
+use self::spells::Spells;
 use super::progress::FleetProgress;
-use super::tuning::{NODE_STALL, OUTAGE, SLOW_ROUND, STUCK, Scale, TOLERATED_LAG, UNSEEN_FAULT};
+use super::tuning::{NODE_STALL, OUTAGE, SLOW_ROUND, STUCK, Scale, TOLERATED_LAG};
 use super::{Cache, Decision, Policy};
 use crate::node::Record;
-use crate::{CacheName, LeaseLength, LeaseRequest, Moment, Pause, Position, Report, Withheld};
-
-/// A slot whose cache has not asked for this long is forgotten, once its penalty has decayed.
-const REMEMBER_SLOT: Duration = Duration::from_secs(40);
-
-/// A server's name and a slot on that server. Both outlive a crash.
-type Identity = (CacheName, u16);
+use crate::{CacheName, LeaseLength, LeaseRequest, Moment, Position, Report, Withheld};
 
 /// Grants every lease that is asked for, except to caches that would only delay writes.
 #[derive(Debug, Default)]
 pub struct Suppression {
     progress: FleetProgress,
-    slots: BTreeMap<Identity, Slot>,
+    servers: ServerPenalties,
+    /// The penalties of incarnations that have left. Each passes to the next incarnation on its
+    /// server, or a cache so slow that it has to reload would start afresh each time.
+    left_behind: BTreeMap<CacheName, Penalty>,
     surveyed_at: Moment,
-    /// When this node was last paused or cut off itself. It blames no cache for that time.
-    stalled_at: Moment,
+    had_leaseholders: bool,
 }
 
+/// What is held against one incarnation. Boxed to keep the lease table small, since a vouch scans it.
 #[derive(Debug, Default)]
-struct Slot {
-    penalty: Penalty,
-    /// When its cache last asked for a lease, unless that cache has left.
-    asked_at: Option<Moment>,
-}
+pub struct Account(Option<Box<Watched>>);
 
-/// An incarnation that has asked for a lease. Boxed, since a vouch scans the lease table.
-#[derive(Debug, Default)]
-pub struct Account(Option<Box<Tenant>>);
-
+/// An incarnation that has had a lease or has a penalty to answer for, and has not left.
 #[derive(Debug)]
-struct Tenant {
-    identity: Identity,
+struct Watched {
+    server: CacheName,
     scale: Scale,
-    /// Until its first lease a cache delays no write, so catching up is free.
-    leased: bool,
-    on_time_at: Moment,
-    /// When it was last late, less any time for which this node was stalled.
-    last_late: Range<Moment>,
-    /// A pause is reported several times, and charged once.
-    judged_until: Moment,
+    penalty: Penalty,
+    /// It has had no lease and inherited no penalty, so the time that it takes to catch up is free.
+    newcomer: bool,
+    spells: Spells,
 }
 
 impl Policy for Suppression {
@@ -67,29 +58,19 @@ impl Policy for Suppression {
         request: &LeaseRequest,
         Cache { record, account }: Cache<'_, Account>,
     ) -> Decision {
-        let (identity, scale) = ((server, request.condition.slot), Scale::of(request.length));
-        let slot = self.slots.entry(identity).or_default();
-        let (started, outage) = (now - request.condition.running_for, OUTAGE.at(scale));
-        // A new process whose predecessor never left follows a crash. A reload is in an old process.
-        if slot.asked_at.replace(now).is_some_and(|at| account.0.is_none() && at <= started) {
-            slot.penalty.charge_fault(started - outage, outage, scale);
-        }
-        let tenant = account.0.get_or_insert_with(|| Box::new(Tenant::new(now, identity, scale)));
-        if let Some(pause) = request.condition.pause {
-            tenant.charge_pause(now, pause, &mut slot.penalty);
-        }
-        if self.progress.late_since(now, record.applied(), scale).is_none() {
-            slot.penalty.credit(now);
-        }
-        let warning = slot.penalty.needs_warning(now, scale);
-        let length = if slot.penalty.is_suppressed(now) {
+        let scale = Scale::of(request.length);
+        self.charge_past_faults(now, server, request, account);
+        let length = if self.is_suppressed(now, account) {
             Err(Withheld::Suppressed)
         } else if !record.may_answer(now) && self.would_only_delay(now, scale, record) {
             Err(Withheld::Behind)
         } else {
-            (tenant.scale, tenant.leased) = (scale, true);
+            let watched = account.watch(now, server, scale);
+            (watched.scale, watched.newcomer) = (scale, false);
+            self.servers.readmit(server, watched.spells.present_since());
             Ok(self.length(now, request, record))
         };
+        let warning = account.0.as_ref().is_some_and(|it| it.penalty.needs_warning(now, it.scale));
         Decision { length, warning }
     }
 
@@ -98,53 +79,66 @@ impl Policy for Suppression {
     }
 
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
-        let Some(tenant) = &mut cache.account.0 else { return };
-        let scale = tenant.scale;
-        if let Some(since) = self.progress.late_since(now, cache.record.applied(), scale) {
-            let penalty = &mut self.slots.entry(tenant.identity).or_default().penalty;
-            if tenant.leased || !penalty.lateness(now).is_zero() {
-                penalty.charge_lateness(now, since.max(tenant.last_late.end), scale);
+        let Some(watched) = &mut cache.account.0 else { return };
+        match report {
+            Report::Applied(..) => {
+                let applied = cache.record.applied();
+                watched.judge(now, self.progress.late_since(now, applied, watched.scale));
             }
-            let stalled = now.since(self.surveyed_at) > NODE_STALL;
-            let excused = if stalled { now } else { self.stalled_at + UNSEEN_FAULT.at(scale) };
-            tenant.last_late = since.max(excused)..now;
-        } else {
-            tenant.on_time_at = now;
-        }
-        if let Report::Left(_) = report {
-            let slot = self.slots.entry(tenant.identity).or_default();
-            // A successor that has already asked was charged for the crash then.
-            let is_current = slot.asked_at.take_if(|at| *at <= cache.record.heard_at()).is_some();
-            // A cache that is late as it leaves has usually died, and its successor speaks for it.
-            let (began, late) = (tenant.on_time_at, &tenant.last_late);
-            let was_late =
-                late.end == now && now.since(late.start.max(began)) > TOLERATED_LAG.at(scale);
-            if is_current && was_late && tenant.judged_until <= began {
-                slot.penalty.charge_fault(began, now.since(began), scale);
+            // A cache that is behind as it leaves has usually died, and its successor speaks for it.
+            Report::Left(_) => {
+                self.charge_silence(now, cache.record, watched);
+                let left = cache.account.0.take().filter(|it| !it.penalty.is_clean(now));
+                self.left_behind.extend(left.map(|it| (it.server, it.penalty)));
             }
-            cache.account.0 = None;
         }
     }
 
     fn on_survey(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
-        let is_recent = |at| now.since(at) < REMEMBER_SLOT;
-        self.slots.retain(|_, it| it.asked_at.is_some_and(is_recent) || !it.penalty.is_clean(now));
+        self.left_behind.retain(|_, penalty| !penalty.is_clean(now));
+        self.servers.forget_decayed(now);
+        self.find_silent(now, caches);
         let leaseholders = caches.iter().filter(|cache| cache.record.holds_lease(now));
         let mut reported: Vec<_> = leaseholders.map(|cache| cache.record.applied()).collect();
-        if now.since(self.surveyed_at) > NODE_STALL || reported.is_empty() {
-            self.stalled_at = now;
-        }
-        self.surveyed_at = now;
+        (self.surveyed_at, self.had_leaseholders) = (now, !reported.is_empty());
         self.progress.observe(now, &mut reported);
     }
 
     fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
-        let slot = account.0.as_ref().and_then(|tenant| self.slots.get(&tenant.identity));
-        slot.is_some_and(|slot| slot.penalty.is_suppressed(now))
+        account.0.as_ref().is_some_and(|watched| watched.penalty.is_suppressed(now))
     }
 }
 
 impl Suppression {
+    /// Charges a cache for a pause that it reports, and for the faults of its predecessors.
+    fn charge_past_faults(
+        &mut self,
+        now: Moment,
+        server: CacheName,
+        request: &LeaseRequest,
+        account: &mut Account,
+    ) {
+        let scale = Scale::of(request.length);
+        if let Some(watched) = &mut account.0 {
+            let pause = request.condition.pause.filter(|_| self.may_judge(now));
+            if let Some(pause) = pause
+                && let Some(began) = watched.spells.take_pause(now, pause)
+            {
+                let outage = Outage { began, lasted: pause.lasted, scale: watched.scale };
+                watched.penalty.charge_pause(now, outage);
+            }
+        } else if let Some(penalty) = self.left_behind.remove(&server) {
+            let watched = account.watch(now, server, scale);
+            (watched.penalty, watched.newcomer) = (penalty.inherited(now), false);
+        }
+        let present_since = account.0.as_ref().map_or(now, |it| it.spells.present_since());
+        let started = now - request.condition.running_for;
+        // Watched even if the suppression is over, since it may crash before it gets a lease.
+        if let Some(until) = self.servers.suppression(now, server, present_since, started, scale) {
+            account.watch(now, server, scale).penalty.suppress_until(until);
+        }
+    }
+
     /// Whether a cache is behind its peers, or, since it may have none yet, behind the log and not
     /// gaining on it. A cache that is gaining is let in, so that writers slow down for a slow fleet.
     fn would_only_delay(&self, now: Moment, scale: Scale, record: &Record) -> bool {
@@ -160,23 +154,59 @@ impl Suppression {
         let deaf_for = behind.min(SLOW_ROUND.at(Scale::of(request.length)));
         LeaseLength::clamped(request.length.get().saturating_sub(deaf_for))
     }
-}
 
-impl Tenant {
-    fn new(now: Moment, identity: Identity, scale: Scale) -> Self {
-        let (on_time_at, last_late, judged_until) = (now, now..now, now);
-        Self { identity, scale, leased: false, on_time_at, last_late, judged_until }
+    /// A node that has itself been paused or cut off blames nobody.
+    fn may_judge(&self, now: Moment) -> bool {
+        now.since(self.surveyed_at) <= NODE_STALL && self.had_leaseholders
     }
 
-    /// Charges for a reported `pause`, once, if the cache was late during it.
-    fn charge_pause(&mut self, now: Moment, pause: Pause, penalty: &mut Penalty) {
-        let (began, late) = (now - pause.age, &self.last_late);
-        let ended = began + pause.lasted;
-        // The two clocks differ by a message's way, so a pause is recognised by its middle.
-        let is_new = self.judged_until < began + pause.lasted / 2;
-        if is_new && late.start.max(began) < late.end.min(ended) {
-            self.judged_until = ended;
-            penalty.charge_fault(began, pause.lasted, self.scale);
+    /// Charges each cache that has been silent for an outage, well into which others were heard.
+    /// Less proves nothing: a cache that renews in turn may pass a node over for most of that.
+    fn find_silent(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
+        let may_judge = self.may_judge(now);
+        let last_heard = caches.iter().map(|cache| cache.record.heard_at()).max().unwrap_or(now);
+        for Cache { record, account } in caches {
+            let Some(watched) = &mut account.0 else { continue };
+            let (heard_at, outage) = (record.heard_at(), OUTAGE.at(watched.scale));
+            if !may_judge {
+                watched.spells.excuse();
+            } else if now.since(heard_at) >= outage && last_heard.since(heard_at) > outage / 2 {
+                self.charge_silence(now, record, watched);
+            }
+        }
+    }
+
+    /// Charges a cache's server for the present silence, once, if writes have had to wait for it.
+    fn charge_silence(&mut self, now: Moment, record: &Record, watched: &mut Watched) {
+        let scale = watched.scale;
+        if self.progress.behind_peers(now, record.applied()) > TOLERATED_LAG.at(scale)
+            && let Some(began) = watched.spells.take_silence(now)
+        {
+            let outage = Outage { began, lasted: now.since(began), scale };
+            self.servers.charge(now, watched.server, outage);
+        }
+    }
+}
+
+impl Account {
+    fn watch(&mut self, now: Moment, server: CacheName, scale: Scale) -> &mut Watched {
+        self.0.get_or_insert_with(|| {
+            let (penalty, spells) = (Penalty::default(), Spells::new(now));
+            Box::new(Watched { server, scale, penalty, newcomer: true, spells })
+        })
+    }
+}
+
+impl Watched {
+    /// The cache has been heard from, and was on time unless it has been `late_since`.
+    fn judge(&mut self, now: Moment, late_since: Option<Moment>) {
+        let Some(since) = late_since else {
+            self.spells.on_time(now);
+            return self.penalty.credit(now);
+        };
+        self.spells.late(now);
+        if !self.newcomer {
+            self.penalty.charge(now, since, self.scale);
         }
     }
 }

@@ -69,9 +69,7 @@ fn a_suppressed_cache_is_not_let_in_again_by_reloading() {
     let grantor = &mut stage.nodes[0];
     grantor.report(now, Report::Left(Incarnation([0; 16])));
     let mut ask = |now, name, incarnation| {
-        let mut request = request(incarnation, mark, LeaseLength::DEFAULT);
-        request.condition.slot = u16::from(incarnation == 4);
-        grantor.request(now, server(name), request).floor
+        grantor.request(now, server(name), request(incarnation, mark, LeaseLength::DEFAULT)).floor
     };
     assert!(ask(now, "theatre", 2).is_ok(), "another server");
     assert_eq!(ask(now, "ward", 3), Err(Withheld::Suppressed));

@@ -6,8 +6,8 @@ use std::time::Duration;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::PauseDetector;
 use inforce_protocol::{
-    Author, Condition, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment,
-    Position, Report,
+    Author, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment, Position,
+    Report,
 };
 
 use crate::stage::{LEASE, request, server};
@@ -30,19 +30,15 @@ struct Ward {
     running: BTreeMap<u8, bool>,
     /// Each cache is a process of its own, which starts when it first runs.
     pauses: BTreeMap<u8, PauseDetector>,
-    /// The ward's first caches, by slot. Every later one succeeds the cache in slot 0.
-    slots: Vec<u8>,
 }
 
 impl Ward {
     fn with(caches: impl IntoIterator<Item = u8>) -> Self {
         let mut node = Grantor::new(Moment::ZERO);
         node.confirm_read_index(Position(1));
-        let slots: Vec<_> = caches.into_iter().collect();
-        let running =
-            (ELSEWHERE..ELSEWHERE + 40).chain(slots.clone()).map(|it| (it, false)).collect();
+        let running = (ELSEWHERE..ELSEWHERE + 40).chain(caches).map(|it| (it, false)).collect();
         let (now, history, pauses) = (Moment::ZERO + MAX_LEASE, History::default(), [].into());
-        let mut ward = Self { now, history, node, held_up: false, running, pauses, slots };
+        let mut ward = Self { now, history, node, held_up: false, running, pauses };
         ward.run(ms(5_000));
         ward
     }
@@ -73,9 +69,8 @@ impl Ward {
                 .entry(cache)
                 .or_insert_with(|| PauseDetector::new(self.now, LeaseLength::DEFAULT));
             pauses.present(self.now);
-            let slot = self.slots.iter().position(|&it| it == cache).unwrap_or(0) as u16;
             let request = LeaseRequest {
-                condition: Condition { slot, ..pauses.condition(self.now) },
+                condition: pauses.condition(self.now),
                 ..request(cache, self.history.mark(), LeaseLength::DEFAULT)
             };
             self.node.report(self.now, Report::Applied(request.incarnation, request.applied));
@@ -130,16 +125,6 @@ fn so_does_one_that_is_restarted_at_once_and_leaves_for_its_predecessor() {
         assert!(life < 15 || held_up.is_zero(), "life {life} cost {held_up:?}");
         ward.run(ms(2_200));
     }
-}
-
-#[test]
-fn one_crash_is_free_even_if_the_successor_asks_before_its_predecessor_has_left() {
-    let mut ward = Ward::with([0]);
-    ward.fail(0, LEASE, 1);
-    ward.run(SURVEY_EVERY);
-    ward.node.report(ward.now, Report::Left(Incarnation([0; 16])));
-    ward.run(SURVEY_EVERY);
-    assert!(ward.running[&1]);
 }
 
 #[test]
@@ -290,8 +275,6 @@ fn a_new_process_on_a_server_that_has_recovered_is_let_in_at_once() {
         ward.fail(0, ms(1_000), 0);
     }
     ward.run(ms(5_000));
-    // The cache in slot 0 is still running.
-    ward.slots.push(1);
     ward.running.insert(1, false);
     assert_eq!(ward.time_to_lease(1), SURVEY_EVERY);
 }
