@@ -8,7 +8,7 @@ FROM debian:bookworm-slim
 # For an identity provider's keys, and for nodes whose https has a public certificate.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /source/target/release/inforce /usr/local/bin/
-# A new volume takes its owner from this folder.
+# A new volume takes its owner from this directory.
 RUN install -d -m 700 -o 7400 -g 7400 /var/lib/inforce
 USER 7400:7400
 EXPOSE 7400 7401 7402 7403

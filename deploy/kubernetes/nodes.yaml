@@ -114,7 +114,7 @@ spec:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
             failureThreshold: 6
-          # No limit on processor time: a throttled node renews leases late. Between pods it is the
+          # No limit on CPU time: a throttled node renews leases late. Between pods it is the
           # request that gives a node its priority, and not the niceness that it asks for.
           resources:
             requests: {cpu: "4", memory: 8Gi}

@@ -22,7 +22,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         # The machine makes these for root. Regions inherit the workers' group, 7401.
-        - name: hand-over-folders
+        - name: hand-over-directories
           image: inforce:0.1.0
           command: [sh, -ec]
           args:
@@ -67,7 +67,7 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           # The region counts as this container's memory, and it grows with the state.
-          # No limit on processor time: a throttled agent delays every write.
+          # No limit on CPU time: a throttled agent delays every write.
           resources:
             requests: {cpu: 500m, memory: 1536Mi}
           securityContext:

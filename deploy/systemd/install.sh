@@ -1,5 +1,5 @@
 #!/bin/sh
-# Installs a binary, the units, and their user and folders. It starts and enables nothing.
+# Installs a binary, the units, and their user and directories. It starts and enables nothing.
 set -eu
 binary=${1:?give the path of the inforce binary}
 here=$(dirname "$0")

@@ -34,8 +34,8 @@ run_unit() {
 }
 
 step "a new machine"
-for folder in /run /var/lib /var/backups /usr/local/bin /dev/shm; do
-    mount -t tmpfs -o mode=755 fresh $folder
+for directory in /run /var/lib /var/backups /usr/local/bin /dev/shm; do
+    mount -t tmpfs -o mode=755 fresh $directory
 done
 mkdir /run/rehearsal && cd /run/rehearsal
 cp -a /etc etc && mount --bind etc /etc

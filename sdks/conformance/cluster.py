@@ -18,7 +18,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("INFORCE_BINARY", ROOT / "target/debug/inforce")
 
 # How long to wait for what is bound to happen. No test measures speed by it.
-PATIENCE = 60
+TIMEOUT = 60
 
 
 class Cluster:
@@ -69,10 +69,10 @@ class Cluster:
 @contextmanager
 def running():
     with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="inforce-sdk-"))
-        argv = [BINARY, "up", "--dir", folder, "--servers", "1", "--lease", "1s"]
+        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="inforce-sdk-"))
+        argv = [BINARY, "up", "--dir", directory, "--servers", "1", "--lease", "1s"]
         up = stack.enter_context(started(argv, stdout=subprocess.DEVNULL))
-        file = Path(folder, "cluster.json")
+        file = Path(directory, "cluster.json")
         eventually(lambda: file.exists() or up.poll() is not None)
         yield Cluster(json.loads(file.read_text()), stack)
 
@@ -96,7 +96,7 @@ def fetch(url, headers, body=None):
     """The status, headers and body of the reply. The status is None if nothing listens."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        reply = opener.open(urllib.request.Request(url, body, headers), timeout=PATIENCE)
+        reply = opener.open(urllib.request.Request(url, body, headers), timeout=TIMEOUT)
     except urllib.error.HTTPError as error:
         reply = error
     except urllib.error.URLError:
@@ -106,7 +106,7 @@ def fetch(url, headers, body=None):
 
 
 def eventually(attempt):
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while not (result := attempt()):
         assert time.monotonic() < deadline, "gave up waiting"
         time.sleep(0.02)

@@ -4,7 +4,7 @@ A driver is given the path of a cache. It answers each line of words, between ta
 
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
-    write PATIENCE_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN
+    write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
@@ -22,7 +22,7 @@ import sys
 from contextlib import contextmanager
 from subprocess import PIPE
 
-from cluster import PATIENCE, ROOT, eventually, started
+from cluster import TIMEOUT, ROOT, eventually, started
 
 # Where `cargo xtask test LANGUAGE` leaves what it builds.
 BUILT = ROOT / "target/sdks"
@@ -47,7 +47,7 @@ class Driver:
     def ask(self, *words):
         self._process.stdin.write("\t".join(map(str, words)) + "\n")
         self._process.stdin.flush()
-        assert select.select([self._process.stdout], [], [], PATIENCE)[0], "the driver is stuck"
+        assert select.select([self._process.stdout], [], [], TIMEOUT)[0], "the driver is stuck"
         reply = self._process.stdout.readline()
         assert reply, "the driver died"
         return reply.removesuffix("\n")
@@ -67,9 +67,9 @@ class Driver:
 
         return eventually(attempt)
 
-    def write(self, urls, bearer, id, *changes, patience_ms=30_000):
+    def write(self, urls, bearer, id, *changes, timeout_ms=30_000):
         words = itertools.chain(*(change.values() for change in changes))
-        return self.ask("write", patience_ms, bearer, ",".join(urls), id, *words).split()
+        return self.ask("write", timeout_ms, bearer, ",".join(urls), id, *words).split()
 
 
 @contextmanager

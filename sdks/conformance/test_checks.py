@@ -4,10 +4,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import PATIENCE, eventually, grant, revoke
+from cluster import TIMEOUT, eventually, grant, revoke
 from drivers import driving
 
-LONG_MS = PATIENCE * 1000 // 2
+LONG_MS = TIMEOUT * 1000 // 2
 
 
 def reading(subject):
@@ -126,7 +126,7 @@ def in_each_place(name, filler):
 
 
 def test_names_are_compared_byte_for_byte(sdk, cluster, ana):
-    twins = {
+    lookalikes = {
         "Zo\u00eb": "Zoe\u0308",
         "看護師": "看護",
         "😀": "😁",
@@ -136,7 +136,7 @@ def test_names_are_compared_byte_for_byte(sdk, cluster, ana):
         "é" * 512: "é" * 511 + "è",
         "😀" * 256: "😀" * 255,
     }
-    for names, verdict in [(twins.keys(), "allow"), (twins.values(), "deny")]:
+    for names, verdict in [(lookalikes.keys(), "allow"), (twins.values(), "deny")]:
         questions = [question for name in names for question in in_each_place(name, ana)]
         if verdict == "allow":
             cluster.write(*(grant(*question) for question in questions))

@@ -70,7 +70,7 @@ def test_an_attempt_in_doubt_leaves_the_whole_write_in_doubt(sdk, cluster, ana):
     with ThreadPoolExecutor() as pool:
         with relay(cluster.urls[0], lose_replies=True) as lossy:
             writing = pool.submit(
-                sdk.write, [lossy], cluster.token, ana, grant(ana), patience_ms=2000
+                sdk.write, [lossy], cluster.token, ana, grant(ana), timeout_ms=2000
             )
             eventually(lambda: cluster.allows(ana, "read", "ward/4"))
         assert writing.result() == ["unknown", "no_reply"]
@@ -85,7 +85,7 @@ def test_what_cannot_have_been_applied_says_so(sdk, cluster, ana):
     assert failure(name="x" * 1025) == "not_applied bad_request"
     assert failure(bearer="a\x01b") == "bad_argument bad_config"
     assert failure(urls=["http://127.0.0.1.invalid"]) == "bad_argument bad_config"
-    assert sdk.write([NOBODY], cluster.token, ana, patience_ms=1000) == ["not_applied", "no_reply"]
+    assert sdk.write([NOBODY], cluster.token, ana, timeout_ms=1000) == ["not_applied", "no_reply"]
 
 
 def test_it_speaks_tls_only_to_a_node_that_it_trusts(argv, sdk, cluster, ana, tmp_path):
@@ -104,5 +104,5 @@ def test_it_speaks_tls_only_to_a_node_that_it_trusts(argv, sdk, cluster, ana, tm
     tls.load_cert_chain(cert, tmp_path / "key")
     tls.set_alpn_protocols(["http/1.1", "h2"])
     with relay(cluster.urls[0], tls=tls) as url, driving(argv, cluster.cache, **trust) as trusting:
-        assert sdk.write([url], cluster.token, ana, patience_ms=500)[1] == "no_reply"
+        assert sdk.write([url], cluster.token, ana, timeout_ms=500)[1] == "no_reply"
         assert trusting.write([url], cluster.token, ana)[0] == "in_force"

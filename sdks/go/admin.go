@@ -25,7 +25,7 @@ const (
 	// more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
 	// short leaves the write in doubt.
 	attemptLength = 3 * time.Second
-	longestPause  = 250 * time.Millisecond
+	maxBackoff    = 250 * time.Millisecond
 )
 
 var (
@@ -38,8 +38,8 @@ type AdminConfig struct {
 	// URLs are the nodes: https, except on loopback.
 	URLs  []string
 	Token string
-	// Patience is for how long a write is retried. Zero means 30 s.
-	Patience time.Duration
+	// Timeout is for how long a write is retried. Zero means 30 s.
+	Timeout time.Duration
 	// TLS may name other authorities than the system's.
 	TLS *tls.Config
 }
@@ -48,7 +48,7 @@ type AdminConfig struct {
 type Admin struct {
 	nodes     []string
 	bearer    string
-	patience  time.Duration
+	timeout   time.Duration
 	transport *http.Transport
 	preferred atomic.Int64
 }
@@ -86,7 +86,7 @@ type Receipt struct {
 func NewAdmin(config AdminConfig) (*Admin, error) {
 	admin := &Admin{
 		bearer:    "Bearer " + strings.TrimSpace(config.Token),
-		patience:  cmp.Or(config.Patience, 30*time.Second),
+		timeout:   cmp.Or(config.Timeout, 30*time.Second),
 		transport: &http.Transport{TLSClientConfig: config.TLS, IdleConnTimeout: 5 * time.Second},
 	}
 	for _, text := range config.URLs {
@@ -126,7 +126,7 @@ func (a *Admin) Write(ctx context.Context, request Request) (Receipt, error) {
 }
 
 func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
-	deadline := time.Now().Add(a.patience)
+	deadline := time.Now().Add(a.timeout)
 	first, count, inDoubt := int(a.preferred.Load()), len(a.nodes), false
 	for attempt := 0; ; attempt++ {
 		node := (first + attempt) % count
@@ -138,7 +138,7 @@ func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
 		inDoubt = inDoubt || failure.Kind == ErrUnknown
 		if slices.Contains(retryable, failure.Reason) && time.Now().Before(deadline) && ctx.Err() == nil {
 			a.preferred.Store(int64((node + 1) % count))
-			if attempt+1 < count || sleep(ctx, chance.N(longestPause)) {
+			if attempt+1 < count || sleep(ctx, chance.N(maxBackoff)) {
 				continue
 			}
 		}

@@ -29,7 +29,7 @@ import (
 )
 
 // Workers cannot write to the cache, so they cannot ask to be woken. They look again this often.
-const pause = 2 * time.Millisecond
+const pollInterval = 2 * time.Millisecond
 
 // Cache answers checks. One serves every goroutine, and the garbage collector frees it.
 type Cache struct {
@@ -114,7 +114,7 @@ func (c *Cache) CheckWaiting(ctx context.Context, atLeast Token, question Questi
 func (c *Cache) CheckManyWaiting(ctx context.Context, atLeast Token, questions ...Question) ([]Decision, error) {
 	for {
 		decisions, err := c.CheckMany(atLeast, questions...)
-		if !errors.Is(err, ErrNotCurrent) || !sleep(ctx, pause) {
+		if !errors.Is(err, ErrNotCurrent) || !sleep(ctx, pollInterval) {
 			return decisions, err
 		}
 	}

@@ -30,7 +30,7 @@ pub struct Config {
     pub lease: LeaseLength,
     /// Where workers find the region.
     pub cache: PathBuf,
-    /// The folder for the checkpoint.
+    /// The directory for the checkpoint.
     pub data: PathBuf,
     /// Where to pass a snapshot on to other servers, if at all.
     pub share: Option<SocketAddr>,

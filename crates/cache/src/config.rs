@@ -17,7 +17,7 @@ pub struct Config {
     pub lease: LeaseLength,
     /// Who reads the cache.
     pub layout: Layout,
-    /// A folder for the checkpoint. Without one, every start downloads a snapshot.
+    /// A directory for the checkpoint. Without one, every start downloads a snapshot.
     pub data: Option<PathBuf>,
     /// Where to pass a snapshot on to caches that load at the same time. Without it, this cache
     /// neither gives one to them nor takes one from them.

@@ -4,17 +4,17 @@
 //! gives it sockets, a clock, a region and a checkpoint, and starts a new incarnation when the
 //! state has to be loaded again.
 
-mod alarm;
 mod backoff;
 mod checkpoint;
 mod config;
+mod driver;
 mod feed_link;
 mod lease_links;
-mod life;
-mod lives;
 mod load;
 mod running;
 mod state;
+mod supervisor;
+mod timer;
 
 pub use config::{Config, Layout};
 pub use running::{CacheError, Progress, RunningCache};

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::Config;
-use crate::lives::Lives;
+use crate::supervisor::Supervisor;
 
 /// Threads for bursts, snapshots and checkpoints soon go again: a machine may run many caches.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
@@ -72,10 +72,10 @@ impl RunningCache {
             .build()?;
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) = watch::channel(Progress::default());
-        let lives = Lives { config, stop: Arc::clone(&stop), progress: publish };
+        let supervisor = Supervisor { config, stop: Arc::clone(&stop), progress: publish };
         let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
             // As a task, since the runtime polls its sockets anew each time that it turns to `block_on`.
-            let ended = runtime.block_on(runtime.spawn(lives.run()));
+            let ended = runtime.block_on(runtime.spawn(supervisor.run()));
             // A checkpoint or a load that is still under way is of no more use.
             runtime.shutdown_background();
             ended.unwrap_or(Err(CacheError::Panicked))

@@ -13,8 +13,8 @@ pub enum Reason {
     #[error("the cache's leases ran out: it is stalled, or cut off from a majority of nodes")]
     NoMajority,
     /// The nodes withhold leases because it has been delaying writes.
-    #[error("the cache fell behind, and is fenced out until it keeps up")]
-    Fenced,
+    #[error("the cache kept delaying writes, and the nodes withhold its leases for now")]
+    Suppressed,
     /// It has left, or another region has taken its place.
     #[error("the cache has stopped")]
     Closed,
@@ -23,5 +23,5 @@ pub enum Reason {
 impl Reason {
     /// Every reason.
     pub const ALL: [Self; 5] =
-        [Self::Starting, Self::CatchingUp, Self::NoMajority, Self::Fenced, Self::Closed];
+        [Self::Starting, Self::CatchingUp, Self::NoMajority, Self::Suppressed, Self::Closed];
 }

@@ -110,7 +110,7 @@ impl Cache {
         demand: Demand,
     ) -> Result<Position, CheckError> {
         let valid = questions.iter().try_for_each(validate).map_err(CheckError::from);
-        let answered = valid.and_then(|()| self.answer_patiently(questions, allowed, demand));
+        let answered = valid.and_then(|()| self.answer_or_wait(questions, allowed, demand));
         answered.map(|token| token.position).inspect_err(|_| allowed.fill(false))
     }
 
@@ -124,7 +124,7 @@ impl Cache {
         })
     }
 
-    fn answer_patiently(
+    fn answer_or_wait(
         &self,
         questions: &[Question],
         allowed: &mut [bool],

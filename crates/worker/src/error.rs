@@ -75,7 +75,7 @@ impl Refusal {
             Self::Lapsed(Reason::Starting) => "starting",
             Self::Lapsed(Reason::CatchingUp) => "catching_up",
             Self::Lapsed(Reason::NoMajority) => "no_majority",
-            Self::Lapsed(Reason::Fenced) => "fenced",
+            Self::Lapsed(Reason::Suppressed) => "suppressed",
             Self::Lapsed(Reason::Closed) => "closed",
             Self::Behind { .. } => "behind",
             Self::OtherOrigin => "other_origin",

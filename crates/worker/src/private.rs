@@ -13,7 +13,7 @@ use crate::Cache;
 /// How a private cache reaches the nodes.
 #[derive(Clone, Debug)]
 pub struct PrivateConfig {
-    /// The folder with a cache's certificate, its key and the authority's certificate.
+    /// The directory with a cache's certificate, its key and the authority's certificate.
     pub tls: PathBuf,
     /// Some of the nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,

@@ -50,7 +50,7 @@ pub(crate) fn c() -> Result<()> {
 pub(crate) fn overhead() -> Result<()> {
     [build_python, build_node, build_go, build_java].iter().try_for_each(|build| build())?;
     build_c("--release", "release")?;
-    sh("cargo build --quiet && cargo build --quiet --release -p inforce-edge --example floor")?;
+    sh("cargo build --quiet && cargo build --quiet --release -p inforce-edge --example baseline")?;
     sh(&format!("{BIN}/python sdks/conformance/overhead.py"))
 }
 

@@ -96,7 +96,7 @@ typedef struct {
     size_t url_count;
     const char *token;
     const char *authority_pem; /* The authorities to trust. NULL: the system's. */
-    uint32_t patience_ms;      /* How long to keep trying. 0: 30 s. */
+    uint32_t timeout_ms;       /* How long to keep trying. 0: 30 s. */
 } inforce_admin;
 
 /* The changes are in force: every check that starts from now on reflects them, or is refused. */

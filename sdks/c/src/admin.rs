@@ -18,7 +18,7 @@ struct Admin {
     url_count: usize,
     token: *const c_char,
     authority_pem: *const c_char,
-    patience_ms: u32,
+    timeout_ms: u32,
 }
 
 #[repr(C)]
@@ -80,9 +80,9 @@ impl Admin {
             (urls, text(self.token), string(self.authority_pem))
         };
         let client = Client::with_authority(urls, &token, pem.map(CStr::to_bytes))?;
-        Ok(match self.patience_ms {
+        Ok(match self.timeout_ms {
             0 => client,
-            patience => client.with_patience(Duration::from_millis(patience.into())),
+            timeout => client.with_patience(Duration::from_millis(timeout.into())),
         })
     }
 }

@@ -70,7 +70,7 @@ static void print_changes(FILE *json, const char *op, const char *s, const char 
 
 static void write_changes(void) {
     const char *urls[8];
-    inforce_admin admin = {.urls = urls, .token = words[2].bytes, .patience_ms = number(words[1])};
+    inforce_admin admin = {.urls = urls, .token = words[2].bytes, .timeout_ms = number(words[1])};
     for (char *rest = (char *)words[3].bytes; rest;)
         urls[admin.url_count++] = strsep(&rest, ",");
     char *body;

@@ -42,7 +42,7 @@ func run(words []string) string {
 	case "check", "many":
 		return check(words[0] == "many", inforce.Token(words[1]), milliseconds(words[2]), triples(words[3:]))
 	case "write":
-		config := inforce.AdminConfig{Patience: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
+		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
 	case "threads":
 		return threads(number(words[1]), words[2:])

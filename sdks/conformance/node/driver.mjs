@@ -21,8 +21,8 @@ const commands = {
     return (await decisions).map(show).join(" ");
   },
 
-  async write(patience, bearer, urls, id, ...words) {
-    const admin = new Admin(urls.split(","), bearer, { patienceMs: Number(patience) });
+  async write(timeout, bearer, urls, id, ...words) {
+    const admin = new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
     const made = words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
     const receipt = await admin.write(made, { id, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
     return `in_force ${receipt.position} ${receipt.token}`;

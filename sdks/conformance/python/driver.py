@@ -43,8 +43,8 @@ def many(token: str, wait_ms: str, *names: str) -> str:
     return " ".join(map(show, decisions))
 
 
-def write(patience_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
-    admin = inforce.Admin(urls.split(","), bearer, patience=int(patience_ms) / 1000)
+def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
+    admin = inforce.Admin(urls.split(","), bearer, timeout=int(timeout_ms) / 1000)
     made = [it for at in range(0, len(words), 4) for it in changes(*words[at : at + 4])]
     writing = admin.write_async(
         made, id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]

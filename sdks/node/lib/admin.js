@@ -9,39 +9,39 @@ const { BadArgument, WriteError } = require("./errors.js");
 // more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
 // short leaves the write in doubt.
 const ATTEMPT_MS = 3000;
-const LONGEST_PAUSE_MS = 250;
+const MAX_BACKOFF_MS = 250;
 const RETRYABLE = new Set(["no_reply", "too_slow", "overloaded", "unavailable"]);
 const LOOPBACK = /^(localhost|\[::1\]|127(\.\d+){3})$/;
 
 class Admin {
   #nodes;
   #headers;
-  #patienceMs;
+  #timeoutMs;
   #preferred = 0;
 
-  constructor(urls, token, { patienceMs = 30_000 } = {}) {
+  constructor(urls, token, { timeoutMs = 30_000 } = {}) {
     this.#nodes = urls.map(secure);
     if (urls.length === 0) throw new BadArgument("give the URL of at least one node", "bad_config");
     if (!/^[!-~]+$/.test(token.trim())) throw new BadArgument("that is not a token", "bad_config");
     this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
-    this.#patienceMs = patienceMs;
+    this.#timeoutMs = timeoutMs;
   }
 
   async write(changes, { id = randomUUID(), reason, refuse, signal } = {}) {
     // A lone surrogate is sent as an escape, which the node refuses.
     const body = JSON.stringify({ id, reason, refuse, changes });
-    const deadline = performance.now() + this.#patienceMs;
+    const deadline = performance.now() + this.#timeoutMs;
     const [first, count] = [this.#preferred, this.#nodes.length];
     for (let attempt = 0, inDoubt = false; ; attempt++) {
       const [rounds, node] = [Math.floor(attempt / count), (first + attempt) % count];
-      if (rounds > 0) await sleep(Math.random() * LONGEST_PAUSE_MS);
+      if (rounds > 0) await sleep(Math.random() * MAX_BACKOFF_MS);
       const left = Math.max(deadline - performance.now(), ATTEMPT_MS);
       try {
         return await this.#send(node, body, Math.min(ATTEMPT_MS * (rounds + 1), left), signal);
       } catch (error) {
         inDoubt ||= error.outcome === "unknown";
-        const patient = performance.now() < deadline && !signal?.aborted;
-        if (!RETRYABLE.has(error.reason) || !patient) {
+        const mayRetry = performance.now() < deadline && !signal?.aborted;
+        if (!RETRYABLE.has(error.reason) || !mayRetry) {
           // Only the log's own word on the id settles what an earlier attempt did.
           if (inDoubt && error.reason !== "id_reused") error.outcome = "unknown";
           throw Object.assign(error, { id });

@@ -6,7 +6,7 @@ const errors = require("./errors.js");
 const native = require("./inforce.node");
 
 // Workers cannot write to the cache, so they cannot ask to be woken. They look again this often.
-const PAUSE_MS = 2;
+const POLL_INTERVAL_MS = 2;
 
 class Cache {
   #handle;
@@ -60,7 +60,7 @@ async function waiting({ waitMs, signal }, ask) {
     } catch (failure) {
       if (!(failure instanceof errors.NotCurrent)) throw failure;
     }
-    await sleep(PAUSE_MS, undefined, { signal });
+    await sleep(POLL_INTERVAL_MS, undefined, { signal });
   }
   return ask();
 }

@@ -111,8 +111,8 @@ export interface WriteOptions {
 
 /** Fails over between nodes, and retries a write under its one id. */
 export class Admin {
-  /** A write is retried for `patienceMs`, 30 s unless told. NODE_EXTRA_CA_CERTS adds authorities. */
-  constructor(urls: readonly string[], token: string, options?: { patienceMs?: number });
+  /** A write is retried for `timeoutMs`, 30 s unless told. NODE_EXTRA_CA_CERTS adds authorities. */
+  constructor(urls: readonly string[], token: string, options?: { timeoutMs?: number });
   /** Makes the changes at one position, and resolves once they are in force everywhere. */
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;
 }

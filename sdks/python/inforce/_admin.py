@@ -23,7 +23,7 @@ from inforce.change import Change
 # more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
 # short leaves the write in doubt.
 ATTEMPT = 3.0
-LONGEST_PAUSE = 0.25
+MAX_BACKOFF = 0.25
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
 
 # Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
@@ -42,7 +42,7 @@ class Receipt:
 class Admin:
     """A client of the nodes at `urls`. It keeps no connection, so threads and forks can share it.
 
-    `patience` is the seconds for which a write is retried.
+    `timeout` is the seconds for which a write is retried.
     """
 
     def __init__(
@@ -50,7 +50,7 @@ class Admin:
         urls: Iterable[str],
         token: str,
         *,
-        patience: float = 30,
+        timeout: float = 30,
         tls: ssl.SSLContext | None = None,
     ) -> None:
         self._nodes = [_secure(url) for url in urls]
@@ -59,7 +59,7 @@ class Admin:
         if not re.fullmatch("[!-~]+", token.strip()):
             raise BadArgument("that is not a token", "bad_config")
         self._bearer = f"Bearer {token.strip()}"
-        self._patience = patience
+        self._timeout = timeout
         self._tls = tls or ssl.create_default_context()
         self._preferred = 0
 
@@ -96,13 +96,13 @@ class Admin:
         return await asyncio.to_thread(self.write, changes, id=id, reason=reason, refuse=refuse)
 
     def _retry(self, body: bytes) -> Receipt:
-        deadline, in_doubt = time.monotonic() + self._patience, False
+        deadline, in_doubt = time.monotonic() + self._timeout, False
         first, count = self._preferred, len(self._nodes)
         attempts = itertools.count()
         while True:
             rounds, offset = divmod(next(attempts), count)
             node = (first + offset) % count
-            time.sleep(random.uniform(0, LONGEST_PAUSE) if rounds else 0)
+            time.sleep(random.uniform(0, MAX_BACKOFF) if rounds else 0)
             timeout = min(ATTEMPT * (rounds + 1), max(deadline - time.monotonic(), ATTEMPT))
             try:
                 return self._send(self._nodes[node], body, timeout)

@@ -13,7 +13,7 @@ Question = tuple[str, str, str]
 T = TypeVar("T")
 
 # Workers cannot write to the cache, so they cannot ask to be woken. They look again this often.
-PAUSE = 0.002
+POLL_INTERVAL = 0.002
 
 
 class Cache:
@@ -69,7 +69,7 @@ class Cache:
             try:
                 return self._handle.check_many(questions, at_least)
             except NotCurrent:
-                await asyncio.sleep(PAUSE)
+                await asyncio.sleep(POLL_INTERVAL)
         return self._handle.check_many(questions, at_least)
 
 
@@ -79,5 +79,5 @@ def _waiting(wait: float, ask: Callable[..., T], *arguments: object) -> T:
         try:
             return ask(*arguments)
         except NotCurrent:
-            time.sleep(PAUSE)
+            time.sleep(POLL_INTERVAL)
     return ask(*arguments)

@@ -18,10 +18,10 @@ const STALLED: Duration = Duration::from_secs(5);
 
 /// A stall is felt by every cache below it. Those further from the node wait longer, so that only
 /// the nearest turn to the node, and then supply the others.
-const PATIENCE_A_HOP: Duration = Duration::from_secs(1);
+const TIMEOUT_PER_HOP: Duration = Duration::from_secs(1);
 
-/// What each frame gives back of that patience: a source must keep up 4 MB a second.
-const PATIENCE_A_FRAME: Duration = Duration::from_millis(16);
+/// What each frame gives back of that timeout: a source must keep up 4 MB a second.
+const CREDIT_PER_FRAME: Duration = Duration::from_millis(16);
 
 /// One snapshot on its way.
 pub(super) struct Supply {
@@ -120,7 +120,7 @@ pub(super) struct Peer {
     source: Source,
     dialer: Dialer,
     link: Option<Link>,
-    /// How much of its patience this cache has used up.
+    /// How much of its timeout this cache has used up.
     waited: Duration,
     given_up_at: Instant,
 }
@@ -133,11 +133,11 @@ impl Peer {
 
     /// The next frame, if it has this digest and comes in time.
     pub(super) async fn receive(&mut self, digest: [u8; 32]) -> Result<Frame, Doubt> {
-        let patience = (PATIENCE_A_HOP * (self.source.hops + 1)).saturating_sub(self.waited);
+        let left = (TIMEOUT_PER_HOP * (self.source.hops + 1)).saturating_sub(self.waited);
         let began = Instant::now();
-        let deadline = self.given_up_at.min(began + patience);
+        let deadline = self.given_up_at.min(began + left);
         let frame = timeout_at(deadline, self.receive_any()).await.map_err(|_| Doubt::Slow)??;
-        self.waited = (self.waited + began.elapsed()).saturating_sub(PATIENCE_A_FRAME);
+        self.waited = (self.waited + began.elapsed()).saturating_sub(CREDIT_PER_FRAME);
         if frame.digest() == digest { Ok(frame) } else { Err(Doubt::Different) }
     }
 

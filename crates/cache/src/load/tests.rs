@@ -20,7 +20,7 @@ struct Pair {
     spooler: Spooler,
     dialer: Dialer,
     source: Source,
-    _folder: tempfile::TempDir,
+    _directory: tempfile::TempDir,
     _clock_is_held: std::sync::mpsc::Sender<()>,
 }
 
@@ -28,8 +28,9 @@ fn pair() -> Pair {
     // A paused clock leaps ahead whenever a socket is waited for, unless a blocking task runs.
     let (_clock_is_held, held) = std::sync::mpsc::channel();
     spawn_blocking(move || held.recv());
-    let (_folder, name) = (tempfile::tempdir().unwrap(), "web".parse().unwrap());
-    let (authority, tls) = (Authority::create(_folder.path()).unwrap(), _folder.path().join("tls"));
+    let (_directory, name) = (tempfile::tempdir().unwrap(), "web".parse().unwrap());
+    let (authority, tls) =
+        (Authority::create(_directory.path()).unwrap(), _directory.path().join("tls"));
     authority.issue(&Identity::Cache(name), Authority::DEFAULT_LIFETIME, &tls).unwrap();
     let credentials = Credentials::load(&tls).unwrap();
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -43,7 +44,7 @@ fn pair() -> Pair {
         spooler,
         dialer: Dialer::new(credentials, Vec::new()),
         source: Source { name, address, ticket, hops: 1 },
-        _folder,
+        _directory,
         _clock_is_held,
     }
 }

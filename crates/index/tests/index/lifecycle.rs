@@ -16,8 +16,11 @@ use crate::{
 fn a_new_region_refuses_and_says_why() {
     let writer = Writer::create(None, Origin(1), INCARNATION).unwrap();
     assert_eq!(check(&writer.reader(), ANA_READS_CHART), Err(ReadError::Lapsed(Reason::Starting)));
-    writer.gate().explain(Reason::Fenced);
-    assert_eq!(check(&writer.reader(), ANA_READS_CHART), Err(ReadError::Lapsed(Reason::Fenced)));
+    writer.gate().explain(Reason::Suppressed);
+    assert_eq!(
+        check(&writer.reader(), ANA_READS_CHART),
+        Err(ReadError::Lapsed(Reason::Suppressed))
+    );
 }
 
 /// K1: a cached or coarse clock would still answer.

@@ -284,7 +284,7 @@ impl Replica {
             Err(withheld) => withheld == Withheld::Behind,
         };
         if answers().any(|answer| answer == Err(Withheld::Suppressed)) {
-            Reason::Fenced
+            Reason::Suppressed
         } else if answers().any(unusable) {
             Reason::CatchingUp
         } else {

@@ -31,7 +31,7 @@ fn behind(position: u64, needed: u64) -> Answer {
 
 #[test]
 fn it_rides_out_an_absent_agent_and_a_restart() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let cache = Cache::open(&place);
     assert_eq!(ask(&cache), Err(Refusal::NoCache.into()));
     let first = agent(&place, 1, 5, true);
@@ -44,7 +44,7 @@ fn it_rides_out_an_absent_agent_and_a_restart() {
 
 #[test]
 fn it_moves_to_a_successor_without_refusing_once() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let first = agent(&place, 1, 5, true);
     let cache = Cache::open(&place);
     let _second = agent(&place, 1, 6, false);
@@ -54,7 +54,7 @@ fn it_moves_to_a_successor_without_refusing_once() {
 
 #[test]
 fn it_never_answers_from_before_an_earlier_answer() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let cache = Cache::open(&place);
     let first = agent(&place, 1, 9, false);
     assert_eq!(ask(&cache), Ok((false, 9)));
@@ -67,7 +67,7 @@ fn it_never_answers_from_before_an_earlier_answer() {
 
 #[test]
 fn another_origin_starts_positions_afresh_and_voids_tokens() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let cache = Cache::open(&place);
     let first = agent(&place, 1, 9, false);
     assert_eq!(ask(&cache), Ok((false, 9)));
@@ -79,7 +79,7 @@ fn another_origin_starts_positions_afresh_and_voids_tokens() {
 
 #[test]
 fn a_token_refuses_until_its_position_is_applied() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let mut writer = agent(&place, 1, 5, true);
     let cache = Cache::open(&place);
     assert_eq!(ask_with(&cache, at_least(1, 5)), Ok((true, 5)));
@@ -90,16 +90,16 @@ fn a_token_refuses_until_its_position_is_applied() {
 
 #[test]
 fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let cache = Cache::open(&place);
     let soon = Instant::now() + Duration::from_millis(30);
-    let impatient = Demand { wait_until: Some(soon), ..Demand::default() };
-    assert_eq!(ask_with(&cache, impatient), Err(Refusal::NoCache.into()));
+    let short_wait = Demand { wait_until: Some(soon), ..Demand::default() };
+    assert_eq!(ask_with(&cache, short_wait), Err(Refusal::NoCache.into()));
     assert!(Instant::now() >= soon);
 
-    let patient = Demand { wait_until: Some(soon + Duration::from_secs(60)), ..at_least(1, 6) };
+    let long_wait = Demand { wait_until: Some(soon + Duration::from_secs(60)), ..at_least(1, 6) };
     std::thread::scope(|scope| {
-        let waiting = scope.spawn(|| ask_with(&cache, patient));
+        let waiting = scope.spawn(|| ask_with(&cache, long_wait));
         let mut writer = agent(&place, 1, 5, true);
         std::thread::sleep(Duration::from_millis(20));
         set_grant(&mut writer, 6, false);
@@ -109,7 +109,7 @@ fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
 
 #[test]
 fn a_refused_page_of_checks_allows_nothing() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let _writer = agent(&place, 1, 5, true);
     let cache = Cache::open(&place);
     let page =
@@ -134,12 +134,12 @@ fn a_bad_name_is_neither_denied_nor_worth_retrying() {
 
 #[test]
 fn a_file_that_is_no_cache_is_refused() {
-    let (place, folder) = place();
+    let (place, directory) = place();
     for contents in [&b""[..], b"inforce", &[0xff; 10_000]] {
         std::fs::write(&place, contents).unwrap();
         assert_eq!(Cache::open(&place).status(), Err(Refusal::Unreadable(OpenError::NotARegion)));
     }
-    assert!(matches!(Cache::open(folder.path()).status(), Err(Refusal::Unreadable(_))));
+    assert!(matches!(Cache::open(directory.path()).status(), Err(Refusal::Unreadable(_))));
 }
 
 #[test]
@@ -160,7 +160,7 @@ fn attached_regions_obey_the_same_rules() {
 
 #[test]
 fn checks_allocate_nothing() {
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let writer = agent(&place, 1, 5, true);
     let cache = Cache::open(&place);
     // A thread's first check registers the thread.

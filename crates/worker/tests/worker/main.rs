@@ -35,10 +35,10 @@ fn set_grant(writer: &mut Writer, position: u64, granted: bool) {
     writer.apply(&delta.encode(), Position(position)).unwrap();
 }
 
-/// A path for a cache, which is free until the folder is dropped.
+/// A path for a cache, which is free until the directory is dropped.
 fn place() -> (PathBuf, tempfile::TempDir) {
-    let folder = tempfile::tempdir().unwrap();
-    (folder.path().join("cache"), folder)
+    let directory = tempfile::tempdir().unwrap();
+    (directory.path().join("cache"), directory)
 }
 
 /// Runs the calling test again in another process, under `wrapper`, where [`role`] tells it apart.

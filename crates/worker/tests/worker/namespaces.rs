@@ -31,7 +31,7 @@ fn a_deadline_from_another_time_namespace_is_not_trusted() {
     if let Some((_, place)) = role() {
         return assert_eq!(Cache::open(place).status(), Err(Refusal::ForeignClock), "K3");
     }
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let _writer = agent(&place, 1, 5, true);
     assert!(Cache::open(&place).status().is_ok());
     run_in(&["--time", "--boottime=-1"], &place);
@@ -40,7 +40,7 @@ fn a_deadline_from_another_time_namespace_is_not_trusted() {
 #[test]
 fn a_full_file_system_is_an_error_that_says_how_much_is_needed() {
     let Some((_, place)) = role() else {
-        let (place, _folder) = place();
+        let (place, _directory) = place();
         return run_in(&["--mount"], &place);
     };
     let mount = |options: &str| {

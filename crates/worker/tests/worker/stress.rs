@@ -27,7 +27,7 @@ const KILLS_IN_MID_BATCH: usize = 15;
 /// More batches than a writer leaves replaced records alone for.
 const FROZEN_FOR_BATCHES: u64 = 100;
 /// Nothing here takes this long unless it is broken, and no process outlives it.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The position at which the subject that holds `seat` at `position` came.
 fn arrival(seat: u64, position: u64) -> u64 {
@@ -80,7 +80,7 @@ impl Board {
     fn await_batches(&self, count: u64) {
         let (goal, start) = (self.get(Entry::Acknowledged) + count, Instant::now());
         while self.get(Entry::Acknowledged) < goal {
-            assert!(start.elapsed() < PATIENCE, "the writer is stuck");
+            assert!(start.elapsed() < TIMEOUT, "the writer is stuck");
             std::thread::sleep(Duration::from_millis(1));
         }
     }
@@ -94,7 +94,7 @@ fn write_until_killed(place: &Path) {
     (0..RESOURCES)
         .for_each(|n| delta.set_name(Space::Resource, Id(n as u32), Some(&n.to_string())));
     let first = board.get(Entry::Begun).max(COHORTS) + 1;
-    for position in (first..).take_while(|_| start.elapsed() < PATIENCE) {
+    for position in (first..).take_while(|_| start.elapsed() < TIMEOUT) {
         let seats =
             (0..SUBJECTS).filter(|&seat| position == first || arrival(seat, position) == position);
         for seat in seats {
@@ -143,7 +143,7 @@ fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
 fn read_until_stopped(place: &Path) {
     let (cache, board, start) = (Cache::open(place), Board::beside(place), Instant::now());
     let mut allowed = 0;
-    while board.get(Entry::Stop) == 0 && start.elapsed() < PATIENCE {
+    while board.get(Entry::Stop) == 0 && start.elapsed() < TIMEOUT {
         match ask_and_judge(&cache, &board) {
             Ok(count) => allowed += count,
             Err(CheckError::NotCurrent(
@@ -182,7 +182,7 @@ fn every_answer_is_right_while_writers_die_and_readers_freeze() {
         Some((_, place)) => return read_until_stopped(&place),
         None => {}
     }
-    let (place, _folder) = place();
+    let (place, _directory) = place();
     let (board, cache) = (Board::beside(&place), Cache::open(&place));
     let readers = [(); READERS].map(|()| Process::start("reader", &place));
     let (mut kills_in_mid_batch, start) = (0, Instant::now());
@@ -194,7 +194,7 @@ fn every_answer_is_right_while_writers_die_and_readers_freeze() {
         readers[1..].iter().for_each(|reader| reader.signal(Signal::CONT));
         board.await_batches(5);
         while board.get(Entry::Begun) == board.get(Entry::Acknowledged) {
-            assert!(start.elapsed() < PATIENCE, "no kill lands in the middle of a batch");
+            assert!(start.elapsed() < TIMEOUT, "no kill lands in the middle of a batch");
         }
         drop(writer);
 

@@ -35,7 +35,7 @@ public final class Admin {
    */
   private static final long ATTEMPT_MS = 3000;
 
-  private static final long LONGEST_PAUSE_MS = 250;
+  private static final long MAX_BACKOFF_MS = 250;
   private static final Set<String> RETRYABLE =
       Set.of("no_reply", "too_slow", "overloaded", "unavailable");
   private static final String LOOPBACK = "localhost|\\[::1\\]|127(\\.\\d+){3}";
@@ -51,7 +51,7 @@ public final class Admin {
 
   private final List<URI> nodes;
   private final String bearer;
-  private final long patienceMs;
+  private final long timeoutMs;
   private final HttpClient http;
   private volatile int preferred;
 
@@ -60,8 +60,8 @@ public final class Admin {
     this(urls, token, Duration.ofSeconds(30), null);
   }
 
-  /** The same, retrying for {@code patience}, and trusting {@code tls} unless it is null. */
-  public Admin(List<URI> urls, String token, Duration patience, SSLContext tls) {
+  /** The same, retrying for {@code timeout}, and trusting {@code tls} unless it is null. */
+  public Admin(List<URI> urls, String token, Duration timeout, SSLContext tls) {
     if (urls.isEmpty()) {
       throw new BadArgumentException("bad_config", "give the URL of at least one node");
     }
@@ -70,7 +70,7 @@ public final class Admin {
     }
     nodes = urls.stream().map(Admin::secure).toList();
     bearer = "Bearer " + token.strip();
-    patienceMs = patience.toMillis();
+    timeoutMs = timeout.toMillis();
     var client = HttpClient.newBuilder().version(HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
     http = (tls == null ? client : client.sslContext(tls)).build();
   }
@@ -99,12 +99,12 @@ public final class Admin {
   }
 
   private Receipt retry(String id, String body) throws InterruptedException {
-    long deadline = nowMs() + patienceMs;
+    long deadline = nowMs() + timeoutMs;
     boolean inDoubt = false;
     for (int first = preferred, attempt = 0; ; attempt++) {
       int rounds = attempt / nodes.size();
       int node = (first + attempt) % nodes.size();
-      Thread.sleep(rounds == 0 ? 0 : ThreadLocalRandom.current().nextLong(LONGEST_PAUSE_MS));
+      Thread.sleep(rounds == 0 ? 0 : ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MS));
       long timeoutMs = Math.min(ATTEMPT_MS * (rounds + 1), Math.max(deadline - nowMs(), ATTEMPT_MS));
       Reply reply = send(nodes.get(node), body, timeoutMs);
       if (reply.outcome() == null) {

@@ -21,7 +21,7 @@ public final class Cache {
   private static final Cleaner CLEANER = Cleaner.create();
 
   /** Workers cannot write to the cache, so they cannot ask to be woken. They look this often. */
-  private static final long PAUSE_MS = 2;
+  private static final long POLL_INTERVAL_MS = 2;
 
   private final long handle;
 
@@ -91,7 +91,7 @@ public final class Cache {
       try {
         return ask.get();
       } catch (NotCurrentException refusal) {
-        Thread.sleep(PAUSE_MS);
+        Thread.sleep(POLL_INTERVAL_MS);
       }
     }
     return ask.get();

@@ -11,17 +11,17 @@ use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio_util::sync::CancellationToken;
 
-use crate::alarm::Alarm;
 use crate::checkpoint::Checkpoints;
 use crate::feed_link::{self, FeedLink};
 use crate::lease_links::{self, LeaseLinks};
 use crate::state::State;
+use crate::timer::Timer;
 use crate::{CacheError, Config, Progress, backoff};
 
 type Applying = JoinHandle<Result<Writer, inforce_index::WriteError>>;
 
 /// One incarnation at work.
-pub(crate) struct Life<'a> {
+pub(crate) struct Driver<'a> {
     config: &'a Config,
     stop: &'a CancellationToken,
     progress: &'a watch::Sender<Progress>,
@@ -40,7 +40,7 @@ pub(crate) struct Life<'a> {
     reload: Option<Reload>,
 }
 
-impl<'a> Life<'a> {
+impl<'a> Driver<'a> {
     pub(crate) fn new(
         config: &'a Config,
         stop: &'a CancellationToken,
@@ -87,7 +87,7 @@ impl<'a> Life<'a> {
     }
 
     async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
-        let turn = Alarm::new()?;
+        let turn = Timer::new()?;
         turn.set(self.replica.next_tick())?;
         while self.reload.is_none() {
             self.link_to_members(known);

@@ -12,25 +12,25 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
-use crate::life::Life;
+use crate::driver::Driver;
 use crate::state::State;
 use crate::{CacheError, Config, Layout, Progress, lease_links, load};
 
 /// A killed agent keeps its lock until the kernel has torn it down, which a restart can outrun.
 const LOCK_ATTEMPTS: u32 = 100;
-const LOCK_PAUSE: Duration = Duration::from_millis(20);
+const LOCK_BACKOFF: Duration = Duration::from_millis(20);
 
 /// How often a cache looks whether new workers can still find its region.
 const PLACE_POLL: Duration = Duration::from_secs(1);
 
 /// What all of a process's incarnations share.
-pub(crate) struct Lives {
+pub(crate) struct Supervisor {
     pub(crate) config: Config,
     pub(crate) stop: Arc<CancellationToken>,
     pub(crate) progress: watch::Sender<Progress>,
 }
 
-impl Lives {
+impl Supervisor {
     /// Runs until told to stop.
     pub(crate) async fn run(self) -> Result<(), CacheError> {
         let _tell_owner = self.stop.drop_guard_ref();
@@ -45,9 +45,9 @@ impl Lives {
             let Some(state) = loading.await.transpose()? else { return Ok(()) };
             let end = self.stop.child_token();
             let _watch = self.publish(&state, &end)?;
-            let life =
-                Life::new(&self.config, &end, &self.progress, started, state, &mut checkpoints);
-            match (life.run(&mut known).await?, self.config.layout.path()) {
+            let driver =
+                Driver::new(&self.config, &end, &self.progress, started, state, &mut checkpoints);
+            match (driver.run(&mut known).await?, self.config.layout.path()) {
                 (Some(reload), _) => {
                     tracing::warn!("loading the state again: {reload}");
                     checkpoints.discard();
@@ -91,7 +91,7 @@ impl Lives {
             if !matches!(closed, Err(WriteError::Busy)) {
                 break;
             }
-            sleep(LOCK_PAUSE).await;
+            sleep(LOCK_BACKOFF).await;
             closed = inforce_index::close_abandoned(path);
         }
         if let Some(predecessor) = closed? {

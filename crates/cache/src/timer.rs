@@ -14,9 +14,9 @@ use rustix::time::{
 use tokio::net::unix::pipe::Receiver;
 
 /// Rings once each time that it is set, by the clock that leases are counted on.
-pub(crate) struct Alarm(Receiver);
+pub(crate) struct Timer(Receiver);
 
-impl Alarm {
+impl Timer {
     pub(crate) fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         // It is no pipe, but this is the runtime's one safe way to wait on a descriptor.
@@ -49,7 +49,7 @@ mod tests {
 
     #[tokio::test]
     async fn it_rings_once_for_each_setting_and_never_early() {
-        let alarm = Alarm::new().unwrap();
+        let alarm = Timer::new().unwrap();
         for at in [Moment::ZERO, boottime() + Duration::from_millis(100), Moment::ZERO] {
             alarm.set(at).unwrap();
             alarm.rung().await.unwrap();
