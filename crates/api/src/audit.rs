@@ -220,7 +220,7 @@ pub struct Verification {
 
 /// `GET /v1/audit/volumes`: the files that hold the trail, but for its newest part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Volumes {
+pub struct Segments {
     /// Each one's place in the chain, oldest first, by which it is fetched and checked. Opaque.
     /// The file with a given spine never changes.
     pub spines: Vec<String>,
@@ -230,7 +230,7 @@ pub struct Volumes {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub struct VolumeQuery {
+pub struct SegmentQuery {
     /// As `/v1/audit/volumes` lists it.
     pub spine: String,
 }

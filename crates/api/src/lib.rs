@@ -27,7 +27,7 @@ mod write;
 
 pub use audit::{
     Administration, AuditEntry, AuditOutcome, AuditPage, AuditQuery, Effect, FactKind, PastQuery,
-    TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WatchQuery,
+    SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery, WatchQuery,
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};

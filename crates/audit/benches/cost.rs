@@ -6,7 +6,7 @@ use std::error::Error;
 use std::time::Instant;
 
 use inforce_api::{AuditOutcome, AuditQuery, Grant, PageSize, WriteRequest, time};
-use inforce_audit::{Deed, Event, Reader, Scribe, Sighting};
+use inforce_audit::{Event, EventKind, InForceStamp, Reader, TrailWriter};
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
 use rand_distr::{Distribution, Zipf};
@@ -19,13 +19,13 @@ type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
 fn main() -> Outcome {
     let dir = tempfile::tempdir()?;
-    let (scribe, archive) = Scribe::start(dir.path())?;
-    let (ledger, check) = write_an_hour(&scribe)?;
-    scribe.copy()()?;
+    let (writer, archive) = TrailWriter::start(dir.path())?;
+    let (ledger, check) = write_an_hour(&writer)?;
+    writer.copy()()?;
     let sizes = std::fs::read_dir(dir.path())?.map(|file| Ok(file?.metadata()?.len()));
     let sizes: Vec<u64> = sizes.collect::<Outcome<_>>()?;
     let bytes = sizes.iter().sum::<u64>() as f64;
-    println!("an hour: {} volumes, {:.1} bytes a change", sizes.len(), bytes / CHANGES as f64);
+    println!("an hour: {} segments, {:.1} bytes a change", sizes.len(), bytes / CHANGES as f64);
     println!("a day: {:.2} GB on each node", 24.0 * bytes / 1e9);
 
     let trail = archive.latest();
@@ -54,7 +54,7 @@ fn scatter(rank: f64, among: u64) -> u64 {
 }
 
 /// Returns the state at the end, and the grant of the rarest subject.
-fn write_an_hour(scribe: &Scribe) -> Outcome<(Ledger, Grant)> {
+fn write_an_hour(writer: &TrailWriter) -> Outcome<(Ledger, Grant)> {
     let (subjects, resources) = (Zipf::new(3e6, 0.8)?, Zipf::new(1e6, 0.8)?);
     let (mut ledger, mut random) = (Ledger::new()?, rand::rng());
     let mut rarest = (0.0, Grant::new("-", "-", "-")?);
@@ -74,14 +74,14 @@ fn write_an_hour(scribe: &Scribe) -> Outcome<(Ledger, Grant)> {
         let request = Request::new(&request, &actor);
         ledger.apply(position, unix_ms, &request)?;
         let behind = rand::random_range(3..12);
-        let in_force = Sighting {
+        let in_force = InForceStamp {
             position: Position(position.0.saturating_sub(behind)),
             unix_ms: unix_ms - behind,
         };
-        let deed = Deed::Write(request.encode().into(), ledger.take_effects());
+        let kind = EventKind::Write(request.encode().into(), ledger.take_effects());
         let (outcome, edition) = (AuditOutcome::Applied, inforce_ledger::Edition::CURRENT);
-        let event = Event { position, unix_ms, in_force, outcome, deed, edition, api_token: None };
-        scribe.record(vec![event.into()], position);
+        let event = Event { position, unix_ms, in_force, outcome, kind, edition, api_token: None };
+        writer.record(vec![event.into()], position);
     }
     Ok((ledger, rarest.1))
 }

@@ -3,8 +3,8 @@
 use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, time};
 use inforce_ledger::{Fact, Op};
 
-use crate::filter::administrator;
-use crate::volume::Linked;
+use crate::bloom::administrator;
+use crate::segment::Linked;
 
 /// Past this [`weight`] an entry shows no more facts about roles. Each repeats its role's name, so
 /// they can take hundreds of times the size of the `define_role` changes, which say the same.

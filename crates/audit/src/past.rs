@@ -10,7 +10,7 @@ use inforce_api::{Explanation, FactKind, Grant, Timestamp, unix_ms};
 use inforce_ledger::{Fact, Ledger, Op, Pin, Request, Triple};
 use inforce_protocol::Position;
 
-use crate::filter::Probe;
+use crate::bloom::Probe;
 use crate::{ReadError, Reader};
 
 /// More names than any check may walk. Rebuilding stops there, and the evaluator says why.
@@ -45,9 +45,8 @@ impl Reader {
 
     /// The position of the last record, up to `through`, that is no later than `at_ms`.
     fn position_at(&self, at_ms: u64, through: Position) -> Result<Position, ReadError> {
-        for spine in self.spines(Position::ZERO, through).rev().filter(|it| it.earliest_ms <= at_ms)
-        {
-            let records = self.volume(spine)?.between(Position::ZERO, through);
+        for meta in self.metas(Position::ZERO, through).rev().filter(|it| it.earliest_ms <= at_ms) {
+            let records = self.segment(meta)?.between(Position::ZERO, through);
             if let Some(last) = records.iter().rev().find(|it| it.link.unix_ms <= at_ms) {
                 return Ok(last.link.position);
             }
@@ -66,12 +65,12 @@ impl Reader {
         let wanted: HashSet<_> = starts.iter().map(|(kind, from)| (*kind, from.as_str())).collect();
         let mut facts: BTreeSet<_> =
             wanted.iter().flat_map(|&(kind, from)| present.facts(kind, from)).collect();
-        for spine in self.spines(position, present.position()).rev() {
-            let may_mention = self.filter(spine);
+        for meta in self.metas(position, present.position()).rev() {
+            let may_mention = self.filter(meta);
             if !wanted.iter().any(|&(kind, from)| may_mention(Probe::start(kind, from))) {
                 continue;
             }
-            for linked in self.volume(spine)?.between(position, present.position()).iter().rev() {
+            for linked in self.segment(meta)?.between(position, present.position()).iter().rev() {
                 for (fact, added) in linked.record().effects() {
                     match (wanted.contains(&(fact.kind, fact.from)), added) {
                         (true, true) => facts.remove(&fact.owned()),

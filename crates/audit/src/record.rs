@@ -18,7 +18,7 @@ use crate::stored::Stored;
 /// passes it into the log with the next request, or alone if none comes, and it enters the chain in
 /// the next record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct InForceStamp {
     /// The position.
     pub position: Position,
     /// The node's wall clock.
@@ -26,11 +26,11 @@ pub struct Sighting {
 }
 
 /// What one entry of the log has for the trail.
-pub enum News {
+pub enum TrailInput {
     /// It becomes a record.
     Event(Box<Event>),
     /// It came alone, and makes no record.
-    Sighting(Sighting),
+    InForceStamp(InForceStamp),
 }
 
 /// Something that happened at one position.
@@ -40,11 +40,11 @@ pub struct Event {
     /// When, by the leader's clock.
     pub unix_ms: u64,
     /// What the node that proposed it had last seen.
-    pub in_force: Sighting,
+    pub in_force: InForceStamp,
     /// Whether it applied.
     pub outcome: AuditOutcome,
     /// What it was.
-    pub deed: Deed,
+    pub kind: EventKind,
     /// The rules that it was committed under.
     pub edition: Edition,
     /// The token that its actor used. Records of the first edition name none.
@@ -52,7 +52,7 @@ pub struct Event {
 }
 
 /// The kinds of event.
-pub enum Deed {
+pub enum EventKind {
     /// An encoded [`Request`], and what it did.
     Write(Bytes, Effects),
     /// Grants expired.
@@ -66,7 +66,7 @@ pub enum Deed {
 pub(crate) struct Heading {
     pub(crate) position: Position,
     pub(crate) unix_ms: u64,
-    pub(crate) in_force: Sighting,
+    pub(crate) in_force: InForceStamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,18 +83,18 @@ pub(crate) struct Record<'a> {
     pub(crate) implied: Vec<(Fact<&'a str>, bool)>,
 }
 
-impl From<Event> for News {
+impl From<Event> for TrailInput {
     fn from(event: Event) -> Self {
         Self::Event(Box::new(event))
     }
 }
 
-impl News {
+impl TrailInput {
     /// Roughly the memory that it holds while it waits to be written.
     pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Event(event) => event.weight(),
-            Self::Sighting(_) => size_of::<Self>(),
+            Self::InForceStamp(_) => size_of::<Self>(),
         }
     }
 }
@@ -102,20 +102,20 @@ impl News {
 impl Event {
     fn weight(&self) -> usize {
         size_of::<Self>()
-            + match &self.deed {
-                Deed::Write(request, effects) => request.len() + effects.bytes(),
-                Deed::Expiry(effects) => effects.bytes(),
-                Deed::Act(_) => size_of::<Act>(),
+            + match &self.kind {
+                EventKind::Write(request, effects) => request.len() + effects.bytes(),
+                EventKind::Expiry(effects) => effects.bytes(),
+                EventKind::Act(_) => size_of::<Act>(),
             }
     }
 
     pub(crate) fn encode(&self) -> Stored {
-        let (request, effects, administration) = match &self.deed {
-            Deed::Write(request, effects) => {
+        let (request, effects, administration) = match &self.kind {
+            EventKind::Write(request, effects) => {
                 (Request::decode(request).expect("the ledger has read it"), Some(effects), None)
             }
-            Deed::Expiry(effects) => (no_changes("", EXPIRY_ACTOR, None), Some(effects), None),
-            Deed::Act(act) => {
+            EventKind::Expiry(effects) => (no_changes("", EXPIRY_ACTOR, None), Some(effects), None),
+            EventKind::Act(act) => {
                 let id = act.id.as_deref().unwrap_or_default();
                 (
                     no_changes(id, &act.actor.name, act.reason.as_deref()),

@@ -5,9 +5,9 @@ use std::time::Instant;
 use inforce_api::{AuditEntry, AuditOutcome, AuditPage, AuditQuery, PageSize, Timestamp, unix_ms};
 use inforce_protocol::Position;
 
-use crate::filter::Probe;
+use crate::bloom::Probe;
 use crate::reader::TIME_PER_REPLY;
-use crate::volume::{Spine, Volume};
+use crate::segment::{Segment, SegmentMeta};
 use crate::{ReadError, Reader, entry};
 
 /// A page ends, at the latest, with the entry that brings it to about this size: that of
@@ -24,14 +24,14 @@ impl Reader {
         };
         let started = Instant::now();
         let mut page = Page { query, entries: Vec::new(), bytes: 0 };
-        for spine in in_order(self.spines(after, through), query) {
-            if !self.may_match(spine, query) {
+        for meta in in_order(self.metas(after, through), query) {
+            if !self.may_match(meta, query) {
                 continue;
             }
-            let mut next = self.fill(&mut page, &self.volume(spine)?, after, through);
+            let mut next = self.fill(&mut page, &self.segment(meta)?, after, through);
             if next.is_none() && started.elapsed() > TIME_PER_REPLY {
-                let first = spine.after.position.next();
-                next = Some(if query.oldest_first { spine.last.position } else { first });
+                let first = meta.after.position.next();
+                next = Some(if query.oldest_first { meta.last.position } else { first });
             }
             if next.is_some() {
                 return Ok(AuditPage { entries: page.entries, next });
@@ -54,28 +54,28 @@ impl Reader {
         Ok((entries, next.unwrap_or(self.position()).max(after)))
     }
 
-    fn may_match(&self, spine: &Spine, query: &AuditQuery) -> bool {
+    fn may_match(&self, meta: &SegmentMeta, query: &AuditQuery) -> bool {
         let names = [&query.subject, &query.resource, &query.actor];
-        overlaps(query, spine.earliest_ms, spine.latest_ms)
-            && names.into_iter().flatten().all(|name| self.filter(spine)(Probe::of(name)))
+        overlaps(query, meta.earliest_ms, meta.latest_ms)
+            && names.into_iter().flatten().all(|name| self.filter(meta)(Probe::of(name)))
     }
 
-    /// Adds a volume's matches. If the page fills, returns the position of its last entry.
+    /// Adds a segment's matches. If the page fills, returns the position of its last entry.
     fn fill(
         &self,
         page: &mut Page<'_>,
-        volume: &Volume,
+        segment: &Segment,
         after: Position,
         through: Position,
     ) -> Option<Position> {
-        let (query, records) = (page.query, volume.between(after, through));
+        let (query, records) = (page.query, segment.between(after, through));
         for linked in in_order(records.iter(), query) {
             let (position, time) = (linked.link.position, linked.link.unix_ms);
             if !overlaps(query, time, time) {
                 continue;
             }
             let Some((mut entry, bytes)) = entry::matching(linked, query) else { continue };
-            entry.in_force_by = volume.in_force_ms(position).map(inforce_api::time);
+            entry.in_force_by = segment.in_force_ms(position).map(inforce_api::time);
             page.bytes += bytes;
             page.entries.push(entry);
             if page.entries.len() == query.limit.get() || page.bytes >= PAGE_BYTES {

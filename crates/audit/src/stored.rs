@@ -31,8 +31,8 @@ pub(crate) struct Stored {
 impl Stored {
     /// Encodes a record that has no implied facts yet, with these, and then its `token`.
     ///
-    /// Only a record that fills a volume is packed. So the open volume holds none, and is as long
-    /// in a snapshot as its spine says.
+    /// Only a record that fills a segment is packed. So the open segment holds none, and is as long
+    /// in a snapshot as its meta says.
     pub(crate) fn new<'a>(
         mut record: Record<'a>,
         implied: &'a Implied<String>,
@@ -111,7 +111,7 @@ mod tests {
     use inforce_protocol::Position;
 
     use super::*;
-    use crate::{Deed, Event, Sighting};
+    use crate::{Event, EventKind, InForceStamp};
 
     #[test]
     fn a_packed_record_is_small_and_has_the_hash_of_the_spelled_out_one() {
@@ -123,12 +123,12 @@ mod tests {
         let request = Request { changes, ..Request::new(&request, "root") };
         let (mut ledger, position) = (Ledger::new().unwrap(), Position(1));
         ledger.apply(position, 0, &request).unwrap();
-        let deed = Deed::Write(request.encode().into(), ledger.take_effects());
-        let (in_force, outcome) = (Sighting::default(), AuditOutcome::Applied);
+        let kind = EventKind::Write(request.encode().into(), ledger.take_effects());
+        let (in_force, outcome) = (InForceStamp::default(), AuditOutcome::Applied);
 
         let mut file = Vec::new();
         let (edition, api_token) = (Edition::First, None);
-        Event { position, unix_ms: 0, in_force, outcome, deed, edition, api_token }
+        Event { position, unix_ms: 0, in_force, outcome, kind, edition, api_token }
             .encode()
             .write(&mut file)
             .unwrap();

@@ -7,28 +7,28 @@ use inforce_api::{Administration, AuditOutcome, unix_ms};
 use inforce_ledger::Edition;
 use inforce_protocol::Position;
 
-use crate::record::{Deed, Event, Sighting};
-use crate::shelf::Shelf;
-use crate::volume::{ChainLink, Spine, Volume};
+use crate::record::{Event, EventKind, InForceStamp};
+use crate::segment::{ChainLink, Segment, SegmentMeta};
+use crate::store::SegmentStore;
 
-/// The open volume is in memory and in every snapshot, and a search reads a volume whole.
+/// The open segment is in memory and in every snapshot, and a search reads a segment whole.
 pub(crate) const FULL_BYTES: u64 = 8 << 20;
 
-/// A volume also ends with the day, so that a quiet trail can be trimmed by age too.
+/// A segment also ends with the day, so that a quiet trail can be trimmed by age too.
 const DAY_MS: u64 = 86_400_000;
 
-/// The list of sealed volumes, and the open one. A clone shares them.
+/// The list of sealed segments, and the open one. A clone shares them.
 #[derive(Clone)]
 pub struct Trail {
     /// Everything up to here has been recorded.
     pub(crate) position: Position,
-    pub(crate) sealed: Vector<Spine>,
-    pub(crate) open: Volume,
+    pub(crate) sealed: Vector<SegmentMeta>,
+    pub(crate) open: Segment,
 }
 
 impl Default for Trail {
     fn default() -> Self {
-        let open = Volume::after(ChainLink::default());
+        let open = Segment::after(ChainLink::default());
         Self { position: Position::ZERO, sealed: Vector::new(), open }
     }
 }
@@ -36,7 +36,7 @@ impl Default for Trail {
 impl Trail {
     /// Writes the trail's part of a snapshot.
     pub fn write(&self, mut to: impl Write) -> io::Result<()> {
-        let list = (self.position, &self.sealed, self.open.spine);
+        let list = (self.position, &self.sealed, self.open.meta);
         let list = postcard::to_stdvec(&list).map_err(io::Error::other)?;
         to.write_all(&(list.len() as u64).to_le_bytes())?;
         to.write_all(&list)?;
@@ -53,89 +53,89 @@ impl Trail {
             from.by_ref().take(length).read_to_end(&mut bytes).map(|_| bytes)
         };
         let list = postcard::from_bytes(&take(u64::from_le_bytes(length))?);
-        let (position, sealed, spine): (_, _, Spine) = list.map_err(|_| damaged())?;
-        let open = Volume::read(&spine, take(spine.bytes)?.into()).ok_or_else(damaged)?;
+        let (position, sealed, meta): (_, _, SegmentMeta) = list.map_err(|_| damaged())?;
+        let open = Segment::read(&meta, take(meta.bytes)?.into()).ok_or_else(damaged)?;
         Ok(Self { position, sealed, open })
     }
 
     /// The position of the last record, unless the trail says already when that was in force.
-    pub fn unsighted(&self) -> Option<Position> {
-        let Spine { last, in_force_ms, .. } = self.open.spine;
+    pub fn unstamped(&self) -> Option<Position> {
+        let SegmentMeta { last, in_force_ms, .. } = self.open.meta;
         (in_force_ms.is_none() && last.position > Position::ZERO).then_some(last.position)
     }
 
     /// The last record that has been trimmed away.
     pub(crate) fn trimmed(&self) -> ChainLink {
-        self.sealed.front().unwrap_or(&self.open.spine).after
+        self.sealed.front().unwrap_or(&self.open.meta).after
     }
 
-    /// Adds an event's record, and puts any volume that it fills on the `shelf`.
-    pub fn record(&mut self, mut event: Event, shelf: &Shelf) -> io::Result<()> {
-        // A sighting that came alone covers every record so far, and was logged before this one's.
-        if let Some(unix_ms) = self.open.spine.in_force_ms.take() {
-            event.in_force = Sighting { position: self.open.spine.last.position, unix_ms };
+    /// Adds an event's record, and puts any segment that it fills on the `store`.
+    pub fn record(&mut self, mut event: Event, store: &SegmentStore) -> io::Result<()> {
+        // A stamp that came alone covers every record so far, and was logged before this one's.
+        if let Some(unix_ms) = self.open.meta.in_force_ms.take() {
+            event.in_force = InForceStamp { position: self.open.meta.last.position, unix_ms };
         }
-        if let (Deed::Act(act), AuditOutcome::Applied) = (&event.deed, event.outcome)
+        if let (EventKind::Act(act), AuditOutcome::Applied) = (&event.kind, event.outcome)
             && let Administration::Trim { before } = act.deed
         {
-            self.trim(unix_ms(before), &event, shelf)?;
+            self.trim(unix_ms(before), &event, store)?;
         }
-        // A stamp from the future would otherwise keep its volume open, and all in it from a trim.
-        let latest_ms = self.open.spine.latest_ms;
+        // A stamp from the future would otherwise keep its segment open, and all in it from a trim.
+        let latest_ms = self.open.meta.latest_ms;
         let put_right = event.edition > Edition::First && event.unix_ms + DAY_MS < latest_ms;
         if event.unix_ms / DAY_MS > latest_ms / DAY_MS || put_right {
-            self.seal(shelf)?;
+            self.seal(store)?;
         }
         self.note(event.in_force);
         self.open.push(event.encode()).expect("a record starts with its heading");
-        if self.open.spine.bytes >= FULL_BYTES {
-            self.seal(shelf)?;
+        if self.open.meta.bytes >= FULL_BYTES {
+            self.seal(store)?;
         }
         Ok(())
     }
 
-    /// Keeps a sighting that came alone until the next record can take it into the chain. If a
-    /// record has overtaken it, a later sighting will cover both.
-    pub(crate) fn sight(&mut self, sighting: Sighting) {
-        if self.unsighted().is_some_and(|last| last <= sighting.position) {
-            self.open.spine.in_force_ms = Some(sighting.unix_ms);
-            self.note(sighting);
+    /// Keeps a stamp that came alone until the next record can take it into the chain. If a
+    /// record has overtaken it, a later stamp will cover both.
+    pub(crate) fn stamp(&mut self, stamp: InForceStamp) {
+        if self.unstamped().is_some_and(|last| last <= stamp.position) {
+            self.open.meta.in_force_ms = Some(stamp.unix_ms);
+            self.note(stamp);
         }
     }
 
     /// The file is durable before the list names it, so no snapshot drops the log too early.
-    fn seal(&mut self, shelf: &Shelf) -> io::Result<()> {
+    fn seal(&mut self, store: &SegmentStore) -> io::Result<()> {
         if !self.open.records.is_empty() {
-            shelf.put(&self.open)?;
-            self.sealed.push_back(self.open.spine);
-            self.open = Volume::after(self.open.spine.last);
+            store.put(&self.open)?;
+            self.sealed.push_back(self.open.meta);
+            self.open = Segment::after(self.open.meta.last);
         }
         Ok(())
     }
 
-    fn trim(&mut self, before_ms: u64, trim: &Event, shelf: &Shelf) -> io::Result<()> {
-        if self.open.spine.latest_ms < before_ms {
-            self.seal(shelf)?;
+    fn trim(&mut self, before_ms: u64, trim: &Event, store: &SegmentStore) -> io::Result<()> {
+        if self.open.meta.latest_ms < before_ms {
+            self.seal(store)?;
         }
         let count = match trim.edition {
             Edition::First => self.sealed.iter().take_while(|it| it.latest_ms < before_ms).count(),
-            _ => self.volumes_before(before_ms, trim.unix_ms),
+            _ => self.segments_before(before_ms, trim.unix_ms),
         };
         self.sealed = self.sealed.skip(count);
-        shelf.discard_through(self.trimmed().position)
+        store.discard_through(self.trimmed().position)
     }
 
-    /// How many of the oldest volumes were written before `before_ms`.
+    /// How many of the oldest segments were written before `before_ms`.
     ///
-    /// Volumes with later stamps count if time resumes after them where it had left off, since
-    /// their clock was then ahead. A later volume with a yet older stamp shows only a clock behind.
-    fn volumes_before(&self, before_ms: u64, now_ms: u64) -> usize {
+    /// Segments with later stamps count if time resumes after them where it had left off, since
+    /// their clock was then ahead. A later segment with a yet older stamp shows only a clock behind.
+    fn segments_before(&self, before_ms: u64, now_ms: u64) -> usize {
         let (mut count, mut left_off_ms) = (0, None);
-        for (index, Spine { after, latest_ms, .. }) in self.sealed.iter().enumerate() {
+        for (index, SegmentMeta { after, latest_ms, .. }) in self.sealed.iter().enumerate() {
             if (left_off_ms.unwrap_or(0)..before_ms).contains(latest_ms) {
                 (count, left_off_ms) = (index + 1, None);
             } else if after.position == Position::ZERO && *latest_ms <= now_ms {
-                // Nothing came before the first volume to show that its stamp is wrong.
+                // Nothing came before the first segment to show that its stamp is wrong.
                 break;
             } else {
                 left_off_ms.get_or_insert(after.unix_ms);
@@ -144,7 +144,7 @@ impl Trail {
         count
     }
 
-    fn note(&mut self, in_force: Sighting) {
+    fn note(&mut self, in_force: InForceStamp) {
         let waiting = self.sealed.iter().rev().take_while(|it| it.in_force_ms.is_none()).count();
         for index in self.sealed.len() - waiting..self.sealed.len() {
             if self.sealed[index].last.position <= in_force.position {

@@ -5,7 +5,9 @@ use std::path::Path;
 use inforce_api::{
     Administration, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest, time,
 };
-use inforce_audit::{Archive, Deed, Event, News, ReadError, Reader, Scribe, Sighting, Trail};
+use inforce_audit::{
+    Archive, Event, EventKind, InForceStamp, ReadError, Reader, Trail, TrailInput, TrailWriter,
+};
 use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
@@ -15,12 +17,12 @@ use rand::{RngExt, SeedableRng};
 const NAMES: u32 = 4;
 const STEPS: u64 = 60;
 
-/// A volume ends with the day, so this makes one of every eight steps.
+/// A segment ends with the day, so this makes one of every eight steps.
 const STEP_MS: u64 = 3 * 3_600_000;
 
 struct World {
     ledger: Ledger,
-    scribe: Scribe,
+    writer: TrailWriter,
     archive: Archive,
     /// The answer to every check, at each position.
     answers: Vec<Vec<Verdict>>,
@@ -58,15 +60,15 @@ fn change(random: &mut StdRng, now_ms: u64) -> Change {
 
 impl World {
     fn live(seed: u64, dir: &Path) -> Self {
-        let (mut random, (scribe, archive)) =
-            (StdRng::seed_from_u64(seed), Scribe::start(dir).unwrap());
+        let (mut random, (writer, archive)) =
+            (StdRng::seed_from_u64(seed), TrailWriter::start(dir).unwrap());
         let answers = vec![checks().map(|_| Verdict::Deny).collect()];
-        let mut world = Self { ledger: Ledger::new().unwrap(), scribe, archive, answers };
+        let mut world = Self { ledger: Ledger::new().unwrap(), writer, archive, answers };
         for step in 1..=STEPS {
             let (position, now_ms) = (Position(step), step * STEP_MS);
-            let deed = if step % 5 == 0 {
+            let kind = if step % 5 == 0 {
                 world.ledger.expire(position, now_ms).unwrap();
-                Deed::Expiry(world.ledger.take_effects())
+                EventKind::Expiry(world.ledger.take_effects())
             } else {
                 let changes = (0..random.random_range(0..6)).map(|_| change(&mut random, now_ms));
                 let request = WriteRequest {
@@ -75,9 +77,9 @@ impl World {
                 };
                 let request = Request::new(&request, "root");
                 world.ledger.apply(position, now_ms, &request).unwrap();
-                Deed::Write(request.encode().into(), world.ledger.take_effects())
+                EventKind::Write(request.encode().into(), world.ledger.take_effects())
             };
-            world.record(step, deed);
+            world.record(step, kind);
             let now = world.ledger.pin();
             world.answers.push(checks().map(|check| now.explain(&check).decision).collect());
         }
@@ -85,24 +87,24 @@ impl World {
     }
 
     /// Each position is seen in force a millisecond after it, and that is told two steps later.
-    fn record(&self, step: u64, deed: Deed) {
+    fn record(&self, step: u64, kind: EventKind) {
         let (position, seen) = (Position(step), step.saturating_sub(2));
-        let in_force = Sighting { position: Position(seen), unix_ms: seen * STEP_MS + 1 };
+        let in_force = InForceStamp { position: Position(seen), unix_ms: seen * STEP_MS + 1 };
         let event = Event {
             position,
             unix_ms: step * STEP_MS,
             in_force,
             outcome: AuditOutcome::Applied,
-            deed,
+            kind,
             edition: Edition::CURRENT,
             api_token: None,
         };
-        self.scribe.record(vec![event.into()], position);
+        self.writer.record(vec![event.into()], position);
     }
 
     fn snapshot(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.scribe.copy()().unwrap().write(&mut bytes).unwrap();
+        self.writer.copy()().unwrap().write(&mut bytes).unwrap();
         bytes
     }
 
@@ -143,7 +145,7 @@ fn trimming_costs_only_the_answers_before_it() {
     let world = World::live(1, dir.path());
     let deed = Administration::Trim { before: time(30 * STEP_MS) };
     let act = Act { actor: Actor::root(), id: None, reason: None, deed, secret_hash: None };
-    world.record(STEPS + 1, Deed::Act(Box::new(act)));
+    world.record(STEPS + 1, EventKind::Act(Box::new(act)));
 
     let trail = world.trail();
     let found = trail.verify(Position::ZERO, trail.position()).unwrap();
@@ -158,29 +160,29 @@ fn trimming_costs_only_the_answers_before_it() {
 }
 
 #[test]
-fn a_sighting_that_comes_alone_makes_no_entry_and_its_time_stands() {
+fn a_stamp_that_comes_alone_makes_no_entry_and_its_time_stands() {
     let dir = tempfile::tempdir().unwrap();
     let mut world = World::live(3, dir.path());
-    let sight = |seen, unix_ms, at| {
-        let sighting = Sighting { position: Position(seen), unix_ms };
-        world.scribe.record(vec![News::Sighting(sighting)], Position(at));
+    let stamp = |seen, unix_ms, at| {
+        let stamp = InForceStamp { position: Position(seen), unix_ms };
+        world.writer.record(vec![TrailInput::InForceStamp(stamp)], Position(at));
     };
     let entries = |world: &World| world.trail().search(&AuditQuery::default()).unwrap().entries;
     let seen_ms = STEPS * STEP_MS + 7;
 
-    sight(STEPS - 1, seen_ms - 1, STEPS + 1);
+    stamp(STEPS - 1, seen_ms - 1, STEPS + 1);
     assert_eq!(entries(&world)[0].in_force_by, None);
-    sight(STEPS, seen_ms, STEPS + 2);
-    sight(STEPS, seen_ms + 1, STEPS + 3);
-    let sighted = entries(&world);
-    assert_eq!((sighted.len() as u64, sighted[0].in_force_by), (STEPS, Some(time(seen_ms))));
+    stamp(STEPS, seen_ms, STEPS + 2);
+    stamp(STEPS, seen_ms + 1, STEPS + 3);
+    let stamped = entries(&world);
+    assert_eq!((stamped.len() as u64, stamped[0].in_force_by), (STEPS, Some(time(seen_ms))));
 
-    world.scribe.replace(Trail::read(&world.snapshot()[..]).unwrap());
-    assert_eq!(world.trail().unsighted(), None);
-    let nothing = Deed::Expiry(world.ledger.take_effects());
+    world.writer.replace(Trail::read(&world.snapshot()[..]).unwrap());
+    assert_eq!(world.trail().unstamped(), None);
+    let nothing = EventKind::Expiry(world.ledger.take_effects());
     world.record(STEPS + 4, nothing);
-    assert_eq!(entries(&world)[1..], sighted);
-    assert_eq!(world.trail().unsighted(), Some(Position(STEPS + 4)));
+    assert_eq!(entries(&world)[1..], stamped);
+    assert_eq!(world.trail().unstamped(), Some(Position(STEPS + 4)));
 }
 
 #[test]
@@ -191,7 +193,7 @@ fn pages_of_any_size_in_either_order_hold_each_match_once() {
     assert!(all.iter().map(|entry| entry.position.0).eq((1..=STEPS).rev()));
     for entry in &all[2..] {
         let in_force_ms = inforce_api::unix_ms(entry.in_force_by.unwrap());
-        // The last of a volume are told of by the next, which tells of them all at once.
+        // The last of a segment are told of by the next, which tells of them all at once.
         assert!((1..=1 + STEP_MS).contains(&(in_force_ms - entry.position.0 * STEP_MS)));
     }
 
@@ -215,26 +217,29 @@ fn pages_of_any_size_in_either_order_hold_each_match_once() {
 }
 
 #[test]
-fn a_snapshot_says_which_volumes_to_fetch_and_no_other_will_do() {
+fn a_snapshot_says_which_segments_to_fetch_and_no_other_will_do() {
     let dirs: [_; 3] = std::array::from_fn(|_| tempfile::tempdir().unwrap());
     let (world, other) = (World::live(3, dirs[0].path()), World::live(4, dirs[1].path()));
-    let (scribe, archive) = Scribe::start(dirs[2].path()).unwrap();
+    let (writer, archive) = TrailWriter::start(dirs[2].path()).unwrap();
     let missing_after = |snapshot: Vec<u8>| {
-        scribe.replace(Trail::read(&snapshot[..]).unwrap());
-        scribe.copy()().unwrap();
+        writer.replace(Trail::read(&snapshot[..]).unwrap());
+        writer.copy()().unwrap();
         archive.latest().missing().unwrap()
     };
     let (foreign, missing) = (missing_after(other.snapshot()), missing_after(world.snapshot()));
     assert_eq!(missing.len(), 7);
-    assert!(matches!(archive.latest().search(&AuditQuery::default()), Err(ReadError::Volume(..))));
+    assert!(matches!(archive.latest().search(&AuditQuery::default()), Err(ReadError::Segment(..))));
 
-    for (spine, foreign) in missing.iter().zip(&foreign) {
-        let file = world.archive.shelf().lend(spine).unwrap();
-        archive.shelf().accept(spine, &other.archive.shelf().lend(foreign).unwrap()).unwrap_err();
+    for (meta, foreign) in missing.iter().zip(&foreign) {
+        let file = world.archive.store().read_file(meta).unwrap();
+        archive
+            .store()
+            .accept(meta, &other.archive.store().read_file(foreign).unwrap())
+            .unwrap_err();
         for length in 0..file.len() - 1 {
-            archive.shelf().accept(spine, &file[..length]).unwrap_err();
+            archive.store().accept(meta, &file[..length]).unwrap_err();
         }
-        archive.shelf().accept(spine, &file).unwrap();
+        archive.store().accept(meta, &file).unwrap();
     }
     let verify = |trail: Reader| trail.verify(Position::ZERO, Position(STEPS)).unwrap();
     assert_eq!(verify(archive.latest()), verify(world.trail()));
@@ -246,8 +251,8 @@ fn a_trail_that_cannot_be_written_fails_the_snapshot_that_would_drop_its_log() {
     let world = World::live(5, dir.path());
     world.snapshot();
     dir.close().unwrap();
-    world.record(2 * STEPS, Deed::Expiry(Default::default()));
-    let failure = world.scribe.copy()().err().unwrap().to_string();
+    world.record(2 * STEPS, EventKind::Expiry(Default::default()));
+    let failure = world.writer.copy()().err().unwrap().to_string();
     assert!(failure.starts_with("cannot write the audit trail: No such file"), "{failure}");
 }
 
@@ -255,17 +260,18 @@ fn a_trail_that_cannot_be_written_fails_the_snapshot_that_would_drop_its_log() {
 fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
     const DAY_MS: u64 = 8 * STEP_MS;
     let dir = tempfile::tempdir().unwrap();
-    let (scribe, archive) = Scribe::start(dir.path()).unwrap();
+    let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
     let deed = Administration::Trim { before: time(105 * DAY_MS) };
     let act = Act { actor: Actor::root(), id: None, reason: None, deed, secret_hash: None };
-    let entries = days.iter().map(|&day| (day, Deed::Expiry(Default::default())));
-    for (position, (day, deed)) in (1..).zip(entries.chain([(500, Deed::Act(Box::new(act)))])) {
+    let entries = days.iter().map(|&day| (day, EventKind::Expiry(Default::default())));
+    for (position, (day, kind)) in (1..).zip(entries.chain([(500, EventKind::Act(Box::new(act)))]))
+    {
         let (position, unix_ms) = (Position(position), day * DAY_MS);
-        let (in_force, outcome) = (Sighting::default(), AuditOutcome::Applied);
-        let event = Event { position, unix_ms, in_force, outcome, deed, edition, api_token: None };
-        scribe.record(vec![event.into()], position);
+        let (in_force, outcome) = (InForceStamp::default(), AuditOutcome::Applied);
+        let event = Event { position, unix_ms, in_force, outcome, kind, edition, api_token: None };
+        writer.record(vec![event.into()], position);
     }
-    scribe.copy()().unwrap();
+    writer.copy()().unwrap();
     let trail = archive.latest();
     trail.verify(Position::ZERO, trail.position()).unwrap().trimmed_through.0
 }

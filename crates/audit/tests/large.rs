@@ -1,14 +1,14 @@
 //! A short request whose effects, spelled out, are hundreds of times its size.
 
 use inforce_api::{AuditOutcome, AuditQuery, Change, Name, WriteRequest};
-use inforce_audit::{Deed, Event, Scribe, Sighting};
+use inforce_audit::{Event, EventKind, InForceStamp, TrailWriter};
 use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 
 #[test]
 fn long_roles_with_many_actions_are_sealed_verified_and_read_in_bounded_pages() {
     let dir = tempfile::tempdir().unwrap();
-    let (scribe, archive) = Scribe::start(dir.path()).unwrap();
+    let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
     let mut ledger = Ledger::new().unwrap();
     let actions: Vec<Name> = (0..10_000).map(|n| n.to_string().parse().unwrap()).collect();
     for (position, actions) in [(Position(1), actions), (Position(2), Vec::new())] {
@@ -20,15 +20,15 @@ fn long_roles_with_many_actions_are_sealed_verified_and_read_in_bounded_pages() 
         let event = Event {
             position,
             unix_ms: 0,
-            in_force: Sighting::default(),
+            in_force: InForceStamp::default(),
             outcome: AuditOutcome::Applied,
-            deed: Deed::Write(request.encode().into(), ledger.take_effects()),
+            kind: EventKind::Write(request.encode().into(), ledger.take_effects()),
             edition: Edition::CURRENT,
             api_token: None,
         };
-        scribe.record(vec![event.into()], position);
+        writer.record(vec![event.into()], position);
     }
-    scribe.copy()().unwrap();
+    writer.copy()().unwrap();
 
     let trail = archive.latest();
     let verified = trail.verify(Position::ZERO, Position(2)).unwrap();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use inforce_audit::{Archive, Spine};
+use inforce_audit::{Archive, SegmentMeta};
 use inforce_link::{Dialer, Purpose};
 use inforce_protocol::Position;
 use tokio::task::spawn_blocking;
@@ -47,8 +47,8 @@ impl Node {
     pub(crate) async fn inspect_shelf(self, caught_up: Position) {
         while let Ok(volumes) = self.audit.archive.through(caught_up).await.map(|it| it.sealed()) {
             for spine in volumes.into_iter().rev() {
-                let (started, shelf) = (Instant::now(), self.audit.archive.shelf().clone());
-                if let Err(error) = blocking(move || shelf.inspect(&spine)).await {
+                let (started, shelf) = (Instant::now(), self.audit.archive.store().clone());
+                if let Err(error) = blocking(move || shelf.scrub(&spine)).await {
                     tracing::debug!(volume = spine.file_name(), %error, "cannot read an audit volume");
                 }
                 sleep(started.elapsed() * RESTS_PER_INSPECTION).await;
@@ -71,7 +71,7 @@ impl Node {
         }
     }
 
-    async fn borrow_all(&self, dialer: &Dialer, mut missing: Vec<Spine>) {
+    async fn borrow_all(&self, dialer: &Dialer, mut missing: Vec<SegmentMeta>) {
         self.audit.missing.store(missing.len() as u64, Ordering::Relaxed);
         if missing.is_empty() {
             return;

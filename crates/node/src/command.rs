@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use inforce_api::RequestId;
-use inforce_audit::Sighting;
+use inforce_audit::InForceStamp;
 use inforce_ledger::Edition;
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential};
@@ -17,18 +17,18 @@ pub(crate) enum Command {
         /// How the request's actor proved their name.
         credential: Credential,
         /// For the audit trail.
-        sighting: Sighting,
+        sighting: InForceStamp,
     },
-    /// Revokes the grants that have expired by the leader's clock. A [`Sighting`] may follow this.
+    /// Revokes the grants that have expired by the leader's clock. An [`InForceStamp`] may follow this.
     Expire,
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
     /// A request about the service itself. The minimum retention of the node that took it may follow.
-    Act(Box<Act>, Sighting),
+    Act(Box<Act>, InForceStamp),
     /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
     Provision(Box<Provision>),
     /// Tells the audit trail when its last entry was in force, as no request has come to do that.
-    Sight(Sighting),
+    Sight(InForceStamp),
     /// Says under which rules the command that follows this is judged.
     Under(Edition),
 }
@@ -39,7 +39,7 @@ pub(crate) struct Provision {
     pub(crate) actor: Actor,
     /// SCIM has no ids for requests, so the node that takes one makes one up.
     pub(crate) id: RequestId,
-    pub(crate) sighting: Sighting,
+    pub(crate) sighting: InForceStamp,
     /// See [`inforce_scim::Turn::arrived`].
     pub(crate) arrived: Position,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inforce_api::{AuditOutcome, Safeguard};
-use inforce_audit::{Deed, Event, News};
+use inforce_audit::{Event, EventKind, TrailInput};
 use inforce_index::Delta;
 use inforce_ledger::{Edition, Outcome, Request};
 use inforce_protocol::Position;
@@ -29,13 +29,13 @@ impl State {
             postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
         // Before the command, which may end the very token.
         let api_token = Command::credential(&decoded).and_then(|it| self.register.token(it));
-        let (outcome, deed, in_force) = match decoded {
+        let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, sighting } => {
                 let write = Request::decode_guarded(rest).map_err(|it| unreadable(position, it))?;
                 let outcome =
                     self.write((position, unix_ms), edition, credential, &write, delta)?;
-                let deed = Deed::Write(command.slice_ref(rest), self.ledger.take_effects());
-                (outcome, deed, sighting)
+                let kind = EventKind::Write(command.slice_ref(rest), self.ledger.take_effects());
+                (outcome, kind, sighting)
             }
             Command::Act(act, sighting) => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
@@ -44,7 +44,7 @@ impl State {
                 let done =
                     Arc::make_mut(&mut self.register).apply(position, &act, min_retention, context);
                 let done = done.and_then(|done| self.revoke_certificate(&act.deed).map(|()| done));
-                (done.map(outcome_of), Deed::Act(act), sighting)
+                (done.map(outcome_of), EventKind::Act(act), sighting)
             }
             Command::Expire => {
                 let expired = self.ledger.expire(position, unix_ms).map_err(io::Error::other)?;
@@ -54,7 +54,7 @@ impl State {
                 delta.merge(expired);
                 (
                     Ok(Outcome::Applied),
-                    Deed::Expiry(self.ledger.take_effects()),
+                    EventKind::Expiry(self.ledger.take_effects()),
                     postcard::from_bytes(rest).unwrap_or_default(),
                 )
             }
@@ -78,13 +78,13 @@ impl State {
                 return Ok(Bytes::new());
             }
             Command::Sight(sighting) => {
-                news.push(News::Sighting(sighting));
+                news.push(TrailInput::InForceStamp(sighting));
                 return Ok(Bytes::new());
             }
         };
         if let Some(outcome) = audited(&outcome) {
             news.push(
-                Event { position, unix_ms, in_force, outcome, deed, edition, api_token }.into(),
+                Event { position, unix_ms, in_force, outcome, kind, edition, api_token }.into(),
             );
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)

@@ -36,7 +36,7 @@ async fn greet(
     let lanes = node.lanes.clone();
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
-        (Purpose::Audit, _) => audit::lend(&mut link, node.audit.archive.shelf()).await?,
+        (Purpose::Audit, _) => audit::lend(&mut link, node.audit.archive.store()).await?,
         (Purpose::Restock, _) => node.be_restocked(link).await?,
         (Purpose::Vouch, _) => {
             hand_over(&lanes.vouches, link, move |link| {

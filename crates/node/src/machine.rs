@@ -4,7 +4,7 @@ use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_audit::{News, Scribe, Trail};
+use inforce_audit::{Trail, TrailInput, TrailWriter};
 use inforce_index::Delta;
 use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
 use inforce_link::Credentials;
@@ -49,14 +49,14 @@ pub(crate) struct Consequences {
     /// For the caches.
     pub(crate) delta: Delta,
     /// For the audit trail.
-    pub(crate) news: Vec<News>,
+    pub(crate) news: Vec<TrailInput>,
 }
 
 impl Consequences {
     fn last_event(&self) -> Option<Position> {
         self.news.iter().rev().find_map(|news| match news {
-            News::Event(event) => Some(event.position),
-            News::Sighting(_) => None,
+            TrailInput::Event(event) => Some(event.position),
+            TrailInput::InForceStamp(_) => None,
         })
     }
 }
@@ -83,7 +83,7 @@ pub(crate) struct Machine {
     pub(crate) batcher: Batcher,
     pub(crate) next_expiry: NextExpiry,
     pub(crate) register: SharedRegister,
-    pub(crate) scribe: Scribe,
+    pub(crate) scribe: TrailWriter,
     pub(crate) lookout: Arc<Lookout>,
 }
 
@@ -165,7 +165,7 @@ impl inforce_log::Machine for Machine {
             state.begin_anew(founding);
         }
         self.register.send_replace(state.standing());
-        self.lookout.expect(trail.unsighted());
+        self.lookout.expect(trail.unstamped());
         self.scribe.replace(trail);
         self.leases.advance(&state.head, &state.rosters);
         self.next_expiry.follow(&state.ledger);

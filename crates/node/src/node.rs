@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use inforce_audit::Scribe;
+use inforce_audit::TrailWriter;
 use inforce_link::{Credentials, Dialer, FileBudget, Identity, Limits};
 use inforce_log::Log;
 use inforce_protocol::{NodeAddress, NodeName, Position};
@@ -124,7 +124,7 @@ impl Node {
         let leases = leases::start(name, dialer.clone(), &lanes.vouches);
         let (feed, batcher) = Feed::start(leases.watch_in_force())?;
         let audit_folder = data.join(AUDIT_FOLDER);
-        let (scribe, archive) = Scribe::start(&audit_folder)?;
+        let (scribe, archive) = TrailWriter::start(&audit_folder)?;
         let audit = Audit::new(archive);
         let next_expiry = NextExpiry::none();
         let machine = Machine {

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use inforce_api::AuditOutcome;
-use inforce_audit::{Deed, Event};
+use inforce_audit::{Event, EventKind};
 use inforce_ledger::{Edition, Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Context, Need, Refusal};
@@ -58,9 +58,9 @@ impl State {
         if outcome != AuditOutcome::Applied {
             self.ledger.pass(position);
         }
-        let deed = Deed::Write(request.encode().into(), self.ledger.take_effects());
+        let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let (in_force, api_token) = (*sighting, self.register.token(actor.credential));
-        news.push(Event { position, unix_ms, in_force, outcome, deed, edition, api_token }.into());
+        news.push(Event { position, unix_ms, in_force, outcome, kind, edition, api_token }.into());
         encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
     }
 }

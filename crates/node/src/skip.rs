@@ -3,12 +3,12 @@
 use std::io;
 
 use inforce_api::{Administration, AuditOutcome, Name};
-use inforce_audit::{Deed, Event, News, Sighting};
+use inforce_audit::{Event, EventKind, InForceStamp, TrailInput};
 use inforce_ledger::Edition;
 use inforce_log::{Skipped, Stamp};
 use inforce_rights::{Act, Actor};
 
-pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<News> {
+pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<TrailInput> {
     let &Skipped { position, maybe_acknowledged, .. } = skipped;
     let name = Name::new(skipped.operator.as_str()).map_err(io::Error::other)?;
     let act = Act {
@@ -18,14 +18,14 @@ pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<News> {
         deed: Administration::Skip { maybe_acknowledged },
         secret_hash: None,
     };
-    let (outcome, deed) = (AuditOutcome::Applied, Deed::Act(Box::new(act)));
-    let in_force = Sighting::default();
+    let (outcome, kind) = (AuditOutcome::Applied, EventKind::Act(Box::new(act)));
+    let in_force = InForceStamp::default();
     Ok(Event {
         position,
         unix_ms: stamp.unix_ms,
         in_force,
         outcome,
-        deed,
+        kind,
         api_token: None,
         edition: Edition::CURRENT,
     }

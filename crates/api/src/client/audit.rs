@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use super::{Client, Error, Export};
 use crate::{
-    AuditEntry, AuditPage, AuditQuery, Explanation, PastQuery, Problem, ProblemKind, TrimRequest,
-    Verification, VerifyQuery, VolumeQuery, Volumes, WatchQuery, WriteReply,
+    AuditEntry, AuditPage, AuditQuery, Explanation, PastQuery, Problem, ProblemKind, SegmentQuery,
+    Segments, TrimRequest, Verification, VerifyQuery, WatchQuery, WriteReply,
 };
 
 /// A live stream says something every second, unless it is reading old volumes.
@@ -43,14 +43,14 @@ impl Client {
     }
 
     /// The trail's sealed volumes.
-    pub async fn audit_volumes(&self) -> Result<Volumes, Error> {
+    pub async fn audit_segments(&self) -> Result<Segments, Error> {
         self.get("/v1/audit/volumes", &()).await
     }
 
     /// Starts to download one of them from [`only(node)`](Self::only). It asks exactly once, since
     /// a volume may be lost for good.
-    pub async fn audit_volume_once(&self, node: usize, spine: String) -> Result<Export, Error> {
-        self.download_once(node, "/v1/audit/volume", &VolumeQuery { spine }).await
+    pub async fn audit_segment_once(&self, node: usize, spine: String) -> Result<Export, Error> {
+        self.download_once(node, "/v1/audit/volume", &SegmentQuery { spine }).await
     }
 
     /// Deletes the oldest part of the trail on every node.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
-use inforce_audit::{Shelf, Spine};
+use inforce_audit::{SegmentMeta, SegmentStore};
 use inforce_log::Backup;
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -77,12 +77,12 @@ pub(crate) async fn run(Args { file, check_for, connection }: Args, output: Outp
 }
 
 async fn save_volumes(client: &Client, folder: &Folder, check_for: Duration) -> Result<Saved> {
-    let spines = client.audit_volumes().await?.spines;
-    let spines: Option<Vec<_>> = spines.iter().map(|text| Spine::decode(text)).collect();
+    let spines = client.audit_segments().await?.spines;
+    let spines: Option<Vec<_>> = spines.iter().map(|text| SegmentMeta::decode(text)).collect();
     let spines = spines.context("the list of volumes is in another release's format")?;
     let (listed, surveyed) = (spines.len(), folder.clone());
     // Another backup could set aside, or sweep away, what this one counts as saved.
-    let _lock = (listed > 0).then(|| Shelf::open(&folder.0)).transpose()?;
+    let _lock = (listed > 0).then(|| SegmentStore::open(&folder.0)).transpose()?;
     let survey = spawn_blocking(move || surveyed.survey(&spines, check_for)).await?;
     let missing = fetch_all(client, folder, &survey.wanted).await?;
     folder.close(&survey)?;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use inforce_audit::Shelf;
+use inforce_audit::SegmentStore;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
@@ -80,7 +80,8 @@ async fn restore_volumes(
 ) -> Result<usize> {
     let mut outcome = Err(anyhow!("no node was named"));
     for node in nodes {
-        let restocked = inforce_node::restock(dialer, node, &Shelf::at(folder), position).await;
+        let restocked =
+            inforce_node::restock(dialer, node, &SegmentStore::at(folder), position).await;
         outcome = outcome.or(restocked.map_err(Into::into));
     }
     outcome

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use inforce_audit::Spine;
+use inforce_audit::SegmentMeta;
 use inforce_protocol::MAX_LEASE;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -185,8 +185,8 @@ async fn seal_volumes(cluster: &Cluster) -> Vec<PathBuf> {
     for node in 0..3 {
         assert!(has_whole_trail(cluster, node).await);
     }
-    let spines = cluster.client.audit_volumes().await.unwrap().spines;
-    let names = spines.iter().map(|text| Spine::decode(text).unwrap().file_name());
+    let spines = cluster.client.audit_segments().await.unwrap().spines;
+    let names = spines.iter().map(|text| SegmentMeta::decode(text).unwrap().file_name());
     names.map(|name| cluster.dir().join("audit-volumes").join(name)).collect()
 }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_audit::{Shelf, Spine};
+use inforce_audit::{SegmentMeta, SegmentStore};
 use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{NodeAddress, Position};
 
@@ -25,7 +25,7 @@ const LOADING_PATIENCE: Duration = Duration::from_secs(600);
 pub async fn restock(
     dialer: &Dialer,
     node: &NodeAddress,
-    shelf: &Shelf,
+    shelf: &SegmentStore,
     position: Position,
 ) -> Result<usize, LinkError> {
     let mut link = dialer.dial(node, Purpose::Restock).await?;
@@ -35,10 +35,10 @@ pub async fn restock(
 }
 
 /// Sends each volume that is asked for, or no bytes for one that `shelf` lacks too.
-pub(crate) async fn lend(link: &mut Link, shelf: &Shelf) -> Result<(), LinkError> {
-    while let Some::<Spine>(spine) = link.receive_within(LOADING_PATIENCE).await? {
+pub(crate) async fn lend(link: &mut Link, shelf: &SegmentStore) -> Result<(), LinkError> {
+    while let Some::<SegmentMeta>(spine) = link.receive_within(LOADING_PATIENCE).await? {
         let shelf = shelf.clone();
-        let file = Bytes::from(blocking(move || shelf.lend(&spine)).await.unwrap_or_default());
+        let file = Bytes::from(blocking(move || shelf.read_file(&spine)).await.unwrap_or_default());
         for chunk in file.chunks(CHUNK_BYTES) {
             link.send(&file.slice_ref(chunk)).await?;
         }
@@ -60,10 +60,10 @@ impl Node {
     pub(super) async fn borrow(
         &self,
         link: &mut Link,
-        missing: &mut Vec<Spine>,
+        missing: &mut Vec<SegmentMeta>,
     ) -> Result<(), LinkError> {
         for index in (0..missing.len()).rev() {
-            let (spine, shelf) = (missing[index], self.audit.archive.shelf().clone());
+            let (spine, shelf) = (missing[index], self.audit.archive.store().clone());
             link.send(&Some(spine)).await?;
             let file = receive_file(link).await?;
             if blocking(move || shelf.accept(&spine, &file)).await.is_ok() {
@@ -72,7 +72,7 @@ impl Node {
                 self.audit.missing.store(missing.len() as u64, Ordering::Relaxed);
             }
         }
-        link.send(&None::<Spine>).await
+        link.send(&None::<SegmentMeta>).await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_audit::Sighting;
+use inforce_audit::InForceStamp;
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ pub(crate) struct Lookout(Mutex<Watched>);
 #[derive(Default)]
 struct Watched {
     last_entry: Position,
-    sighting: Sighting,
+    sighting: InForceStamp,
 }
 
 impl Lookout {
@@ -32,10 +32,10 @@ impl Lookout {
     }
 
     /// Once every entry has been sighted the time stands, although reads go on taking positions.
-    fn sight(&self, in_force: Position, unix_ms: u64) -> Sighting {
+    fn sight(&self, in_force: Position, unix_ms: u64) -> InForceStamp {
         let Watched { last_entry, sighting } = &mut *self.0.lock();
         if sighting.position < in_force.min(*last_entry) {
-            *sighting = Sighting { position: in_force, unix_ms };
+            *sighting = InForceStamp { position: in_force, unix_ms };
         }
         *sighting
     }
@@ -43,7 +43,7 @@ impl Lookout {
 
 impl Node {
     /// When this node saw entries last come into force. It covers all that it has acknowledged.
-    pub(crate) fn sighting(&self) -> Sighting {
+    pub(crate) fn sighting(&self) -> InForceStamp {
         let in_force = *self.in_force().borrow();
         self.audit.lookout.sight(in_force, self.unix_ms())
     }
@@ -58,13 +58,13 @@ impl Node {
     /// Has the leader log a sighting that no request has come to carry. That makes no entry in the
     /// trail, so it needs no sighting in its turn, and an idle log stays idle.
     pub(crate) async fn log_last_sightings(self) {
-        let unsighted = || self.audit.archive.latest().unsighted();
+        let unstamped = || self.audit.archive.latest().unstamped();
         loop {
-            let before = unsighted();
+            let before = unstamped();
             sleep(QUIET).await;
             let sighting = self.sighting();
             if before.is_some_and(|last| last <= sighting.position)
-                && before == unsighted()
+                && before == unstamped()
                 && self.log.status().leader == Some(self.name)
                 && let Err(error) = self.log.propose(Command::Sight(sighting).encode()).await
             {

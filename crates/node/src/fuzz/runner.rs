@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_api::{AuditOutcome, MAX_CHANGES, MAX_REQUEST_BYTES, RequestId, WriteRequest};
-use inforce_audit::{Deed, Event, News, Shelf, Sighting, Trail};
+use inforce_audit::{Event, EventKind, InForceStamp, SegmentStore, Trail, TrailInput};
 use inforce_ledger::{Edition, Op, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
@@ -47,7 +47,7 @@ pub(super) struct Runner {
     /// What the next entry counts as, besides what it carries and removes.
     allowance: Size,
     trail: Trail,
-    shelf: Shelf,
+    shelf: SegmentStore,
     _folder: TempDir,
     /// The longest hold of the log, and by what.
     longest: (Duration, String),
@@ -64,7 +64,7 @@ impl Runner {
             edition: Edition::CURRENT,
             allowance: Size::default(),
             trail: Trail::default(),
-            shelf: Shelf::open(folder.path()).unwrap(),
+            shelf: SegmentStore::open(folder.path()).unwrap(),
             _folder: folder,
             longest: Default::default(),
             applied: 0,
@@ -75,13 +75,13 @@ impl Runner {
     /// Each of these returns whether the request applied. `what` names it in a failure.
     pub(super) fn write(&mut self, what: &str, actor: &Actor, request: &WriteRequest) -> bool {
         let command =
-            Command::Write { credential: actor.credential, sighting: Sighting::default() };
+            Command::Write { credential: actor.credential, sighting: InForceStamp::default() };
         let entry = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
         self.run(what, &entry, request.weight())
     }
 
     pub(super) fn provision(&mut self, what: &str, operation: &Operation) -> bool {
-        let (actor, id, sighting) = (Actor::root(), RequestId::random(), Sighting::default());
+        let (actor, id, sighting) = (Actor::root(), RequestId::random(), InForceStamp::default());
         let provision = Provision { actor, id, sighting, arrived: self.state.ledger.position() };
         let entry = [Command::Provision(provision.into()).encode(), operation.encode().into()];
         // The provider's own list may hold members whom an administrator has taken out already.
@@ -108,7 +108,7 @@ impl Runner {
     }
 
     pub(super) fn act(&mut self, what: &str, act: Act) -> bool {
-        self.run(what, &Command::Act(act.into(), Sighting::default()).encode(), 0)
+        self.run(what, &Command::Act(act.into(), InForceStamp::default()).encode(), 0)
     }
 
     pub(super) fn expire(&mut self) -> bool {
@@ -141,7 +141,7 @@ impl Runner {
         (size.bytes, size.items) = (size.bytes + entry.len(), size.items + items);
         let (mut memory, mut applied) = (applying.bytes_max, false);
         for news in consequences.news {
-            let News::Event(event) = news else { continue };
+            let TrailInput::Event(event) = news else { continue };
             applied = event.outcome == AuditOutcome::Applied;
             size.add(&event, is_scim);
             let recording =
@@ -174,10 +174,10 @@ impl Size {
     /// Adds what the entry removed. An identity provider's operation also counts as the write that
     /// it amounts to, but what that write adds counts only up to the limit on a request.
     fn add(&mut self, event: &Event, is_scim: bool) {
-        let (request, effects) = match &event.deed {
-            Deed::Write(request, effects) => (Some(request), effects),
-            Deed::Expiry(effects) => (None, effects),
-            Deed::Act(_) => return,
+        let (request, effects) = match &event.kind {
+            EventKind::Write(request, effects) => (Some(request), effects),
+            EventKind::Expiry(effects) => (None, effects),
+            EventKind::Act(_) => return,
         };
         let implied = effects.implied();
         let facts = implied.spelled_out(String::as_str).unwrap();

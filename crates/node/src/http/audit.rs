@@ -6,9 +6,9 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use inforce_api::{
     Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Problem,
-    TrimRequest, Verification, VerifyQuery, VolumeQuery, Volumes, WriteReply,
+    SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery, WriteReply,
 };
-use inforce_audit::{ReadError, Reader, Spine};
+use inforce_audit::{ReadError, Reader, SegmentMeta};
 use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
@@ -72,12 +72,13 @@ pub(super) async fn verify(
 #[utoipa::path(
     get,
     path = "/v1/audit/volumes",
-    responses((status = OK, description = "All of them.", body = Volumes), Failures)
+    responses((status = OK, description = "All of them.", body = Segments), Failures)
 )]
-pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<Volumes>, Problem> {
+pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<Segments>, Problem> {
     let position = api.read(&caller).await?.position();
-    let list =
-        |trail: &Reader| Ok(Volumes { spines: trail.sealed().iter().map(Spine::encode).collect() });
+    let list = |trail: &Reader| {
+        Ok(Segments { spines: trail.sealed().iter().map(SegmentMeta::encode).collect() })
+    };
     api.consult(position, list).await.map(Json)
 }
 
@@ -85,7 +86,7 @@ pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<V
 #[utoipa::path(
     get,
     path = "/v1/audit/volume",
-    params(VolumeQuery),
+    params(SegmentQuery),
     responses(
         (
             status = OK,
@@ -100,11 +101,11 @@ pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<V
 pub(super) async fn volume(
     State(api): Shared,
     caller: Caller,
-    Query(VolumeQuery { spine }): Query<VolumeQuery>,
+    Query(SegmentQuery { spine }): Query<SegmentQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let position = api.read(&caller).await?.position();
-    let name = Spine::decode(&spine).map(|spine| spine.file_name());
-    let read = move |trail: &Reader| trail.file(&name.ok_or(ReadError::NoSuchVolume)?);
+    let name = SegmentMeta::decode(&spine).map(|spine| spine.file_name());
+    let read = move |trail: &Reader| trail.file(&name.ok_or(ReadError::NoSuchSegment)?);
     let file = api.consult(position, read).await?;
     Ok(([(POSITION_HEADER, position.0)], file))
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use anyhow::{Context, Result};
 use inforce_api::client::Client;
-use inforce_audit::Spine;
+use inforce_audit::SegmentMeta;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
@@ -24,7 +24,7 @@ pub(super) struct Missing {
 pub(super) async fn fetch_all(
     client: &Client,
     folder: &Folder,
-    wanted: &[Spine],
+    wanted: &[SegmentMeta],
 ) -> Result<Vec<Missing>> {
     let (mut fetcher, mut missing) = (Fetcher { client, folder, node: 0 }, Vec::new());
     for spine in wanted {
@@ -46,7 +46,7 @@ struct Fetcher<'a> {
 }
 
 impl Fetcher<'_> {
-    async fn ask_each_node(&mut self, spine: &Spine) -> Result<Option<Missing>> {
+    async fn ask_each_node(&mut self, spine: &SegmentMeta) -> Result<Option<Missing>> {
         let (urls, mut reasons) = (self.client.urls(), Vec::new());
         for _ in urls {
             let failure = match self.download(spine).await {
@@ -63,14 +63,14 @@ impl Fetcher<'_> {
         Ok(Some(Missing { volume: spine.file_name(), reasons }))
     }
 
-    async fn download(&self, spine: &Spine) -> Result<Vec<u8>> {
-        let mut download = self.client.audit_volume_once(self.node, spine.encode()).await?;
+    async fn download(&self, spine: &SegmentMeta) -> Result<Vec<u8>> {
+        let mut download = self.client.audit_segment_once(self.node, spine.encode()).await?;
         let mut file = Vec::new();
         copy(&mut download, &mut file).await?;
         Ok(file)
     }
 
-    async fn keep(&self, spine: Spine, file: Vec<u8>) -> io::Result<()> {
+    async fn keep(&self, spine: SegmentMeta, file: Vec<u8>) -> io::Result<()> {
         let folder = self.folder.clone();
         spawn_blocking(move || folder.keep(&spine, &file)).await?
     }

@@ -8,7 +8,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use inforce_audit::{Shelf, Spine};
+use inforce_audit::{SegmentMeta, SegmentStore};
 
 /// Holds the name of the last volume that was read in turn. Its own time says when that backup
 /// ended, by the same clock as the volumes' times. Losing it only starts the turns again.
@@ -22,7 +22,7 @@ pub(super) struct Folder(pub(super) PathBuf);
 #[derive(Default)]
 pub(super) struct Survey {
     /// The volumes that are absent or damaged.
-    pub(super) wanted: Vec<Spine>,
+    pub(super) wanted: Vec<SegmentMeta>,
     /// The names of those that were damaged, and have been set aside.
     pub(super) damaged: Vec<String>,
     /// How many files were read.
@@ -33,7 +33,7 @@ pub(super) struct Survey {
 impl Folder {
     /// Looks for each of the `listed` volumes, which are oldest first. Of the unchanged ones it
     /// reads at least one, and more until `allowance` is spent. Blocks.
-    pub(super) fn survey(&self, listed: &[Spine], allowance: Duration) -> Survey {
+    pub(super) fn survey(&self, listed: &[SegmentMeta], allowance: Duration) -> Survey {
         let bookmark = fs::read_to_string(self.0.join(BOOKMARK)).unwrap_or_default();
         let last_backup = self.modified(BOOKMARK);
         let (mut survey, mut unchanged) = (Survey::default(), Vec::new());
@@ -60,8 +60,8 @@ impl Folder {
     }
 
     /// Saves `file`, or fails with `InvalidData` if it is not the volume that `spine` names. Blocks.
-    pub(super) fn keep(&self, spine: &Spine, file: &[u8]) -> io::Result<()> {
-        Shelf::at(&self.0).accept(spine, file)
+    pub(super) fn keep(&self, spine: &SegmentMeta, file: &[u8]) -> io::Result<()> {
+        SegmentStore::at(&self.0).accept(spine, file)
     }
 
     /// Leaves the bookmark. Do it after the downloads, or they will count as changed.
@@ -73,13 +73,13 @@ impl Folder {
     }
 
     /// A bad file loses its name, so that no later backup counts it should the cluster lack it too.
-    fn check(&self, spine: &Spine, survey: &mut Survey) {
+    fn check(&self, spine: &SegmentMeta, survey: &mut Survey) {
         survey.checked += 1;
-        let shelf = Shelf::at(&self.0);
-        let Err(error) = shelf.inspect(spine) else { return };
+        let shelf = SegmentStore::at(&self.0);
+        let Err(error) = shelf.scrub(spine) else { return };
         // `inspect` has seen to a file that it could read.
         if error.kind() != io::ErrorKind::InvalidData {
-            shelf.set_aside(spine);
+            shelf.quarantine(spine);
         }
         survey.damaged.push(spine.file_name());
         survey.wanted.push(*spine);

@@ -1,4 +1,4 @@
-//! The folder of sealed volumes. A file never changes, so a plain copy of the folder is a backup.
+//! The directory of sealed segments. A file never changes, so a plain copy of the directory is a backup.
 //!
 //! A file is [`MAGIC`], the number of words in its filter, those words, and then its records,
 //! compressed with zstd. Numbers are 64 bits wide and little-endian.
@@ -13,8 +13,8 @@ use std::sync::Arc;
 use inforce_files::AtomicFile;
 use inforce_protocol::Position;
 
-use crate::filter::{self, Probe};
-use crate::volume::{Spine, Volume};
+use crate::bloom::{self, Probe};
+use crate::segment::{Segment, SegmentMeta};
 
 /// The last byte is the format's version.
 const MAGIC: [u8; 8] = *b"infaudt\x01";
@@ -22,15 +22,15 @@ const WORD: u64 = 8;
 const FILTER_START: u64 = 2 * WORD;
 const COMPRESSION_LEVEL: i32 = 1;
 
-/// One node's sealed volumes.
+/// One node's sealed segments.
 #[derive(Clone, Debug)]
-pub struct Shelf {
+pub struct SegmentStore {
     dir: PathBuf,
     _lock: Option<Arc<File>>,
 }
 
-impl Shelf {
-    /// Opens the folder, or makes it, and locks it for as long as any clone lives.
+impl SegmentStore {
+    /// Opens the directory, or makes it, and locks it for as long as any clone lives.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let lock = inforce_files::lock_dir(dir)?;
         inforce_files::restrict_dir(dir)?;
@@ -38,62 +38,62 @@ impl Shelf {
         Ok(Self { dir: dir.to_owned(), _lock: Some(Arc::new(lock)) })
     }
 
-    /// A backup's folder, left as it is. To [`lend`](Self::lend), it need not exist or be writable.
+    /// A backup's directory, left as it is. To [`read_file`](Self::read_file), it need not exist or be writable.
     pub fn at(dir: &Path) -> Self {
         Self { dir: dir.to_owned(), _lock: None }
     }
 
-    /// A volume's file, unchecked, to send to a node that lacks it.
-    pub fn lend(&self, spine: &Spine) -> io::Result<Vec<u8>> {
-        fs::read(self.path(spine))
+    /// A segment's file, unchecked, to send to a node that lacks it.
+    pub fn read_file(&self, meta: &SegmentMeta) -> io::Result<Vec<u8>> {
+        fs::read(self.path(meta))
     }
 
-    /// Keeps a file that another node lent, if it is the volume that `spine` names.
-    pub fn accept(&self, spine: &Spine, file: &[u8]) -> io::Result<()> {
-        self.put(&parse(spine, file)?.1)
+    /// Keeps a file that another node lent, if it is the segment that `meta` names.
+    pub fn accept(&self, meta: &SegmentMeta, file: &[u8]) -> io::Result<()> {
+        self.put(&parse(meta, file)?.1)
     }
 
-    /// Reads a volume only to check it. One that is damaged is set aside, and so counts as missing.
-    pub fn inspect(&self, spine: &Spine) -> io::Result<()> {
-        self.get_verified(spine).map(drop)
+    /// Reads a segment only to check it. One that is damaged is set aside, and so counts as missing.
+    pub fn scrub(&self, meta: &SegmentMeta) -> io::Result<()> {
+        self.get_verified(meta).map(drop)
     }
 
-    pub(crate) fn put(&self, volume: &Volume) -> io::Result<()> {
-        let mut file = AtomicFile::create(&self.path(&volume.spine))?;
-        file.write_all(&preamble(volume))?;
+    pub(crate) fn put(&self, segment: &Segment) -> io::Result<()> {
+        let mut file = AtomicFile::create(&self.path(&segment.meta))?;
+        file.write_all(&preamble(segment))?;
         let mut records = BufWriter::new(zstd::Encoder::new(&mut file, COMPRESSION_LEVEL)?);
-        volume.write(&mut records)?;
+        segment.write(&mut records)?;
         records.into_inner()?.finish()?;
         file.commit()
     }
 
-    /// Reads a volume and checks its chain, so that nothing altered is ever shown.
-    pub(crate) fn get(&self, spine: &Spine) -> io::Result<Volume> {
-        let volume = parse(spine, &self.lend(spine)?).map(|(_, volume)| volume);
-        volume.inspect_err(|_| self.set_aside(spine))
+    /// Reads a segment and checks its chain, so that nothing altered is ever shown.
+    pub(crate) fn get(&self, meta: &SegmentMeta) -> io::Result<Segment> {
+        let segment = parse(meta, &self.read_file(meta)?).map(|(_, segment)| segment);
+        segment.inspect_err(|_| self.quarantine(meta))
     }
 
     /// The same, and checks the filter too, which could otherwise hide a record from a search.
-    pub(crate) fn get_verified(&self, spine: &Spine) -> io::Result<Volume> {
-        self.verify(spine, &self.lend(spine)?)
+    pub(crate) fn get_verified(&self, meta: &SegmentMeta) -> io::Result<Segment> {
+        self.verify(meta, &self.read_file(meta)?)
     }
 
-    /// A volume's file, checked in that way, for a backup.
-    pub(crate) fn copy(&self, spine: &Spine) -> io::Result<Vec<u8>> {
-        let file = self.lend(spine)?;
-        self.verify(spine, &file).map(|_| file)
+    /// A segment's file, checked in that way, for a backup.
+    pub(crate) fn copy(&self, meta: &SegmentMeta) -> io::Result<Vec<u8>> {
+        let file = self.read_file(meta)?;
+        self.verify(meta, &file).map(|_| file)
     }
 
-    fn verify(&self, spine: &Spine, file: &[u8]) -> io::Result<Volume> {
-        let volume = parse(spine, file).and_then(|(found, volume)| {
-            if found == preamble(&volume) { Ok(volume) } else { Err(altered()) }
+    fn verify(&self, meta: &SegmentMeta, file: &[u8]) -> io::Result<Segment> {
+        let segment = parse(meta, file).and_then(|(found, segment)| {
+            if found == preamble(&segment) { Ok(segment) } else { Err(altered()) }
         });
-        volume.inspect_err(|_| self.set_aside(spine))
+        segment.inspect_err(|_| self.quarantine(meta))
     }
 
-    /// Tells, for a name, whether the volume may mention it. In any doubt, it may.
-    pub(crate) fn filter(&self, spine: &Spine) -> impl Fn(Probe) -> bool + use<> {
-        let file = File::open(self.path(spine)).ok();
+    /// Tells, for a name, whether the segment may mention it. In any doubt, it may.
+    pub(crate) fn filter(&self, meta: &SegmentMeta) -> impl Fn(Probe) -> bool + use<> {
+        let file = File::open(self.path(meta)).ok();
         let word_at = move |offset| {
             let mut word = [0; WORD as usize];
             file.as_ref()?.read_exact_at(&mut word, offset).ok()?;
@@ -108,8 +108,8 @@ impl Shelf {
 
     pub(crate) fn missing<'a>(
         &self,
-        listed: impl IntoIterator<Item = &'a Spine>,
-    ) -> io::Result<Vec<Spine>> {
+        listed: impl IntoIterator<Item = &'a SegmentMeta>,
+    ) -> io::Result<Vec<SegmentMeta>> {
         let present = self.names()?;
         Ok(listed.into_iter().filter(|it| !present.contains(&it.file_name())).copied().collect())
     }
@@ -121,11 +121,11 @@ impl Shelf {
         names.try_for_each(|name| fs::remove_file(self.dir.join(name)))
     }
 
-    /// Keeps a bad file as evidence. Its volume now counts as missing, and so gets fetched.
-    pub fn set_aside(&self, spine: &Spine) {
-        let path = self.path(spine);
+    /// Keeps a bad file as evidence. Its segment now counts as missing, and so gets fetched.
+    pub fn quarantine(&self, meta: &SegmentMeta) {
+        let path = self.path(meta);
         let moved = fs::rename(&path, path.with_extension("altered"));
-        tracing::error!(?path, ?moved, "an audit volume is damaged or altered: setting it aside");
+        tracing::error!(?path, ?moved, "an audit segment is damaged or altered: setting it aside");
     }
 
     fn names(&self) -> io::Result<HashSet<String>> {
@@ -133,35 +133,35 @@ impl Shelf {
         fs::read_dir(&self.dir)?.map(|file| file.map(name)).collect()
     }
 
-    fn path(&self, spine: &Spine) -> PathBuf {
-        self.dir.join(spine.file_name())
+    fn path(&self, meta: &SegmentMeta) -> PathBuf {
+        self.dir.join(meta.file_name())
     }
 }
 
-impl Spine {
-    /// The volume's last position and the start of its hash, which keeps histories apart.
+impl SegmentMeta {
+    /// The segment's last position and the start of its hash, which keeps histories apart.
     pub fn file_name(&self) -> String {
         format!("{:020}-{:.16}.volume", self.last.position, self.last.hex())
     }
 }
 
 /// All of a file that comes before its records.
-fn preamble(volume: &Volume) -> Vec<u8> {
-    let filter = filter::build(volume);
+fn preamble(segment: &Segment) -> Vec<u8> {
+    let filter = bloom::build(segment);
     let words = [u64::from_le_bytes(MAGIC), filter.len() as u64].into_iter().chain(filter);
     words.flat_map(u64::to_le_bytes).collect()
 }
 
-fn parse<'a>(spine: &Spine, file: &'a [u8]) -> io::Result<(&'a [u8], Volume)> {
+fn parse<'a>(meta: &SegmentMeta, file: &'a [u8]) -> io::Result<(&'a [u8], Segment)> {
     let parts = || {
         let words = u64::from_le_bytes(*file.strip_prefix(&MAGIC)?.first_chunk()?);
         file.split_at_checked(words.checked_mul(WORD)?.checked_add(FILTER_START)?.try_into().ok()?)
     };
     let (preamble, compressed) = parts().ok_or_else(altered)?;
     let mut records = Vec::new();
-    let mut decoder = zstd::Decoder::with_buffer(compressed)?.take(spine.bytes + 1);
+    let mut decoder = zstd::Decoder::with_buffer(compressed)?.take(meta.bytes + 1);
     decoder.read_to_end(&mut records).map_err(|_| altered())?;
-    Ok((preamble, Volume::read(spine, records.into()).ok_or_else(altered)?))
+    Ok((preamble, Segment::read(meta, records.into()).ok_or_else(altered)?))
 }
 
 fn altered() -> io::Error {

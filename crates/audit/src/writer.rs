@@ -1,7 +1,7 @@
 //! The thread that writes the trail, following the log's state machine at a distance.
 //!
 //! Nothing is lost by lagging: until a snapshot holds the trail, the log holds what it is made
-//! from, and a snapshot waits for the scribe.
+//! from, and a snapshot waits for the writer.
 
 use std::io;
 use std::path::Path;
@@ -11,14 +11,14 @@ use inforce_protocol::Position;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-use crate::record::News;
-use crate::{Reader, Shelf, Trail};
+use crate::record::TrailInput;
+use crate::{Reader, SegmentStore, Trail};
 
 /// Past this, writes wait for the trail's disk rather than fill the memory.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 
 /// The state machine's end of the trail. Its calls take effect in the order that they were made.
-pub struct Scribe {
+pub struct TrailWriter {
     jobs: mpsc::Sender<Job>,
     backlog: Arc<Backlog>,
 }
@@ -27,32 +27,32 @@ pub struct Scribe {
 #[derive(Clone)]
 pub struct Archive {
     trail: watch::Receiver<Trail>,
-    shelf: Shelf,
+    store: SegmentStore,
     backlog: Arc<Backlog>,
 }
 
 enum Job {
-    Record { news: Vec<News>, through: Position, weight: usize },
+    Record { inputs: Vec<TrailInput>, through: Position, weight: usize },
     Copy(mpsc::Sender<Trail>),
     Replace(Box<Trail>),
 }
 
 #[derive(Default)]
 struct Backlog {
-    /// The weight of the news that waits, or why the scribe has stopped.
+    /// The weight of the inputs that waits, or why the writer has stopped.
     state: Mutex<(usize, Option<String>)>,
     lighter: Condvar,
 }
 
-impl Scribe {
-    /// Starts on an empty trail, with its volumes in `dir`.
+impl TrailWriter {
+    /// Starts on an empty trail, with its segments in `dir`.
     pub fn start(dir: &Path) -> io::Result<(Self, Archive)> {
         let (jobs, queue) = mpsc::channel();
         let (publish, trail) = watch::channel(Trail::default());
-        let archive = Archive { trail, shelf: Shelf::open(dir)?, backlog: Arc::default() };
-        let (shelf, backlog) = (archive.shelf.clone(), Arc::clone(&archive.backlog));
+        let archive = Archive { trail, store: SegmentStore::open(dir)?, backlog: Arc::default() };
+        let (store, backlog) = (archive.store.clone(), Arc::clone(&archive.backlog));
         std::thread::Builder::new().name("audit".into()).spawn(move || {
-            if let Err(error) = work(&queue, &publish, &shelf, &backlog) {
+            if let Err(error) = work(&queue, &publish, &store, &backlog) {
                 backlog.state.lock().1 = Some(error.to_string());
                 backlog.lighter.notify_all();
             }
@@ -60,9 +60,9 @@ impl Scribe {
         Ok((Self { jobs, backlog: Arc::clone(&archive.backlog) }, archive))
     }
 
-    /// Hands over all the news up to position `through`.
-    pub fn record(&self, news: Vec<News>, through: Position) {
-        let weight = size_of::<Job>() + news.iter().map(News::weight).sum::<usize>();
+    /// Hands over all the inputs up to position `through`.
+    pub fn record(&self, inputs: Vec<TrailInput>, through: Position) {
+        let weight = size_of::<Job>() + inputs.iter().map(TrailInput::weight).sum::<usize>();
         let mut state = self.backlog.state.lock();
         let full = |(waiting, failure): &mut (usize, Option<_>)| {
             *waiting > MAX_BACKLOG_BYTES && failure.is_none()
@@ -70,10 +70,10 @@ impl Scribe {
         self.backlog.lighter.wait_while(&mut state, full);
         state.0 += weight;
         drop(state);
-        self.send(Job::Record { news, through, weight });
+        self.send(Job::Record { inputs, through, weight });
     }
 
-    /// The trail as of now, for a snapshot. The function waits until its volumes are durable.
+    /// The trail as of now, for a snapshot. The function waits until its segments are durable.
     pub fn copy(&self) -> impl FnOnce() -> io::Result<Trail> + Send + use<> {
         let (reply, copy) = mpsc::channel();
         self.send(Job::Copy(reply));
@@ -86,7 +86,7 @@ impl Scribe {
         self.send(Job::Replace(Box::new(trail)));
     }
 
-    /// A scribe that has stopped says so through [`Archive::stopped`], and fails every snapshot.
+    /// A writer that has stopped says so through [`Archive::stopped`], and fails every snapshot.
     fn send(&self, job: Job) {
         let _ = self.jobs.send(job);
     }
@@ -95,17 +95,17 @@ impl Scribe {
 fn work(
     queue: &mpsc::Receiver<Job>,
     publish: &watch::Sender<Trail>,
-    shelf: &Shelf,
+    store: &SegmentStore,
     backlog: &Backlog,
 ) -> io::Result<()> {
     let mut trail = Trail::default();
     for job in queue {
         match job {
-            Job::Record { news, through, weight } => {
-                for news in news {
-                    match news {
-                        News::Event(event) => trail.record(*event, shelf)?,
-                        News::Sighting(sighting) => trail.sight(sighting),
+            Job::Record { inputs, through, weight } => {
+                for input in inputs {
+                    match input {
+                        TrailInput::Event(event) => trail.record(*event, store)?,
+                        TrailInput::InForceStamp(stamp) => trail.stamp(stamp),
                     }
                 }
                 trail.position = through;
@@ -115,7 +115,7 @@ fn work(
             Job::Copy(reply) => drop(reply.send(trail.clone())),
             Job::Replace(restored) => {
                 trail = *restored;
-                shelf.discard_through(trail.trimmed().position)?;
+                store.discard_through(trail.trimmed().position)?;
             }
         }
         publish.send_replace(trail.clone());
@@ -133,7 +133,7 @@ impl Backlog {
 impl Archive {
     /// The trail as far as it has been written.
     pub fn latest(&self) -> Reader {
-        Reader::new(self.trail.borrow().clone(), self.shelf.clone())
+        Reader::new(self.trail.borrow().clone(), self.store.clone())
     }
 
     /// The trail once it has been written up to `position`.
@@ -156,9 +156,9 @@ impl Archive {
         self.backlog.failure()
     }
 
-    /// The sealed volumes.
-    pub fn shelf(&self) -> &Shelf {
-        &self.shelf
+    /// The sealed segments.
+    pub fn store(&self) -> &SegmentStore {
+        &self.store
     }
 }
 
@@ -170,9 +170,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_scribe_that_is_dropped_has_not_failed() {
+    fn a_writer_that_is_dropped_has_not_failed() {
         let dir = tempfile::tempdir().unwrap();
-        let (_, archive) = Scribe::start(dir.path()).unwrap();
+        let (_, archive) = TrailWriter::start(dir.path()).unwrap();
         while archive.trail.has_changed().is_ok() {
             std::thread::yield_now();
         }

@@ -1,4 +1,4 @@
-//! A Bloom filter of the names in a volume, so that a search for one can pass over most volumes.
+//! A Bloom filter of the names in a segment, so that a search for one can pass over most segments.
 //!
 //! All the bits of one name are in one word, so asking costs one small read of the file.
 
@@ -6,9 +6,9 @@ use inforce_api::{Administration, FactKind, RightsChange};
 use inforce_ledger::{Fact, Op};
 
 use crate::record::Record;
-use crate::volume::Volume;
+use crate::segment::Segment;
 
-/// With five bits set for each name, about one volume in two hundred is read for nothing.
+/// With five bits set for each name, about one segment in two hundred is read for nothing.
 const NAMES_PER_WORD: usize = 4;
 const BITS_SET: u32 = 5;
 
@@ -21,7 +21,7 @@ impl Probe {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
     }
 
-    /// The facts of one kind that start from a name. A busy chart is granted on in every volume,
+    /// The facts of one kind that start from a name. A busy chart is granted on in every segment,
     /// but is moved in few.
     pub(crate) fn start(kind: FactKind, from: &str) -> Self {
         // For a grant this is the probe of its subject, so the commonest fact adds nothing.
@@ -42,9 +42,9 @@ impl Probe {
     }
 }
 
-pub(crate) fn build(volume: &Volume) -> Vec<u64> {
+pub(crate) fn build(segment: &Segment) -> Vec<u64> {
     let mut probes = Vec::new();
-    for linked in &volume.records {
+    for linked in &segment.records {
         add_probes(&linked.record(), &mut probes);
     }
     probes.sort_unstable();
@@ -57,7 +57,7 @@ pub(crate) fn build(volume: &Volume) -> Vec<u64> {
     filter
 }
 
-/// A grant's action is left out: nobody looks for it, and every volume has the same few.
+/// A grant's action is left out: nobody looks for it, and every segment has the same few.
 fn add_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
     let of_fact = |&(Fact { kind, from, to, .. }, _): &(Fact<&str>, bool)| {
         [Probe::of(from), Probe::of(to), Probe::start(kind, from)]

@@ -1,4 +1,4 @@
-//! A stretch of the chain in memory, and the spine by which the trail lists it once it is sealed.
+//! A stretch of the chain in memory, and the meta by which the trail lists it once it is sealed.
 
 use std::io::{self, Write};
 
@@ -9,7 +9,7 @@ use inforce_api::ApiToken;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Heading, Record, Sighting};
+use crate::record::{Heading, InForceStamp, Record};
 use crate::stored::Stored;
 
 /// One record's place in the chain. The default is where the chain starts.
@@ -27,9 +27,9 @@ impl ChainLink {
     }
 }
 
-/// What every node knows of a volume, whether or not it has the file: enough to check one.
+/// What every node knows of a segment, whether or not it has the file: enough to check one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spine {
+pub struct SegmentMeta {
     /// The last record before it.
     pub(crate) after: ChainLink,
     pub(crate) last: ChainLink,
@@ -38,14 +38,14 @@ pub struct Spine {
     pub(crate) latest_ms: u64,
     /// The size of its records, uncompressed and spelled out.
     pub(crate) bytes: u64,
-    /// When all of it was in force, by a sighting that came after its last record.
+    /// When all of it was in force, by a stamp that came after its last record.
     pub(crate) in_force_ms: Option<u64>,
 }
 
-impl Spine {
+impl SegmentMeta {
     /// As the HTTP API lists it.
     pub fn encode(&self) -> String {
-        BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("a spine holds only numbers"))
+        BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("a meta holds only numbers"))
     }
 
     /// Reads what [`encode`](Self::encode) wrote.
@@ -74,16 +74,16 @@ impl Linked {
 
 /// Records in the order of their positions. A clone shares them.
 #[derive(Clone)]
-pub(crate) struct Volume {
-    pub(crate) spine: Spine,
+pub(crate) struct Segment {
+    pub(crate) meta: SegmentMeta,
     pub(crate) records: Vector<Linked>,
     /// What its records say came into force, with rising positions.
-    sightings: Vector<Sighting>,
+    stamps: Vector<InForceStamp>,
 }
 
-impl Volume {
+impl Segment {
     pub(crate) fn after(after: ChainLink) -> Self {
-        let spine = Spine {
+        let meta = SegmentMeta {
             after,
             last: after,
             earliest_ms: u64::MAX,
@@ -91,17 +91,17 @@ impl Volume {
             bytes: 0,
             in_force_ms: None,
         };
-        Self { spine, records: Vector::new(), sightings: Vector::new() }
+        Self { meta, records: Vector::new(), stamps: Vector::new() }
     }
 
-    /// Reads what [`write`](Self::write) wrote, if it is exactly the volume that `spine` names.
-    pub(crate) fn read(spine: &Spine, mut bytes: Bytes) -> Option<Self> {
-        let mut volume = Self::after(spine.after);
+    /// Reads what [`write`](Self::write) wrote, if it is exactly the segment that `meta` names.
+    pub(crate) fn read(meta: &SegmentMeta, mut bytes: Bytes) -> Option<Self> {
+        let mut segment = Self::after(meta.after);
         while bytes.has_remaining() {
-            volume.push(Stored::take(&mut bytes)?)?;
+            segment.push(Stored::take(&mut bytes)?)?;
         }
-        volume.spine.in_force_ms = spine.in_force_ms;
-        (volume.spine == *spine).then_some(volume)
+        segment.meta.in_force_ms = meta.in_force_ms;
+        (segment.meta == *meta).then_some(segment)
     }
 
     pub(crate) fn write(&self, mut to: impl Write) -> io::Result<()> {
@@ -111,15 +111,15 @@ impl Volume {
     /// Chains an encoded record to the last. Returns none if it does not even start like one.
     pub(crate) fn push(&mut self, stored: Stored) -> Option<()> {
         let Heading { position, unix_ms, in_force } = stored.heading()?;
-        let spine = &mut self.spine;
-        let (hash, length) = stored.digest(&spine.last.hash)?;
-        spine.last = ChainLink { position, unix_ms, hash };
-        spine.earliest_ms = spine.earliest_ms.min(unix_ms);
-        spine.latest_ms = spine.latest_ms.max(unix_ms);
-        spine.bytes += size_of::<u64>() as u64 + length;
-        self.records.push_back(Linked { link: spine.last, stored });
-        if self.sightings.last().is_none_or(|last| last.position < in_force.position) {
-            self.sightings.push_back(in_force);
+        let meta = &mut self.meta;
+        let (hash, length) = stored.digest(&meta.last.hash)?;
+        meta.last = ChainLink { position, unix_ms, hash };
+        meta.earliest_ms = meta.earliest_ms.min(unix_ms);
+        meta.latest_ms = meta.latest_ms.max(unix_ms);
+        meta.bytes += size_of::<u64>() as u64 + length;
+        self.records.push_back(Linked { link: meta.last, stored });
+        if self.stamps.last().is_none_or(|last| last.position < in_force.position) {
+            self.stamps.push_back(in_force);
         }
         Some(())
     }
@@ -136,7 +136,7 @@ impl Volume {
     /// The first time at which the trail says that `position` was in force.
     pub(crate) fn in_force_ms(&self, position: Position) -> Option<u64> {
         let (Ok(index) | Err(index)) =
-            self.sightings.binary_search_by_key(&position, |it| it.position);
-        self.sightings.get(index).map(|sighting| sighting.unix_ms).or(self.spine.in_force_ms)
+            self.stamps.binary_search_by_key(&position, |it| it.position);
+        self.stamps.get(index).map(|stamp| stamp.unix_ms).or(self.meta.in_force_ms)
     }
 }
