@@ -17,7 +17,7 @@ const SMALL_BYTES: usize = 16 << 10;
 const REQUEST_BYTES: usize = 4 << 10;
 
 /// A body may pause for this long, and must otherwise keep up [`MIN_BYTES_PER_SECOND`].
-const MAX_PAUSE: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: u32 = 64 << 10;
 
 /// Large bodies that are parsed at once. More would take cores from the leases.
@@ -96,7 +96,7 @@ impl Bodies {
 
     /// Memory is taken as bytes arrive, so that a client cannot reserve it by promising them.
     async fn bytes(&self, body: Body) -> Result<(Vec<u8>, Held), Problem> {
-        let mut body = Paced { body, due: Instant::now() + MAX_PAUSE };
+        let mut body = Paced { body, due: Instant::now() + IDLE_TIMEOUT };
         let (mut bytes, mut held) = (Vec::new(), self.take(REQUEST_BYTES, 0)?);
         while let Some(chunk) = body.next().await? {
             match self.hold(bytes.len(), chunk.len()) {
@@ -159,7 +159,7 @@ impl Paced {
         let frame = frame.map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
         let chunk = frame.into_data().unwrap_or_default();
         let earned = Duration::from_secs(chunk.len() as u64) / MIN_BYTES_PER_SECOND;
-        self.due = (self.due + earned).min(Instant::now() + MAX_PAUSE);
+        self.due = (self.due + earned).min(Instant::now() + IDLE_TIMEOUT);
         Ok(Some(chunk))
     }
 

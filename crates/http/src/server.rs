@@ -31,7 +31,7 @@ const MAX_HEADER_BYTES: u32 = 32 << 10;
 /// A whole burst of single writes fits on one HTTP/2 connection.
 const MAX_STREAMS: u32 = 32_768;
 
-const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
 struct Server {
     router: TowerToHyperService<Router>,
@@ -56,7 +56,7 @@ impl Listener {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
-                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                    sleep(ACCEPT_BACKOFF).await;
                 }
             }
         }

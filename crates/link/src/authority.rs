@@ -44,10 +44,10 @@ pub enum AuthorityError {
     Certificate(#[from] rcgen::Error),
 }
 
-/// A folder with an authority's certificate, `ca.pem`, and its key, `ca-key.pem`.
+/// A directory with an authority's certificate, `ca.pem`, and its key, `ca-key.pem`.
 #[derive(Debug)]
 pub struct Authority {
-    folder: PathBuf,
+    dir: PathBuf,
     certificate: String,
     issuer: Issuer<'static, KeyPair>,
 }
@@ -56,35 +56,35 @@ impl Authority {
     /// How long a member's certificate lasts unless the operator says otherwise.
     pub const DEFAULT_LIFETIME: Duration = DAY.saturating_mul(365);
 
-    /// Makes a new authority in `folder`.
-    pub fn create(folder: &Path) -> Result<Self, AuthorityError> {
-        let _lock = lock(folder)?;
-        if folder.join(CA_FILE).exists() {
-            return Err(AuthorityError::Exists(folder.to_owned()));
+    /// Makes a new authority in `dir`.
+    pub fn create(dir: &Path) -> Result<Self, AuthorityError> {
+        let _lock = lock(dir)?;
+        if dir.join(CA_FILE).exists() {
+            return Err(AuthorityError::Exists(dir.to_owned()));
         }
         let key = new_key()?;
         let mut params = params(Vec::new(), "inforce authority", AUTHORITY_LIFETIME)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        write(folder, CA_KEY_FILE, &key.serialize_pem(), SECRET)?;
-        write(folder, CA_FILE, &params.self_signed(&key)?.pem(), PUBLIC)?;
-        Self::open(folder)
+        write(dir, CA_KEY_FILE, &key.serialize_pem(), SECRET)?;
+        write(dir, CA_FILE, &params.self_signed(&key)?.pem(), PUBLIC)?;
+        Self::open(dir)
     }
 
-    /// Opens the authority in `folder`.
-    pub fn open(folder: &Path) -> Result<Self, AuthorityError> {
-        let certificate = read(&folder.join(CA_FILE))?;
-        let key = KeyPair::from_pem(&read(&folder.join(CA_KEY_FILE))?)?;
+    /// Opens the authority in `dir`.
+    pub fn open(dir: &Path) -> Result<Self, AuthorityError> {
+        let certificate = read(&dir.join(CA_FILE))?;
+        let key = KeyPair::from_pem(&read(&dir.join(CA_KEY_FILE))?)?;
         let issuer = Issuer::from_ca_cert_pem(&certificate, key)?;
-        Ok(Self { folder: folder.to_owned(), certificate, issuer })
+        Ok(Self { dir: dir.to_owned(), certificate, issuer })
     }
 
-    /// Fills `folder` with new credentials for `identity`. A member running on it takes them up.
+    /// Fills `dir` with new credentials for `identity`. A member running on it takes them up.
     pub fn issue(
         &self,
         identity: &Identity,
         lifetime: Duration,
-        folder: &Path,
+        dir: &Path,
     ) -> Result<(), AuthorityError> {
         let name = identity.to_string();
         let mut params = params(vec![name.clone()], &name, lifetime)?;
@@ -97,12 +97,12 @@ impl Authority {
         let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         // One that is there may trust further authorities, as during a change of authority.
-        if !read(&folder.join(CA_FILE)).is_ok_and(|trusted| trusted.contains(&self.certificate)) {
-            write(folder, CA_FILE, &self.certificate, PUBLIC)?;
+        if !read(&dir.join(CA_FILE)).is_ok_and(|trusted| trusted.contains(&self.certificate)) {
+            write(dir, CA_FILE, &self.certificate, PUBLIC)?;
         }
-        self.publish_revocations(folder)?;
-        write(folder, KEY_FILE, &key.serialize_pem(), SECRET)?;
-        write(folder, CERT_FILE, &certificate.pem(), PUBLIC)
+        self.publish_revocations(dir)?;
+        write(dir, KEY_FILE, &key.serialize_pem(), SECRET)?;
+        write(dir, CERT_FILE, &certificate.pem(), PUBLIC)
     }
 
     /// Adds the certificate in the file `certificate` to the authority's own revocation list.
@@ -111,8 +111,8 @@ impl Authority {
         if self.serials(&pem).next().is_none() {
             return Err(AuthorityError::Foreign(certificate.to_owned()));
         }
-        let _lock = lock(&self.folder)?;
-        let revoked = read_if_there(&self.folder.join(REVOKED_FILE))?.unwrap_or_default() + &pem;
+        let _lock = lock(&self.dir)?;
+        let revoked = read_if_there(&self.dir.join(REVOKED_FILE))?.unwrap_or_default() + &pem;
         let now = OffsetDateTime::now_utc();
         let entry = |serial_number| RevokedCertParams {
             serial_number,
@@ -130,14 +130,14 @@ impl Authority {
             key_identifier_method: KeyIdMethod::Sha256,
         };
         let list = list.signed_by(&self.issuer)?.pem()?;
-        write(&self.folder, REVOKED_FILE, &revoked, PUBLIC)?;
-        write(&self.folder, CRL_FILE, &list, PUBLIC)
+        write(&self.dir, REVOKED_FILE, &revoked, PUBLIC)?;
+        write(&self.dir, CRL_FILE, &list, PUBLIC)
     }
 
-    /// Copies the revocation list, if there is one, into a member's `folder`.
-    pub fn publish_revocations(&self, folder: &Path) -> Result<(), AuthorityError> {
-        let list = read_if_there(&self.folder.join(CRL_FILE))?;
-        list.map_or(Ok(()), |list| write(folder, CRL_FILE, &list, PUBLIC))
+    /// Copies the revocation list, if there is one, into a member's `dir`.
+    pub fn publish_revocations(&self, dir: &Path) -> Result<(), AuthorityError> {
+        let list = read_if_there(&self.dir.join(CRL_FILE))?;
+        list.map_or(Ok(()), |list| write(dir, CRL_FILE, &list, PUBLIC))
     }
 
     /// The serial numbers of those certificates in `pem` that name this authority as issuer.
@@ -182,15 +182,15 @@ fn read_if_there(path: &Path) -> Result<Option<String>, AuthorityError> {
 }
 
 /// Two commands that rewrote the authority's files at once would lose a key or a revocation.
-fn lock(folder: &Path) -> Result<File, AuthorityError> {
-    inforce_files::lock_dir(folder).map_err(|error| AuthorityError::File(folder.to_owned(), error))
+fn lock(dir: &Path) -> Result<File, AuthorityError> {
+    inforce_files::lock_dir(dir).map_err(|error| AuthorityError::File(dir.to_owned(), error))
 }
 
 /// Replaces a file in one step, since a running member may be reading it.
-fn write(folder: &Path, name: &str, text: &str, mode: u32) -> Result<(), AuthorityError> {
-    let path = folder.join(name);
+fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<(), AuthorityError> {
+    let path = dir.join(name);
     let replace = || {
-        fs::create_dir_all(folder)?;
+        fs::create_dir_all(dir)?;
         let mut file = AtomicFile::create(&path)?;
         file.file().set_permissions(Permissions::from_mode(mode))?;
         file.write_all(text.as_bytes())?;

@@ -1,4 +1,4 @@
-//! A member's certificate, key and trust, kept in step with the folder that holds them.
+//! A member's certificate, key and trust, kept in step with the directory that holds them.
 
 mod files;
 mod revocations;
@@ -23,10 +23,10 @@ use crate::{Identity, LinkError, Reloader};
 
 /// What a member proves itself with, and judges its peers by. Clones are cheap.
 #[derive(Clone, Debug)]
-pub struct Credentials(Arc<Folder>);
+pub struct Credentials(Arc<CredentialsDir>);
 
 #[derive(Debug)]
-struct Folder {
+struct CredentialsDir {
     path: PathBuf,
     identity: Identity,
     loaded: Reloader<Arc<Loaded>>,
@@ -35,13 +35,13 @@ struct Folder {
 
 impl Credentials {
     /// Reads [`CA_FILE`], [`CERT_FILE`], [`KEY_FILE`] and, if there is one, [`CRL_FILE`].
-    pub fn load(folder: impl AsRef<Path>) -> Result<Self, CredentialsError> {
-        let path = folder.as_ref().to_owned();
+    pub fn load(dir: impl AsRef<Path>) -> Result<Self, CredentialsError> {
+        let path = dir.as_ref().to_owned();
         let files = [CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| path.join(name));
         let read = || Loaded::read(&path).map(Arc::new);
         let loaded = Reloader::new(files.into(), read)?;
         let identity = loaded.current(read).identity.clone();
-        Ok(Self(Arc::new(Folder { path, identity, loaded, revocations: Mutex::default() })))
+        Ok(Self(Arc::new(CredentialsDir { path, identity, loaded, revocations: Mutex::default() })))
     }
 
     /// The identity in the certificate. No renewal changes it.

@@ -13,7 +13,7 @@ use crate::reloader::RECHECK;
 use crate::{Acceptor, Credentials, Identity, Link, Purpose};
 
 /// Accepting fails when the machine is out of files. Links that end meanwhile free some.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
 /// Links that may wait to be served. Beyond these, their handshakes keep their places.
 const QUEUE: usize = 256;
@@ -74,7 +74,7 @@ async fn accept(
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a link");
-                sleep(ACCEPT_PAUSE).await;
+                sleep(ACCEPT_BACKOFF).await;
             }
         }
     }

@@ -17,24 +17,24 @@ const CACHE: &str = "web.cache.inforce";
 const NOTICE: Duration = Duration::from_millis(1100);
 
 struct World {
-    folder: TempDir,
+    dir: TempDir,
     authority: Authority,
 }
 
 impl World {
     fn new() -> Self {
-        let folder = TempDir::new().unwrap();
-        Self { authority: Authority::create(&folder.path().join("ca")).unwrap(), folder }
+        let dir = TempDir::new().unwrap();
+        Self { authority: Authority::create(&dir.path().join("ca")).unwrap(), dir }
     }
 
     fn tls(&self, identity: &str) -> PathBuf {
-        self.folder.path().join(identity)
+        self.dir.path().join(identity)
     }
 
     fn member(&self, identity: &str) -> Credentials {
-        let folder = self.tls(identity);
-        self.authority.issue(&identity.parse().unwrap(), NOTICE * 1000, &folder).unwrap();
-        Credentials::load(folder).unwrap()
+        let dir = self.tls(identity);
+        self.authority.issue(&identity.parse().unwrap(), NOTICE * 1000, &dir).unwrap();
+        Credentials::load(dir).unwrap()
     }
 }
 
@@ -189,7 +189,7 @@ fn revocations_at_the_same_time_all_count() {
             scope.spawn(move || world.authority.revoke(&certificate).unwrap());
         }
     });
-    let revoked = std::fs::read_to_string(world.folder.path().join("ca/revoked.pem")).unwrap();
+    let revoked = std::fs::read_to_string(world.dir.path().join("ca/revoked.pem")).unwrap();
     assert_eq!(revoked.matches("BEGIN CERTIFICATE").count(), names.len());
 }
 

@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
-use crate::life::Life;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{
-    FORMATION_TIMEOUT, await_formation, command, founder, line, report, unreachable,
+    FORMATION_TIMEOUT, await_formation, client, command, founder, report, unreachable,
 };
+use crate::run::Run;
 use crate::types::{Addresses, Vote, addresses, node_address, position};
 use crate::{OperateError, Stopped};
 
@@ -72,12 +72,12 @@ pub async fn restore(
     members: &[NodeAddress],
     backup: &Backup,
 ) -> Result<(), OperateError> {
-    let founder = line(dialer, founder(members)?);
+    let founder = client(dialer, founder(members)?);
     let old = backup.0.header.members.nodes().map(node_address);
-    let old: Vec<_> = old.map(|node| line(dialer, &node)).collect();
-    for (line, report) in old.iter().zip(join_all(old.iter().map(report)).await) {
+    let old: Vec<_> = old.map(|node| client(dialer, &node)).collect();
+    for (client, report) in old.iter().zip(join_all(old.iter().map(report)).await) {
         if report.is_ok_and(|report| report.last.is_some()) {
-            return Err(OperateError::StillRunning(line.peer().name));
+            return Err(OperateError::StillRunning(client.peer().name));
         }
     }
 
@@ -100,7 +100,7 @@ pub async fn restore(
     await_formation(dialer, members, FORMATION_TIMEOUT + started.elapsed() * LOADS_PER_UPLOAD).await
 }
 
-impl Life {
+impl Run {
     /// A snapshot that includes `wanted`, taken for the purpose if need be.
     pub(crate) async fn backup(&self, wanted: Position) -> Result<Backup, Stopped> {
         let (Some(raft), Some(disk)) = (self.raft.get(), self.disk()) else {
@@ -125,41 +125,41 @@ pub(crate) struct Upload(Mutex<Option<(Addresses, Draft)>>);
 impl Upload {
     pub(crate) async fn begin(
         &self,
-        life: &Life,
+        run: &Run,
         members: Addresses,
         backup: Header,
     ) -> Result<(), OperateError> {
-        let disk = life.disk_to_found_on(&members).await?;
+        let disk = run.disk_to_found_on(&members).await?;
         let header = backup.refounded(members.clone());
         let draft = off_thread(move || disk.draft()?.headed(header)).await.map_err(failed)?;
         *self.0.lock() = Some((members, draft));
         Ok(())
     }
 
-    pub(crate) async fn add(&self, life: &Life, bytes: Bytes) -> Result<(), OperateError> {
-        let (members, mut draft) = self.take(life)?;
+    pub(crate) async fn add(&self, run: &Run, bytes: Bytes) -> Result<(), OperateError> {
+        let (members, mut draft) = self.take(run)?;
         let draft = off_thread(move || draft.write_all(&bytes).map(|()| draft)).await;
         *self.0.lock() = Some((members, draft.map_err(failed)?));
         Ok(())
     }
 
     /// The others then get the snapshot by their ordinary repair.
-    pub(crate) async fn end(&self, life: &Life) -> Result<(), OperateError> {
-        let (members, draft) = self.take(life)?;
+    pub(crate) async fn end(&self, run: &Run) -> Result<(), OperateError> {
+        let (members, draft) = self.take(run)?;
         let snapshot = off_thread(move || draft.seal()).await.map_err(failed)?;
-        let _turn = life.founding.lock().await;
-        let disk = life.disk_to_found_on(&members).await?;
+        let _turn = run.founding.lock().await;
+        let disk = run.disk_to_found_on(&members).await?;
         let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
         // First, so that no crash leaves a log whose term is above the node's own.
         if disk.contents().term() < term {
-            disk.write(Edit::Vote(Vote::new(term, life.name)));
+            disk.write(Edit::Vote(Vote::new(term, run.name)));
         }
         disk.sync().await.map_err(failed)?;
         disk.start_from(snapshot).await.map_err(failed)
     }
 
-    fn take(&self, life: &Life) -> Result<(Addresses, Draft), OperateError> {
-        self.0.lock().take().ok_or_else(|| unreachable(life.name, "the upload was interrupted"))
+    fn take(&self, run: &Run) -> Result<(Addresses, Draft), OperateError> {
+        self.0.lock().take().ok_or_else(|| unreachable(run.name, "the upload was interrupted"))
     }
 }
 

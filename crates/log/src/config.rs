@@ -13,7 +13,7 @@ pub const MAX_COMMAND_BYTES: usize = 80 << 20;
 /// What a [`Log`](crate::Log) is started with.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The folder that holds the log. It may be missing, empty, old or damaged.
+    /// The directory that holds the log. It may be missing, empty, old or damaged.
     pub data: PathBuf,
     /// Reaches the other nodes. Its certificate names this one.
     pub dialer: Dialer,

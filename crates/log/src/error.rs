@@ -82,10 +82,10 @@ pub enum OperateError {
     /// D4: too few would be left to know what was committed.
     #[error("without {0} no majority remains; bring a node back, or restore a backup")]
     NoMajority(NodeName),
-    /// D5: the position may be mistyped.
+    /// S1: the position may be mistyped.
     #[error("no node has crashed on the entry at position {}", .0.0)]
     NoCrash(Position),
-    /// D5.
+    /// S1.
     #[error(
         "the entry at position {} may have been acknowledged. Skipping it undoes its change, and \
          any later one that rested on it. Prefer more memory or another release; to skip it \
@@ -93,7 +93,7 @@ pub enum OperateError {
         .0.0
     )]
     MaybeAcknowledged(Position),
-    /// D5: the node has most likely met another such entry.
+    /// S1: the node has most likely met another such entry.
     #[error("{0} stopped before it answered; if its log names another position, skip that one too")]
     SkipInterrupted(NodeName),
 }
@@ -104,27 +104,27 @@ pub enum Stopped {
     /// A read, a write or a sync failed.
     #[error(
         "the disk under {} failed: {cause}. Nothing unwritten was acknowledged; \
-         make room or mend the disk, then start the node again",
-        folder.display()
+         make room or repair the disk, then start the node again",
+        dir.display()
     )]
     Disk {
         /// Where the log lives.
-        folder: PathBuf,
+        dir: PathBuf,
         /// What the system said.
         cause: Arc<io::Error>,
     },
-    /// The folder is in use, or was written by another version.
-    #[error("cannot use {}: {reason}", folder.display())]
+    /// The directory is in use, or was written by another version.
+    #[error("cannot use {}: {reason}", dir.display())]
     Unusable {
         /// Where the log lives.
-        folder: PathBuf,
+        dir: PathBuf,
         /// What stands in the way.
         reason: String,
     },
     /// Raft or the machine gave up.
     #[error("the log has failed: {0}")]
     Failed(String),
-    /// D5.
+    /// S1.
     #[error("`inforce skip` needs this node on hold; start it again")]
     ForSkip,
     /// Its owner stopped it.
@@ -133,8 +133,8 @@ pub enum Stopped {
 }
 
 impl Stopped {
-    pub(crate) fn disk(folder: impl Into<PathBuf>, cause: io::Error) -> Self {
-        Self::Disk { folder: folder.into(), cause: Arc::new(cause) }
+    pub(crate) fn disk(dir: impl Into<PathBuf>, cause: io::Error) -> Self {
+        Self::Disk { dir: dir.into(), cause: Arc::new(cause) }
     }
 }
 

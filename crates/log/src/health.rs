@@ -5,10 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::life::Life;
-use crate::net::{Line, Reply, Request};
+use crate::net::{Reply, Request, RpcClient};
 use crate::poison::Evidence;
 use crate::repair::Report;
+use crate::run::Run;
 use crate::types::LogId;
 
 /// Enough to dial and ask across a busy network.
@@ -17,7 +17,7 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node's condition at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Health {
-    pub(crate) life: u64,
+    pub(crate) run_id: u64,
     pub(crate) stalled: bool,
     pub(crate) has_leader: bool,
     pub(crate) on_hold: bool,
@@ -27,11 +27,11 @@ pub(crate) struct Health {
     pub(crate) evidence: Evidence,
 }
 
-impl Life {
+impl Run {
     pub(crate) fn health(&self) -> Health {
         let report = self.disk().map(|disk| Report::new(self.id, &disk.contents()));
         Health {
-            life: self.id,
+            run_id: self.id,
             stalled: self.watchdog.stalled().is_some(),
             has_leader: self.router.leader().is_some(),
             on_hold: self.hold.is_on(),
@@ -42,7 +42,7 @@ impl Life {
     }
 }
 
-impl Line {
+impl RpcClient {
     /// The peer's health, if it answers promptly.
     pub(crate) async fn health(&self) -> Option<Health> {
         match timeout(HEALTH_TIMEOUT, self.call(Request::Health)).await {

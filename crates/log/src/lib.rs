@@ -2,7 +2,7 @@
 //!
 //! Consensus is openraft's and the write-ahead log is raft-log's. This crate adds what they leave
 //! open: links, snapshots, the way of a proposal to the leader, and the repair that every start
-//! goes through before Raft runs (rules D1 to D5 of ARCHITECTURE.md). It knows nothing of
+//! goes through before Raft runs (rules D1 to D4 and S1 of ARCHITECTURE.md). It knows nothing of
 //! permissions or leases: commands are bytes, and a [`Machine`] gives them meaning.
 //!
 //! A [`Log`] has three threads, so that none of its callers and none of its slow work can delay a
@@ -11,19 +11,19 @@
 mod backup;
 mod clock;
 mod config;
-mod course;
 mod disk;
 mod engine;
 mod error;
 mod health;
-mod life;
+mod leader;
+mod lifecycle;
 mod log;
 mod machine;
 mod net;
 mod operate;
-mod order;
 mod poison;
 mod repair;
+mod run;
 mod status;
 mod types;
 mod watchdog;
@@ -32,9 +32,9 @@ pub use backup::{Backup, restore};
 pub use clock::WallClock;
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
+pub use leader::Change;
 pub use log::Log;
 pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
 pub use operate::{excuse, init};
-pub use order::Change;
 pub use poison::{Skip, Skipped, skip};
 pub use status::{Members, Phase, Status};

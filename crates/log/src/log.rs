@@ -9,8 +9,8 @@ use inforce_link::{Identity, Link, Purpose};
 use inforce_protocol::{NodeName, Position};
 use tokio::sync::watch;
 
-use crate::life::Life;
-use crate::order::{Done, Order};
+use crate::leader::{Done, LeaderRequest};
+use crate::run::Run;
 use crate::types::position;
 use crate::{
     Backup, BackupError, Change, ChangeError, Config, Machine, ProposeError, Status, Stopped, net,
@@ -26,14 +26,14 @@ const BARRIER_ATTEMPTS: usize = 3;
 pub struct Log(Arc<Owner>);
 
 struct Owner {
-    life: Arc<Life>,
-    /// Its sender is dropped once the folder is free again.
+    run: Arc<Run>,
+    /// Its sender is dropped once the directory is free again.
     running: watch::Receiver<()>,
 }
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.life.halt.stop(Stopped::Asked);
+        self.run.halt.stop(Stopped::Asked);
     }
 }
 
@@ -45,12 +45,12 @@ impl Log {
             .thread_name("log-bulk")
             .enable_all()
             .build()?;
-        let life = Arc::new(Life::new(config, runtime.handle().clone())?);
-        life.watchdog.watch(life.config.data.clone())?;
+        let run = Arc::new(Run::new(config, runtime.handle().clone())?);
+        run.watchdog.watch(run.config.data.clone())?;
         let (alive, running) = watch::channel(());
-        let owner = Owner { life: life.clone(), running };
+        let owner = Owner { run: run.clone(), running };
         std::thread::Builder::new().name("log-raft".into()).spawn(move || {
-            life.live(runtime, Box::new(machine));
+            run.run_until_stopped(runtime, Box::new(machine));
             drop(alive);
         })?;
         Ok(Self(Arc::new(owner)))
@@ -58,16 +58,16 @@ impl Log {
 
     /// This node's name.
     pub fn name(&self) -> NodeName {
-        self.0.life.name
+        self.0.run.name
     }
 
     /// Takes over a link that was accepted for [`Purpose::Raft`] or [`Purpose::Operate`].
     pub fn serve(&self, peer: Identity, purpose: Purpose, link: Link) {
-        let life = self.0.life.clone();
-        self.0.life.runtime.spawn(async move {
-            let Err(error) = net::serve(life.clone(), peer.clone(), purpose, link).await;
+        let run = self.0.run.clone();
+        self.0.run.runtime.spawn(async move {
+            let Err(error) = net::serve(run.clone(), peer.clone(), purpose, link).await;
             if let Identity::Node(peer) = peer {
-                life.hung_up(peer);
+                run.hung_up(peer);
             }
             tracing::debug!(?peer, %purpose, %error, "a link has ended");
         });
@@ -101,47 +101,47 @@ impl Log {
         change: Change,
         basis: Position,
     ) -> Result<Position, ChangeError> {
-        Ok(position(self.0.life.route(Order::Change { change, basis }).await?.id))
+        Ok(position(self.0.run.route(LeaderRequest::Change { change, basis }).await?.id))
     }
 
     /// Returns once another node than `from` leads, moving the leadership if need be.
     pub async fn hand_over_leadership(&self, from: NodeName) -> Result<(), ChangeError> {
-        self.0.life.route(Order::HandOver(from)).await.map(drop)
+        self.0.run.route(LeaderRequest::HandOver(from)).await.map(drop)
     }
 
     /// The state with every entry that had committed before the call. Writes go on meanwhile.
     pub async fn backup(&self) -> Result<Backup, BackupError> {
-        Ok(self.0.life.backup(self.barrier().await?).await?)
+        Ok(self.0.run.backup(self.barrier().await?).await?)
     }
 
-    /// Watches the disk under another folder that the machine writes to, like the log's own.
-    pub fn watch_disk(&self, folder: PathBuf) -> io::Result<()> {
-        self.0.life.watchdog.watch(folder)
+    /// Watches the disk under another directory that the machine writes to, like the log's own.
+    pub fn watch_disk(&self, dir: PathBuf) -> io::Result<()> {
+        self.0.run.watchdog.watch(dir)
     }
 
-    /// A folder whose disk hangs. Meanwhile this node leads only if no other can.
+    /// A directory whose disk hangs. Meanwhile this node leads only if no other can.
     pub fn stalled_disk(&self) -> Option<PathBuf> {
-        self.0.life.watchdog.stalled()
+        self.0.run.watchdog.stalled()
     }
 
     /// This node's view of the log. Cheap.
     pub fn status(&self) -> Status {
-        self.0.life.status()
+        self.0.run.status()
     }
 
     /// Waits until the log stops. Unless that was asked for, the process should say why and exit.
     pub async fn stopped(&self) -> Stopped {
-        self.0.life.halt.stopped().await
+        self.0.run.halt.stopped().await
     }
 
-    /// Stops the log, and waits until its folder is free.
+    /// Stops the log, and waits until its directory is free.
     pub async fn stop(&self) {
-        self.0.life.halt.stop(Stopped::Asked);
+        self.0.run.halt.stop(Stopped::Asked);
         _ = self.0.running.clone().changed().await;
     }
 
     async fn append(&self, command: Option<Bytes>) -> Result<Done, ProposeError> {
-        self.0.life.route(Order::Append(command)).await.map_err(|error| match error {
+        self.0.run.route(LeaderRequest::Append(command)).await.map_err(|error| match error {
             ChangeError::Unanswered(error) => error,
             ChangeError::Refused(_) | ChangeError::BadAddress(_) | ChangeError::Overtaken => {
                 ProposeError::NotApplied

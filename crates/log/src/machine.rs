@@ -69,7 +69,7 @@ pub enum Body {
         /// The command, or none for a barrier.
         command: Option<Bytes>,
     },
-    /// A command that an operator had left out (D5). No log holds this: one node applies it, and
+    /// A command that an operator had left out (S1). No log holds this: one node applies it, and
     /// the cluster is founded anew from that node's state.
     Skipped {
         /// The command's own stamp.
@@ -81,11 +81,11 @@ pub enum Body {
 
 /// Put on a proposal by the leader that appends it.
 ///
-/// One life of a leader never writes two entries at one position in one term.
+/// One run of a leader never writes two entries at one position in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// Random for each start of the leader.
-    pub life: u64,
+    pub run_id: u64,
     /// The leader's [`WallClock`](crate::WallClock), which may go back.
     pub unix_ms: u64,
 }

@@ -10,9 +10,9 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::{Disk, Edit};
-use crate::life::Life;
-use crate::net::{Line, Reply, Request};
+use crate::net::{Reply, Request, RpcClient};
 use crate::repair::Report;
+use crate::run::Run;
 use crate::types::{Addresses, Entry, Membership, addresses, log_id, node_address};
 use crate::{OperateError, Phase};
 
@@ -22,7 +22,7 @@ const FORMATION_POLL: Duration = Duration::from_millis(20);
 
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
 pub async fn init(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
-    command(&line(dialer, founder(members)?), Request::Found(addresses(members))).await?;
+    command(&client(dialer, founder(members)?), Request::Found(addresses(members))).await?;
     await_formation(dialer, members, FORMATION_TIMEOUT).await
 }
 
@@ -36,12 +36,12 @@ pub(crate) fn founder(members: &[NodeAddress]) -> Result<&NodeAddress, OperateEr
 pub(crate) async fn await_formation(
     dialer: &Dialer,
     members: &[NodeAddress],
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<(), OperateError> {
-    let lines: Vec<_> = members.iter().map(|member| line(dialer, member)).collect();
-    let deadline = Instant::now() + patience;
+    let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
+    let deadline = Instant::now() + timeout;
     loop {
-        let reports = join_all(lines.iter().map(report)).await;
+        let reports = join_all(clients.iter().map(report)).await;
         let has_log = |report: &Result<Report, _>| report.as_ref().is_ok_and(|r| r.last.is_some());
         let lack = match reports.iter().position(|report| !has_log(report)) {
             Some(index) => format!("{} has not joined it", members[index].name),
@@ -65,7 +65,7 @@ pub async fn excuse(
 ) -> Result<Vec<NodeName>, OperateError> {
     let others = nodes.iter().filter(|node| node.name != member);
     let outcomes = join_all(others.map(async |node| {
-        command(&line(dialer, node), Request::Excuse(member)).await.map(|()| node.name)
+        command(&client(dialer, node), Request::Excuse(member)).await.map(|()| node.name)
     }));
     let outcomes = outcomes.await;
     let released: Vec<_> = outcomes.iter().flatten().copied().collect();
@@ -81,23 +81,23 @@ pub async fn excuse(
     Err(most_telling.unwrap_or(OperateError::BadMembers))
 }
 
-pub(crate) fn line(dialer: &Dialer, node: &NodeAddress) -> Line {
-    Line::new(&Handle::current(), dialer.clone(), node.clone(), Purpose::Operate)
+pub(crate) fn client(dialer: &Dialer, node: &NodeAddress) -> RpcClient {
+    RpcClient::new(&Handle::current(), dialer.clone(), node.clone(), Purpose::Operate)
 }
 
-pub(crate) async fn command(line: &Line, request: Request) -> Result<(), OperateError> {
-    match line.call(request).await {
+pub(crate) async fn command(client: &RpcClient, request: Request) -> Result<(), OperateError> {
+    match client.call(request).await {
         Ok(Reply::Operated(outcome)) => outcome,
-        Ok(_) => Err(starting(line.peer().name)),
-        Err(error) => Err(unreachable(line.peer().name, error)),
+        Ok(_) => Err(starting(client.peer().name)),
+        Err(error) => Err(unreachable(client.peer().name, error)),
     }
 }
 
-pub(crate) async fn report(line: &Line) -> Result<Report, OperateError> {
-    match line.call(Request::Report).await {
+pub(crate) async fn report(client: &RpcClient) -> Result<Report, OperateError> {
+    match client.call(Request::Report).await {
         Ok(Reply::Report(report)) => Ok(report),
-        Ok(_) => Err(starting(line.peer().name)),
-        Err(error) => Err(unreachable(line.peer().name, error)),
+        Ok(_) => Err(starting(client.peer().name)),
+        Err(error) => Err(unreachable(client.peer().name, error)),
     }
 }
 
@@ -109,7 +109,7 @@ pub(crate) fn unreachable(node: NodeName, reason: impl ToString) -> OperateError
     OperateError::Unreachable { node, reason: reason.to_string() }
 }
 
-impl Life {
+impl Run {
     /// D3. Writes the log's first entry here; the others then get it by their ordinary repair.
     pub(crate) async fn found(&self, members: Addresses) -> Result<(), OperateError> {
         let _turn = self.founding.lock().await;
@@ -131,11 +131,11 @@ impl Life {
         };
         empty_disk()?;
         for member in members.iter().filter(|(name, _)| **name != self.name) {
-            let line = self.line(node_address(member));
-            if report(&line).await?.last.is_some() {
+            let client = self.client(node_address(member));
+            if report(&client).await?.last.is_some() {
                 return Err(OperateError::NotEmpty(*member.0));
             }
-            command(&line, Request::Introduce(members.clone())).await?;
+            command(&client, Request::Introduce(members.clone())).await?;
         }
         // The repair may have found a cluster meanwhile.
         empty_disk()

@@ -46,7 +46,7 @@ pub enum Phase {
     /// It reads its disk.
     #[default]
     Opening,
-    /// D5: it waits for an operator, having crashed on these entries or been told to.
+    /// S1: it waits for an operator, having crashed on these entries or been told to.
     OnHold(Vec<Position>),
     /// D1: no node that it reaches knows of a cluster.
     AwaitingInit,

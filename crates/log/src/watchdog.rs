@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::engine::applier::Raft;
-use crate::life::Life;
+use crate::run::Run;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_BYTES: usize = 4096;
@@ -24,7 +24,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The probes of one node's folders. Their threads end when this is dropped.
+/// The probes of one node's directories. Their threads end when this is dropped.
 #[derive(Default)]
 pub(crate) struct Watchdog(Mutex<Vec<(PathBuf, Arc<Mutex<Probe>>)>>);
 
@@ -42,32 +42,32 @@ impl Probe {
 }
 
 impl Watchdog {
-    pub(crate) fn watch(&self, folder: PathBuf) -> io::Result<()> {
+    pub(crate) fn watch(&self, dir: PathBuf) -> io::Result<()> {
         let probe = Arc::default();
-        let (shared, path) = (Arc::downgrade(&probe), folder.clone());
+        let (shared, path) = (Arc::downgrade(&probe), dir.clone());
         let thread = std::thread::Builder::new().name("disk-probe".into());
         thread.spawn(move || keep_probing(&path, &shared))?;
-        self.0.lock().push((folder, probe));
+        self.0.lock().push((dir, probe));
         Ok(())
     }
 
-    /// A folder whose disk hangs.
+    /// A directory whose disk hangs.
     pub(crate) fn stalled(&self) -> Option<PathBuf> {
-        self.0.lock().iter().find_map(|(folder, probe)| {
+        self.0.lock().iter().find_map(|(dir, probe)| {
             let probe = probe.lock();
-            (probe.last_timed_out || probe.is_overdue()).then(|| folder.clone())
+            (probe.last_timed_out || probe.is_overdue()).then(|| dir.clone())
         })
     }
 }
 
 /// Errors are ignored: a disk that fails stops the node at its next real write.
-fn keep_probing(folder: &Path, probe: &Weak<Mutex<Probe>>) {
+fn keep_probing(dir: &Path, probe: &Weak<Mutex<Probe>>) {
     let mut file = None;
     loop {
         std::thread::sleep(PROBE_INTERVAL);
         let Some(probe) = probe.upgrade() else { return };
         probe.lock().syncing_since = Some(Instant::now());
-        file = file.or_else(|| tempfile::tempfile_in(folder).ok());
+        file = file.or_else(|| tempfile::tempfile_in(dir).ok());
         if let Some(file) = &file {
             _ = file.write_all_at(&[0; PROBE_BYTES], 0).and_then(|()| file.sync_data());
         }
@@ -76,7 +76,7 @@ fn keep_probing(folder: &Path, probe: &Weak<Mutex<Probe>>) {
     }
 }
 
-impl Life {
+impl Run {
     /// Logs each stall, and hands the leadership over for as long as it lasts.
     pub(crate) async fn respond_to_stalls(&self) -> Infallible {
         let mut was_stalled = false;
@@ -84,10 +84,10 @@ impl Life {
             sleep(CHECK_INTERVAL).await;
             let stalled = self.watchdog.stalled();
             match &stalled {
-                Some(folder) if !was_stalled => tracing::error!(
+                Some(dir) if !was_stalled => tracing::error!(
                     "the disk under {} has stalled: a sync has taken over {STALL_TIMEOUT:?}. \
                      This node leaves writes to the others until the disk recovers",
-                    folder.display()
+                    dir.display()
                 ),
                 None if was_stalled => tracing::info!("the disk has recovered"),
                 _ => {}

@@ -225,7 +225,7 @@ impl State {
                 consequences.news.push(crate::skip::record(*stamp, skipped)?);
             }
             Body::Proposed { stamp, command } => {
-                self.head.history.append(Author::Leader { term, life: stamp.life });
+                self.head.history.append(Author::Leader { term, life: stamp.run_id });
                 if let Some(command) = command {
                     let command = (Edition::First, command);
                     reply = self.execute(position, stamp.unix_ms, command, consequences)?;

@@ -1,4 +1,4 @@
-//! What the audit trail says in the place of an entry that an operator has skipped (D5).
+//! What the audit trail says in the place of an entry that an operator has skipped (S1).
 
 use std::io;
 

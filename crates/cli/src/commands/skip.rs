@@ -1,4 +1,4 @@
-//! `inforce skip`: goes on without a log entry that crashes every node (D5).
+//! `inforce skip`: goes on without a log entry that crashes every node (S1).
 
 use anyhow::Result;
 use inforce_log::{Skip, Skipped};

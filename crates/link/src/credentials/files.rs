@@ -1,4 +1,4 @@
-//! Reading a folder of PEM files into rustls configurations.
+//! Reading a directory of PEM files into rustls configurations.
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -38,7 +38,7 @@ fn blame<E: Display>(path: &Path) -> impl Fn(E) -> CredentialsError {
     move |problem| CredentialsError { path: path.to_owned(), problem: problem.to_string() }
 }
 
-/// The folder as it was at one time.
+/// The directory as it was at one time.
 #[derive(Debug)]
 pub(super) struct Loaded {
     pub(super) identity: Identity,
@@ -49,16 +49,16 @@ pub(super) struct Loaded {
 }
 
 impl Loaded {
-    pub(super) fn read(folder: &Path) -> Result<Self, CredentialsError> {
+    pub(super) fn read(dir: &Path) -> Result<Self, CredentialsError> {
         let provider = Arc::new(provider());
-        let (identity, key) = read_own(folder, &provider)?;
-        let roots = Arc::new(read_roots(&folder.join(CA_FILE))?);
-        let crl_path = folder.join(CRL_FILE);
+        let (identity, key) = read_own(dir, &provider)?;
+        let roots = Arc::new(read_roots(&dir.join(CA_FILE))?);
+        let crl_path = dir.join(CRL_FILE);
         let lists: Vec<CertificateRevocationListDer> =
             if crl_path.exists() { read_all(&crl_path)? } else { Vec::new() };
         let revoked = revoked_by(&lists).map_err(blame(&crl_path))?;
         let certificate = key.cert[0].clone();
-        let (client, server) = configure(provider, roots, lists, key).map_err(blame(folder))?;
+        let (client, server) = configure(provider, roots, lists, key).map_err(blame(dir))?;
         Ok(Self {
             identity,
             certificate,
@@ -103,10 +103,10 @@ fn read_roots(path: &Path) -> Result<RootCertStore, CredentialsError> {
 }
 
 fn read_own(
-    folder: &Path,
+    dir: &Path,
     provider: &CryptoProvider,
 ) -> Result<(Identity, CertifiedKey), CredentialsError> {
-    let (cert_path, key_path) = (folder.join(CERT_FILE), folder.join(KEY_FILE));
+    let (cert_path, key_path) = (dir.join(CERT_FILE), dir.join(KEY_FILE));
     let chain: Vec<CertificateDer> = read_all(&cert_path)?;
     let leaf = EndEntityCert::try_from(&chain[0]).map_err(blame(&cert_path))?;
     let identity = Identity::of(&leaf)

@@ -11,22 +11,22 @@ use proptest::sample::Index;
 use raft_log::codeq::Decode;
 use tempfile::TempDir;
 
-use super::folder::sealed;
+use super::data_dir::sealed;
 use super::record::Record;
-use super::{Disk, Draft, Edit, Folder, Header, Snapshot};
+use super::{DataDir, Disk, Draft, Edit, Header, Snapshot};
 use crate::error::Halt;
 use crate::types::{Entry, LogId, Proposal, Vote, log_id};
 use crate::{Stamp, Stopped};
 
 const STATE: &[u8] = b"what the machine wrote";
 
-fn open(folder: &Path) -> Disk {
-    Folder::open(folder.into(), Halt::default()).unwrap().1
+fn open(dir: &Path) -> Disk {
+    DataDir::open(dir.into(), Halt::default()).unwrap().1
 }
 
 fn entry(term: u64, index: u64) -> Entry {
     let command = Some(format!("command {term}/{index}").into());
-    let proposal = Proposal { stamp: Stamp { life: term, unix_ms: index }, command };
+    let proposal = Proposal { stamp: Stamp { run_id: term, unix_ms: index }, command };
     Entry { log_id: log_id(term, index), payload: EntryPayload::Normal(proposal) }
 }
 
@@ -42,8 +42,8 @@ fn take_snapshot(disk: &Disk, last: LogId) {
 
 /// Ten entries, of which a snapshot covers five and three are purged.
 fn written() -> (TempDir, Vec<Entry>) {
-    let folder = TempDir::new().unwrap();
-    let disk = open(folder.path());
+    let dir = TempDir::new().unwrap();
+    let disk = open(dir.path());
     let all: Vec<_> = (0..10).map(|index| entry(1, index)).collect();
     disk.write(Edit::Vote(Vote::new(1, 1.into())));
     disk.write(Edit::Append(all.clone()));
@@ -51,13 +51,13 @@ fn written() -> (TempDir, Vec<Entry>) {
     take_snapshot(&disk, log_id(1, 4));
     disk.write(Edit::Purge(log_id(1, 2)));
     disk.close();
-    (folder, all)
+    (dir, all)
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
-    let wal = fs::read_dir(folder.join("log-1/wal")).unwrap().map(|file| file.unwrap().path());
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let wal = fs::read_dir(dir.join("log-1/wal")).unwrap().map(|file| file.unwrap().path());
     let wal = wal.filter(|path| path.extension().is_some_and(|ending| ending == "wal"));
-    wal.chain(["log-1/format", "log-1/snapshot"].map(|file| folder.join(file))).collect()
+    wal.chain(["log-1/format", "log-1/snapshot"].map(|file| dir.join(file))).collect()
 }
 
 #[derive(Clone, Debug)]
@@ -98,9 +98,9 @@ fn inflict(damage: Damage, file: &Path) {
 proptest! {
     #[test]
     fn damage_leaves_an_older_disk_or_an_empty_one(file: Index, damage in damage()) {
-        let (folder, all) = written();
-        inflict(damage, file.get::<PathBuf>(&files(folder.path())));
-        let disk = open(folder.path());
+        let (dir, all) = written();
+        inflict(damage, file.get::<PathBuf>(&files(dir.path())));
+        let disk = open(dir.path());
         let (start, end) = {
             let log = disk.contents();
             (log.purged().next_index() as usize, log.last().next_index() as usize)
@@ -126,13 +126,13 @@ proptest! {
 
 #[test]
 fn a_disk_reopens_as_it_was_written() {
-    let (folder, all) = written();
-    let disk = open(folder.path());
+    let (dir, all) = written();
+    let disk = open(dir.path());
     disk.write(Edit::Truncate(8));
     disk.write(Edit::Append(vec![entry(2, 8)]));
     disk.close();
 
-    let disk = open(folder.path());
+    let disk = open(dir.path());
     assert_eq!(entries(&disk), [&all[3..8], &[entry(2, 8)]].concat());
     let log = disk.contents();
     assert_eq!((log.term(), log.committed()), (1, Some(log_id(1, 4))));
@@ -142,12 +142,12 @@ fn a_disk_reopens_as_it_was_written() {
 #[test]
 fn a_snapshot_that_outran_or_overruled_the_log_replaces_it() {
     for last in [log_id(1, 20), log_id(2, 7)] {
-        let (folder, _) = written();
-        let disk = open(folder.path());
+        let (dir, _) = written();
+        let disk = open(dir.path());
         take_snapshot(&disk, last);
         disk.close();
         for _ in 0..2 {
-            let disk = open(folder.path());
+            let disk = open(dir.path());
             assert_eq!((entries(&disk), disk.contents().last()), (vec![], Some(last)));
             disk.close();
         }
@@ -156,27 +156,27 @@ fn a_snapshot_that_outran_or_overruled_the_log_replaces_it() {
 
 #[test]
 fn a_damaged_log_is_kept_for_the_operator() {
-    let (folder, _) = written();
-    fs::write(folder.path().join("log-1/snapshot"), "evidence").unwrap();
-    assert_eq!(open(folder.path()).contents().last(), None);
-    let kept = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().path());
+    let (dir, _) = written();
+    fs::write(dir.path().join("log-1/snapshot"), "evidence").unwrap();
+    assert_eq!(open(dir.path()).contents().last(), None);
+    let kept = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
     assert!(kept.flat_map(|log| fs::read(log.join("snapshot"))).any(|bytes| bytes == b"evidence"));
 }
 
 #[test]
 fn a_log_of_another_version_is_refused_and_left_alone() {
-    let (folder, _) = written();
-    fs::write(folder.path().join("log-1/format"), sealed("inforce log 99")).unwrap();
-    let refusal = Folder::open(folder.path().into(), Halt::default()).err().unwrap();
+    let (dir, _) = written();
+    fs::write(dir.path().join("log-1/format"), sealed("inforce log 99")).unwrap();
+    let refusal = DataDir::open(dir.path().into(), Halt::default()).err().unwrap();
     assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 99")));
-    assert!(folder.path().join("log-1/snapshot").exists());
+    assert!(dir.path().join("log-1/snapshot").exists());
 }
 
 #[test]
 fn a_snapshot_that_is_overwritten_by_another_after_it_was_opened_fails_its_checksum() {
-    let folder = TempDir::new().unwrap();
+    let dir = TempDir::new().unwrap();
     let [monday, tuesday] = [1, 2].map(|unix_ms| {
-        let path = folder.path().join(unix_ms.to_string());
+        let path = dir.path().join(unix_ms.to_string());
         let draft = Draft::create(&path).unwrap().headed(Header { unix_ms, ..Header::default() });
         draft.unwrap().seal().unwrap().save_as(&path).unwrap();
         path

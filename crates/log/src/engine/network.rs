@@ -1,4 +1,4 @@
-//! [`Line`]s as openraft's network.
+//! [`RpcClient`]s as openraft's network.
 //!
 //! openraft asks for separate clients for votes, heartbeats, entries and snapshots. Each gets its
 //! own connection, so heartbeats and votes never queue behind data.
@@ -19,8 +19,8 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
 use crate::disk::Snapshot;
-use crate::life::Life;
-use crate::net::{CallError, Line, Reply, Request};
+use crate::net::{CallError, Reply, Request, RpcClient};
+use crate::run::Run;
 use crate::types::{Types, Vote, node_address};
 
 /// How many messages may be on their way to one follower. What is proposed meanwhile is batched.
@@ -28,19 +28,19 @@ const WINDOW: usize = 64;
 
 type Outcome<T> = Result<T, RPCError<Types>>;
 
-pub(super) struct Network(pub(super) Arc<Life>);
+pub(super) struct Network(pub(super) Arc<Run>);
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, name: NodeName, address: &String) -> Client {
-        Client { line: self.0.line(node_address((&name, address))), life: self.0.clone() }
+        Client { client: self.0.client(node_address((&name, address))), run: self.0.clone() }
     }
 }
 
 pub(super) struct Client {
-    line: Line,
-    life: Arc<Life>,
+    client: RpcClient,
+    run: Arc<Run>,
 }
 
 impl Client {
@@ -49,7 +49,7 @@ impl Client {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Outcome<AppendResult<Types>>> + use<> {
-        let reply = self.line.call(Request::Append(request));
+        let reply = self.client.call(Request::Append(request));
         async {
             match reply.await {
                 Ok(Reply::Appended(outcome)) => Ok(outcome.map_err(Into::into)),
@@ -59,14 +59,14 @@ impl Client {
     }
 
     async fn ballot(&self, request: Request) -> Outcome<VoteResponse<Types>> {
-        match self.line.call(request).await {
+        match self.client.call(request).await {
             Ok(Reply::Voted(response)) => Ok(response),
             other => Err(unreachable(other).into()),
         }
     }
 }
 
-// No call has a deadline: its size may be anything, and a line fails when its peer falls silent.
+// No call has a deadline: its size may be anything, and a client fails when its peer falls silent.
 impl RaftNetworkV2<Types> for Client {
     type SnapshotData = Snapshot;
 
@@ -114,14 +114,14 @@ impl RaftNetworkV2<Types> for Client {
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let own = self.life.raft.get().and_then(|raft| {
+        let own = self.run.raft.get().and_then(|raft| {
             let members = raft.metrics().borrow_watched().membership_config.clone();
-            Some(node_address((&self.life.name, members.get_node(&self.life.name)?)))
+            Some(node_address((&self.run.name, members.get_node(&self.run.name)?)))
         });
         let from = own.ok_or_else(|| ReplicationClosed::new("the leader is no member"))?;
         tokio::select! {
             closed = cancelled => Err(closed.into()),
-            reply = self.line.call(Request::Install { vote, from }) => match reply {
+            reply = self.client.call(Request::Install { vote, from }) => match reply {
                 Ok(Reply::Installed(response)) => Ok(response),
                 other => Err(unreachable(other).into()),
             },
@@ -133,7 +133,7 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Outcome<TransferLeaderResponse<Types>> {
-        match self.line.call(Request::TakeOver(request)).await {
+        match self.client.call(Request::TakeOver(request)).await {
             Ok(Reply::TookOver(response)) => Ok(response),
             other => Err(unreachable(other).into()),
         }

@@ -8,7 +8,7 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 
 use super::Applier;
-use crate::disk::{Disk, Folder};
+use crate::disk::{DataDir, Disk};
 use crate::error::Halt;
 use crate::poison::Marker;
 use crate::types::Types;
@@ -32,11 +32,11 @@ impl Machine for Stateless {
 
 impl StoreBuilder<Types, Disk, Applier, TempDir> for Stateless {
     async fn build(&self) -> Result<(TempDir, Disk, Applier), StorageError<Types>> {
-        let folder = TempDir::new().unwrap();
-        let (_, disk) = Folder::open(folder.path().into(), Halt::default()).unwrap();
-        let marker = Marker::open(folder.path(), Default::default()).unwrap();
+        let dir = TempDir::new().unwrap();
+        let (_, disk) = DataDir::open(dir.path().into(), Halt::default()).unwrap();
+        let marker = Marker::open(dir.path(), Default::default()).unwrap();
         let applier = Applier::start(Box::new(Self), disk.clone(), marker.into()).unwrap();
-        Ok((folder, disk, applier))
+        Ok((dir, disk, applier))
     }
 }
 

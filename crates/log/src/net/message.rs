@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::wire::Message;
 use crate::disk::Header;
 use crate::health::Health;
-use crate::order::{Done, Order};
+use crate::leader::{Done, LeaderRequest};
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
 use crate::{ChangeError, OperateError, Skip, Skipped};
@@ -32,7 +32,7 @@ pub(crate) enum Request {
         from: NodeAddress,
     },
     /// For the leader, through any node.
-    Order(Order),
+    Leader(LeaderRequest),
     /// D1.
     Report,
     /// D2.
@@ -58,7 +58,7 @@ pub(crate) enum Request {
     /// Names the members of a cluster that is being founded, to a node that may know no peer.
     Introduce(Addresses),
     Health,
-    /// D5.
+    /// S1.
     Hold(bool),
     Skip(Skip),
 }
@@ -71,7 +71,7 @@ pub(crate) enum Reply {
     Voted(VoteResponse<Types>),
     TookOver(TransferLeaderResponse<Types>),
     Installed(SnapshotResponse<Types>),
-    Obeyed(Result<Done, ChangeError>),
+    Executed(Result<Done, ChangeError>),
     Report(Report),
     Entries(Piece),
     /// With the node's term, read after opening (D2).
@@ -90,7 +90,7 @@ impl Message for Request {
     fn weight(&self) -> usize {
         match self {
             Self::Append(request) => request.entries.iter().map(weight).sum(),
-            Self::Order(order) => order.weight(),
+            Self::Leader(request) => request.weight(),
             Self::Restore(bytes) => bytes.len(),
             _ => 0,
         }
@@ -100,7 +100,7 @@ impl Message for Request {
 impl Message for Reply {
     fn weight(&self) -> usize {
         match self {
-            Self::Obeyed(Ok(done)) => done.reply.len(),
+            Self::Executed(Ok(done)) => done.reply.len(),
             Self::Entries(piece) => piece.entries.iter().map(weight).sum(),
             Self::SnapshotBytes(bytes) => bytes.len(),
             _ => 0,
@@ -153,7 +153,8 @@ mod tests {
     /// Random bytes seldom get past the first tag, so well-formed batches are damaged instead.
     fn samples() -> [Vec<u8>; 2] {
         let (vote, members) = (Vote::new(3, 1.into()), Addresses::from([(1.into(), "a:1".into())]));
-        let proposal = Proposal { stamp: Stamp { life: 1, unix_ms: 2 }, command: Some("x".into()) };
+        let proposal =
+            Proposal { stamp: Stamp { run_id: 1, unix_ms: 2 }, command: Some("x".into()) };
         let membership = EntryPayload::Membership(Membership::from(members.clone()));
         let entries = vec![
             Entry { log_id: log_id(0, 0), payload: membership },
@@ -165,7 +166,7 @@ mod tests {
         let requests = [
             Request::Append(append),
             Request::Vote(VoteRequest::new(vote, log.last())),
-            Request::Order(Order::HandOver(1.into())),
+            Request::Leader(LeaderRequest::HandOver(1.into())),
             Request::Found(members),
         ];
         let replies = [

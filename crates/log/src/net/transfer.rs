@@ -7,10 +7,10 @@ use futures_util::{StreamExt, stream};
 use inforce_link::NodeAddress;
 use parking_lot::Mutex;
 
-use super::{BATCH_BYTES, Line, Reply, Request};
+use super::{BATCH_BYTES, Reply, Request, RpcClient};
 use crate::disk::{Disk, Draft, Snapshot, off_thread};
 use crate::engine::applier::Raft;
-use crate::life::Life;
+use crate::run::Run;
 use crate::types::Vote;
 
 /// How many reads are asked for ahead, so that network and disk work at once.
@@ -45,14 +45,15 @@ pub(crate) struct Fetched {
 }
 
 /// Copies a peer's snapshot to `disk`. None if the peer fails; an error only if the disk does.
-pub(crate) async fn fetch_snapshot(line: Line, disk: Disk) -> io::Result<Option<Fetched>> {
-    let Ok(Reply::SnapshotOpened { exists, term }) = line.call(Request::OpenSnapshot).await else {
+pub(crate) async fn fetch_snapshot(client: RpcClient, disk: Disk) -> io::Result<Option<Fetched>> {
+    let Ok(Reply::SnapshotOpened { exists, term }) = client.call(Request::OpenSnapshot).await
+    else {
         return Ok(None);
     };
     if !exists {
         return Ok(Some(Fetched { snapshot: None, term }));
     }
-    let Some(draft) = download(&line, off_thread(move || disk.draft()).await?).await? else {
+    let Some(draft) = download(&client, off_thread(move || disk.draft()).await?).await? else {
         return Ok(None);
     };
     let verified = off_thread(move || draft.finish().and_then(|s| s.verify().map(|()| s)));
@@ -60,15 +61,15 @@ pub(crate) async fn fetch_snapshot(line: Line, disk: Disk) -> io::Result<Option<
         Ok(snapshot) => Ok(Some(Fetched { snapshot: Some(snapshot), term })),
         Err(error) if error.raw_os_error().is_some() => Err(error),
         Err(error) => {
-            tracing::error!("the snapshot of {} is damaged: {error}", line.peer().name);
+            tracing::error!("the snapshot of {} is damaged: {error}", client.peer().name);
             Ok(None)
         }
     }
 }
 
-async fn download(line: &Line, mut draft: Draft) -> io::Result<Option<Draft>> {
+async fn download(client: &RpcClient, mut draft: Draft) -> io::Result<Option<Draft>> {
     let offsets = stream::iter((0..).step_by(BATCH_BYTES));
-    let reads = offsets.map(|offset| line.call(Request::ReadSnapshot { offset }));
+    let reads = offsets.map(|offset| client.call(Request::ReadSnapshot { offset }));
     let mut reads = reads.buffered(READ_AHEAD);
     while let Some(Ok(Reply::SnapshotBytes(bytes))) = reads.next().await {
         if bytes.is_empty() {
@@ -81,14 +82,14 @@ async fn download(line: &Line, mut draft: Draft) -> io::Result<Option<Draft>> {
 
 /// Fetches the snapshot of the leader that cast `vote`, and hands it to Raft.
 pub(super) async fn install(
-    life: &Life,
+    run: &Run,
     raft: &Raft,
     vote: Vote,
     leader: NodeAddress,
 ) -> Option<Reply> {
-    let _only_one = life.installing.try_lock().ok()?;
-    let disk = life.disk()?;
-    let fetched = fetch_snapshot(life.line(leader), disk.clone()).await;
+    let _only_one = run.installing.try_lock().ok()?;
+    let disk = run.disk()?;
+    let fetched = fetch_snapshot(run.client(leader), disk.clone()).await;
     let fetched = fetched.map_err(|cause| disk.fail(cause)).ok()??;
     // In a later term the sender's snapshot may hold entries that this vote cannot speak for.
     let snapshot = fetched.snapshot.filter(|_| fetched.term == vote.leader_id.term)?;

@@ -6,7 +6,7 @@ use inforce_link::{Dialer, NodeAddress};
 use super::{Skip, Skipped};
 use crate::OperateError;
 use crate::net::{Reply, Request};
-use crate::operate::{command, line, unreachable};
+use crate::operate::{client, command, unreachable};
 
 /// Puts `nodes` on hold, and has the voter with the latest log found the cluster anew without some
 /// entries. An entry that this node's snapshot already includes is kept, and so is not returned.
@@ -18,10 +18,10 @@ pub async fn skip(
     skip: &Skip,
 ) -> Result<Vec<Skipped>, OperateError> {
     let present = nodes.iter().filter(|node| !skip.without.contains(&node.name));
-    let lines: Vec<_> = present.map(|node| line(dialer, node)).collect();
-    let healths = join_all(lines.iter().map(async |line| {
-        let silent = || unreachable(line.peer().name, "start it, or name it in --without");
-        line.health().await.ok_or_else(silent)
+    let clients: Vec<_> = present.map(|node| client(dialer, node)).collect();
+    let healths = join_all(clients.iter().map(async |client| {
+        let silent = || unreachable(client.peer().name, "start it, or name it in --without");
+        client.health().await.ok_or_else(silent)
     }));
     let healths: Vec<_> = healths.await.into_iter().collect::<Result<_, _>>()?;
     let is_harmless =
@@ -29,12 +29,12 @@ pub async fn skip(
     if let Some(position) = skip.positions.iter().find(|position| is_harmless(*position)) {
         return Err(OperateError::NoCrash(*position));
     }
-    let hold = |on| join_all(lines.iter().map(move |line| command(line, Request::Hold(on))));
+    let hold = |on| join_all(clients.iter().map(move |client| command(client, Request::Hold(on))));
     hold(true).await.into_iter().collect::<Result<(), _>>()?;
 
     // Only for a voter do the others wait, should their holds end meanwhile.
-    let voters = lines.iter().zip(&healths).filter(|(_, health)| health.is_voter);
-    let latest = voters.max_by_key(|(line, it)| (it.last, line.peer().name));
+    let voters = clients.iter().zip(&healths).filter(|(_, health)| health.is_voter);
+    let latest = voters.max_by_key(|(client, it)| (it.last, client.peer().name));
     let (founder, _) = latest.ok_or(OperateError::BadMembers)?;
     let skipped = match founder.call(Request::Skip(skip.clone())).await {
         Ok(Reply::Skipped(outcome)) => outcome?,

@@ -12,11 +12,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::{Marker, Skip, Skipped};
-use crate::disk::{Disk, Folder, off_thread};
-use crate::life::Life;
-use crate::net::Line;
+use crate::disk::{DataDir, Disk, off_thread};
+use crate::net::RpcClient;
 use crate::operate::unreachable;
 use crate::repair::Report;
+use crate::run::Run;
 use crate::types::node_address;
 use crate::{Machine, OperateError, Phase, Stopped};
 
@@ -55,18 +55,18 @@ impl Hold {
     }
 }
 
-impl Life {
+impl Run {
     /// Waits until the time is up, the others turn out to work, or an operator has skipped an entry.
     pub(crate) async fn stay_on_hold(
         &self,
-        (folder, disk, marker): (&Folder, Disk, &Arc<Marker>),
+        (dir, disk, marker): (&DataDir, Disk, &Arc<Marker>),
         mut machine: Box<dyn Machine>,
     ) -> Result<Box<dyn Machine>, Stopped> {
         let (inbox, mut requests) = mpsc::channel(1);
         *self.hold.open.lock() = Some((Instant::now() + HOLD_TIMEOUT, inbox));
         self.enter(Phase::OnHold(marker.evidence().crashes.into_keys().collect()));
         let voters = Report::new(self.id, &disk.contents()).electorate.voters;
-        let peers: Vec<_> = voters.iter().map(|peer| self.line(node_address(peer))).collect();
+        let peers: Vec<_> = voters.iter().map(|peer| self.client(node_address(peer))).collect();
         while !self.hold.has_expired() && !has_leader(&peers).await {
             let (skip, operator, reply) = tokio::select! {
                 Some(request) = requests.recv() => request,
@@ -75,7 +75,7 @@ impl Life {
             self.hold.refounding.store(true, Ordering::Relaxed);
             let outcome = self.plan_skip(&disk, &peers, &skip, &operator).await;
             if let Ok(skipped) = &outcome {
-                let refounded = self.refound((folder, &disk, marker), machine, skipped.clone());
+                let refounded = self.refound((dir, &disk, marker), machine, skipped.clone());
                 machine = refounded.await.map_err(|e: io::Error| Stopped::Failed(e.to_string()))?;
                 self.hold.end_after(Duration::ZERO);
             }
@@ -114,6 +114,6 @@ impl Life {
     }
 }
 
-async fn has_leader(peers: &[Line]) -> bool {
-    join_all(peers.iter().map(Line::health)).await.iter().flatten().any(|peer| peer.has_leader)
+async fn has_leader(peers: &[RpcClient]) -> bool {
+    join_all(peers.iter().map(RpcClient::health)).await.iter().flatten().any(|peer| peer.has_leader)
 }

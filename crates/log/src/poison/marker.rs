@@ -65,8 +65,8 @@ enum Run {
 
 impl Marker {
     /// Reads the note of the last run, beside a log that ends at `last`. Blocks.
-    pub(crate) fn open(folder: &Path, last: Position) -> io::Result<Self> {
-        let (path, boot) = (folder.join(FILE), fs::read_to_string(BOOT_ID).unwrap_or_default());
+    pub(crate) fn open(dir: &Path, last: Position) -> io::Result<Self> {
+        let (path, boot) = (dir.join(FILE), fs::read_to_string(BOOT_ID).unwrap_or_default());
         let mut note = read(&path).filter(|note| note.boot == boot && !boot.is_empty());
         let note = note.get_or_insert_with(|| {
             let evidence = Evidence { replied: last, ..Evidence::default() };
@@ -252,8 +252,8 @@ mod tests {
         let entry = |at| Committed { position: Position(at), term: 1, body: Body::Blank };
         let entries: Vec<_> = (1..=10).map(entry).collect();
         for late in [false, true] {
-            let folder = tempfile::tempdir().unwrap();
-            let mut runs = (0..10).map(|_| Marker::open(folder.path(), Position::ZERO).unwrap());
+            let dir = tempfile::tempdir().unwrap();
+            let mut runs = (0..10).map(|_| Marker::open(dir.path(), Position::ZERO).unwrap());
             let held = runs.find(|marker| {
                 let mut machine = Doomed { late, poisoned: false };
                 marker.is_on_hold() || {

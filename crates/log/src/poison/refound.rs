@@ -11,20 +11,20 @@ use inforce_link::Identity;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::{Marker, Skip, Skipped};
-use crate::disk::{Disk, Edit, Folder, Header, off_thread};
-use crate::life::Life;
-use crate::net::Line;
+use crate::disk::{DataDir, Disk, Edit, Header, off_thread};
+use crate::net::RpcClient;
 use crate::operate::unreachable;
 use crate::repair::Report;
+use crate::run::Run;
 use crate::types::{Addresses, Vote, committed, position};
 use crate::{Body, Machine, OperateError};
 
-impl Life {
+impl Run {
     /// The entries to leave out, if every voter is on hold and none has a later log than this one.
     pub(super) async fn plan_skip(
         &self,
         disk: &Disk,
-        voters: &[Line],
+        voters: &[RpcClient],
         skip: &Skip,
         operator: &Identity,
     ) -> Result<Vec<Skipped>, OperateError> {
@@ -34,7 +34,9 @@ impl Life {
         }
         // Nothing is known of what a member that is left out has replied to.
         let (mut replied, mut unknown) = (self.health().evidence.replied, false);
-        for (voter, health) in voters.iter().zip(join_all(voters.iter().map(Line::health)).await) {
+        for (voter, health) in
+            voters.iter().zip(join_all(voters.iter().map(RpcClient::health)).await)
+        {
             let name = voter.peer().name;
             match health {
                 _ if name == self.name => {}
@@ -68,12 +70,12 @@ impl Life {
     /// Replaces the node's log in one rename. Until then a crash leaves everything as it was.
     pub(super) async fn refound(
         &self,
-        (folder, old, marker): (&Folder, &Disk, &Arc<Marker>),
+        (dir, old, marker): (&DataDir, &Disk, &Arc<Marker>),
         mut machine: Box<dyn Machine>,
         skipped: Vec<Skipped>,
     ) -> io::Result<Box<dyn Machine>> {
         tracing::warn!(?skipped, "an operator has asked to found the cluster anew without these");
-        let (place, disk, marker) = (folder.clone(), old.clone(), marker.clone());
+        let (place, disk, marker) = (dir.clone(), old.clone(), marker.clone());
         let written = off_thread(move || {
             let header = replay(&disk, &marker, &mut *machine, &skipped)?;
             let members = header.members.membership();
@@ -88,10 +90,10 @@ impl Life {
         let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
         copy.write(Edit::Vote(Vote::new(term, self.name)));
         copy.start_from(snapshot).await?;
-        let (folder, old) = (folder.clone(), old.clone());
+        let (dir, old) = (dir.clone(), old.clone());
         let swapped = off_thread(move || {
             old.close();
-            folder.swap_in(&copy)
+            dir.swap_in(&copy)
         });
         *self.disk.lock() = Some(swapped.await?);
         Ok(machine)

@@ -11,41 +11,41 @@ use tokio::time::{sleep, timeout};
 
 use super::{Piece, Repair, Report, Side, World};
 use crate::Phase;
-use crate::disk::{Contents, Disk, Edit, Folder, off_thread};
-use crate::life::Life;
-use crate::net::{Line, Reply, Request, fetch_snapshot};
-use crate::order::Order;
+use crate::disk::{Contents, DataDir, Disk, Edit, off_thread};
+use crate::leader::LeaderRequest;
+use crate::net::{Reply, Request, RpcClient, fetch_snapshot};
+use crate::run::Run;
 use crate::types::{Addresses, LogId, addresses, node_address};
 
 /// A frozen peer delays a round by this much.
-const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A leader that needs this node for a majority would never answer.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
-const PAUSE: Duration = Duration::from_millis(50);
+const BACKOFF: Duration = Duration::from_millis(50);
 
 /// Repairs `disk`, and returns it or the copy that has replaced it.
-pub(crate) async fn run(life: &Life, folder: &Folder, disk: Disk) -> io::Result<Disk> {
-    let world = Live { life, folder, own: disk, copy: None, lines: BTreeMap::new() };
-    let seeds = addresses(&life.config.seeds);
-    let mut repair = Repair { name: life.name, life: life.id, seeds, world };
+pub(crate) async fn run(run: &Run, dir: &DataDir, disk: Disk) -> io::Result<Disk> {
+    let world = Live { run, dir, own: disk, copy: None, clients: BTreeMap::new() };
+    let seeds = addresses(&run.config.seeds);
+    let mut repair = Repair { name: run.name, run_id: run.id, seeds, world };
     repair.run().await?;
     repair.world.discard_copy().await?;
     Ok(repair.world.own)
 }
 
 struct Live<'a> {
-    life: &'a Life,
-    folder: &'a Folder,
+    run: &'a Run,
+    dir: &'a DataDir,
     own: Disk,
     copy: Option<Disk>,
-    lines: BTreeMap<NodeAddress, Line>,
+    clients: BTreeMap<NodeAddress, RpcClient>,
 }
 
 impl Live<'_> {
-    fn line(&mut self, peer: &NodeAddress) -> &Line {
-        self.lines.entry(peer.clone()).or_insert_with(|| self.life.line(peer.clone()))
+    fn client(&mut self, peer: &NodeAddress) -> &RpcClient {
+        self.clients.entry(peer.clone()).or_insert_with(|| self.run.client(peer.clone()))
     }
 
     fn disk(&self, side: Side) -> &Disk {
@@ -57,10 +57,10 @@ impl Live<'_> {
 
     async fn discard_copy(&mut self) -> io::Result<()> {
         let Some(copy) = self.copy.take() else { return Ok(()) };
-        let folder = self.folder.clone();
+        let dir = self.dir.clone();
         off_thread(move || {
             copy.close();
-            folder.tidy()
+            dir.tidy()
         })
         .await
     }
@@ -68,8 +68,8 @@ impl Live<'_> {
 
 impl World for Live<'_> {
     async fn ask(&mut self, peers: &Addresses) -> BTreeMap<NodeName, Report> {
-        let calls = peers.iter().map(|peer| self.line(&node_address(peer)).call(Request::Report));
-        let replies = join_all(calls.map(|call| timeout(REPORT_PATIENCE, call))).await;
+        let calls = peers.iter().map(|peer| self.client(&node_address(peer)).call(Request::Report));
+        let replies = join_all(calls.map(|call| timeout(REPORT_TIMEOUT, call))).await;
         let reports = peers.keys().zip(replies).filter_map(|(name, reply)| match reply {
             Ok(Ok(Reply::Report(report))) => Some((*name, report)),
             _ => None,
@@ -78,15 +78,15 @@ impl World for Live<'_> {
     }
 
     async fn commit_elsewhere(&mut self, leader: &NodeAddress) -> Option<LogId> {
-        let barrier = self.line(leader).call(Request::Order(Order::Append(None)));
-        match timeout(COMMIT_PATIENCE, barrier).await {
-            Ok(Ok(Reply::Obeyed(Ok(done)))) => done.id,
+        let barrier = self.client(leader).call(Request::Leader(LeaderRequest::Append(None)));
+        match timeout(COMMIT_TIMEOUT, barrier).await {
+            Ok(Ok(Reply::Executed(Ok(done)))) => done.id,
             _ => None,
         }
     }
 
     async fn fetch(&mut self, peer: &NodeAddress, after: Option<LogId>) -> Option<Piece> {
-        match self.line(peer).call(Request::Entries { after }).await {
+        match self.client(peer).call(Request::Entries { after }).await {
             Ok(Reply::Entries(piece)) => Some(piece),
             _ => None,
         }
@@ -94,9 +94,9 @@ impl World for Live<'_> {
 
     async fn begin_copy(&mut self, peer: &NodeAddress) -> io::Result<Option<u64>> {
         self.discard_copy().await?;
-        let folder = self.folder.clone();
-        let copy = self.copy.insert(off_thread(move || folder.begin_copy()).await?).clone();
-        let Some(fetched) = fetch_snapshot(self.life.line(peer.clone()), copy.clone()).await?
+        let dir = self.dir.clone();
+        let copy = self.copy.insert(off_thread(move || dir.begin_copy()).await?).clone();
+        let Some(fetched) = fetch_snapshot(self.run.client(peer.clone()), copy.clone()).await?
         else {
             return Ok(None);
         };
@@ -108,13 +108,13 @@ impl World for Live<'_> {
 
     async fn swap_in_copy(&mut self) -> io::Result<()> {
         let (old, copy) = (self.own.clone(), self.disk(Side::Copy).clone());
-        let folder = self.folder.clone();
+        let dir = self.dir.clone();
         let swapping = off_thread(move || {
             old.close();
-            folder.swap_in(&copy)
+            dir.swap_in(&copy)
         });
         (self.own, self.copy) = (swapping.await?, None);
-        *self.life.disk.lock() = Some(self.own.clone());
+        *self.run.disk.lock() = Some(self.own.clone());
         Ok(())
     }
 
@@ -135,18 +135,18 @@ impl World for Live<'_> {
     }
 
     fn introduced(&self) -> Addresses {
-        self.life.introduced.lock().clone()
+        self.run.introduced.lock().clone()
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {
-        self.life.excused.lock().clone()
+        self.run.excused.lock().clone()
     }
 
     fn announce(&mut self, phase: Phase) {
-        self.life.enter(phase);
+        self.run.enter(phase);
     }
 
-    async fn pause(&mut self) {
-        sleep(PAUSE).await;
+    async fn back_off(&mut self) {
+        sleep(BACKOFF).await;
     }
 }

@@ -12,7 +12,7 @@ use crate::types::{Addresses, Entry, LogId};
 /// A node's state at one moment, unsynced entries included (D1).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub(crate) life: u64,
+    pub(crate) run_id: u64,
     pub(crate) term: u64,
     pub(crate) last: Option<LogId>,
     pub(crate) electorate: Electorate,
@@ -21,9 +21,9 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    pub(crate) fn new(life: u64, log: &Contents) -> Self {
+    pub(crate) fn new(run_id: u64, log: &Contents) -> Self {
         let last = log.last().max(log.snapshot().last);
-        Self { life, term: log.term(), last, electorate: Electorate::new(log), leads: false }
+        Self { run_id, term: log.term(), last, electorate: Electorate::new(log), leads: false }
     }
 }
 

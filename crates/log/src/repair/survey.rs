@@ -2,7 +2,7 @@
 //!
 //! One round is not enough. A leader may commit an entry just after one voter has answered, and
 //! lose its own unsynced copy in a restart just before it answers itself. Two rounds that reach
-//! the same lives rule that out.
+//! the same runs rule that out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,12 +36,12 @@ pub(super) struct Survey {
     /// Every node that anybody has named. Asking one too many does no harm.
     known: Addresses,
     /// Who answered in the last round.
-    lives: BTreeMap<NodeName, u64>,
+    run_ids: BTreeMap<NodeName, u64>,
 }
 
 impl Survey {
     pub(super) fn new(name: NodeName, seeds: Addresses) -> Self {
-        Self { name, known: seeds, lives: BTreeMap::new() }
+        Self { name, known: seeds, run_ids: BTreeMap::new() }
     }
 
     pub(super) fn meet(&mut self, peers: Addresses) {
@@ -63,8 +63,8 @@ impl Survey {
         heard: BTreeMap<NodeName, Report>,
         excused: &BTreeSet<NodeName>,
     ) -> Verdict {
-        let lives = heard.iter().map(|(name, report)| (*name, report.life)).collect();
-        let before = std::mem::replace(&mut self.lives, lives);
+        let run_ids = heard.iter().map(|(name, report)| (*name, report.run_id)).collect();
+        let before = std::mem::replace(&mut self.run_ids, run_ids);
         let highest = [&own].into_iter().chain(heard.values()).max_by_key(|report| report.last);
         let electorate = &highest.unwrap_or(&own).electorate;
         if electorate.voters.is_empty() {
@@ -85,7 +85,7 @@ impl Survey {
         };
         if !awaited.is_empty() {
             Verdict::Wait(Phase::WaitingFor(awaited))
-        } else if present.keys().all(|name| before.get(name) == self.lives.get(name)) {
+        } else if present.keys().all(|name| before.get(name) == self.run_ids.get(name)) {
             Verdict::Found(self.target(&heard))
         } else {
             Verdict::AskAgain

@@ -1,4 +1,4 @@
-//! Logs in one process, on real sockets and real folders, around a machine that keeps a list.
+//! Logs in one process, on real sockets and real directories, around a machine that keeps a list.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -19,7 +19,7 @@ use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 
 /// Generous: it only bounds how long a failing test hangs.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Every command applied, by position. Its reply to a command is the command's length.
 #[derive(Clone, Default)]
@@ -77,7 +77,7 @@ pub(crate) struct Cluster {
     pub(crate) operator: Dialer,
     pub(crate) poison: Poison,
     pub(crate) acknowledged: Mutex<Vec<(Position, Bytes)>>,
-    folder: TempDir,
+    dir: TempDir,
 }
 
 impl Cluster {
@@ -94,10 +94,10 @@ impl Cluster {
     pub(crate) async fn prepare(founders: usize, snapshot_every: Option<u64>) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let authority = Authority::create(&folder.path().join("authority")).unwrap();
+        let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let authority = Authority::create(&dir.path().join("authority")).unwrap();
         let issue = |identity: Identity| {
-            let place = folder.path().join(format!("tls-{identity}").replace([' ', '/'], "-"));
+            let place = dir.path().join(format!("tls-{identity}").replace([' ', '/'], "-"));
             authority.issue(&identity, Authority::DEFAULT_LIFETIME, &place).unwrap();
             Credentials::load(place).unwrap()
         };
@@ -108,7 +108,7 @@ impl Cluster {
         let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
         let snapshot_every = snapshot_every.and_then(NonZeroU64::new);
         let (poison, acknowledged) = Default::default();
-        Self { nodes, founders, snapshot_every, operator, poison, acknowledged, folder }
+        Self { nodes, founders, snapshot_every, operator, poison, acknowledged, dir }
     }
 
     pub(crate) fn address(&self, node: usize) -> NodeAddress {
@@ -120,7 +120,7 @@ impl Cluster {
     }
 
     pub(crate) fn data(&self, node: usize) -> PathBuf {
-        self.folder.path().join(name(node).as_str())
+        self.dir.path().join(name(node).as_str())
     }
 
     pub(crate) fn config(&self, node: usize) -> Config {
@@ -250,23 +250,23 @@ pub(crate) fn unique_command() -> Bytes {
 }
 
 pub(crate) async fn until(what: &str, mut happened: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !happened() {
         assert!(Instant::now() < deadline, "waited in vain for {what}");
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }
 
-/// Every file under `folder`, sorted.
-pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
-    let paths = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+/// Every file under `dir`, sorted.
+pub(crate) fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
     let mut all: Vec<_> =
         paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
     all.sort();
     all
 }
 
-pub(crate) fn copy_folder(from: &Path, to: &Path) {
+pub(crate) fn copy_dir(from: &Path, to: &Path) {
     for file in files(from) {
         let copy = to.join(file.strip_prefix(from).unwrap());
         std::fs::create_dir_all(copy.parent().unwrap()).unwrap();

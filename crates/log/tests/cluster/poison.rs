@@ -1,4 +1,4 @@
-//! Entries that were acknowledged, and only later began to crash the machines (D5).
+//! Entries that were acknowledged, and only later began to crash the machines (S1).
 
 use std::time::Duration;
 

@@ -88,9 +88,9 @@ async fn an_idle_leader_is_not_taken_for_an_isolated_one() {
 }
 
 #[tokio::test]
-async fn a_folder_serves_one_node_at_a_time() {
+async fn a_directory_serves_one_node_at_a_time() {
     let cluster = Cluster::start(1, None).await;
-    let twin = Log::start(cluster.config(0), List::default()).unwrap();
-    assert!(matches!(twin.stopped().await, Stopped::Unusable { .. }));
+    let second = Log::start(cluster.config(0), List::default()).unwrap();
+    assert!(matches!(second.stopped().await, Stopped::Unusable { .. }));
     cluster.write(0, 1).await;
 }

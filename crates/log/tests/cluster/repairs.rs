@@ -4,7 +4,7 @@ use std::fs;
 
 use inforce_log::{OperateError, Phase, excuse};
 
-use crate::harness::{Cluster, copy_folder, files, name, until};
+use crate::harness::{Cluster, copy_dir, files, name, until};
 
 /// The case that loses data under plain Raft. Only nodes 0 and 1 hold the last changes; then node
 /// 1 forgets them while node 0 is down, and could elect node 2, which never had them.
@@ -14,7 +14,7 @@ async fn a_forgetful_node_waits_for_the_only_good_copy(forget: impl FnOnce(&Clus
     cluster.agree(0..3).await;
     until("a snapshot", || cluster.log(1).status().snapshot.0 > 0).await;
     cluster.stop(1).await;
-    copy_folder(&cluster.data(1), &cluster.data(4));
+    copy_dir(&cluster.data(1), &cluster.data(4));
     cluster.boot(1);
     cluster.runs([1]).await;
     cluster.stop(2).await;
@@ -50,7 +50,7 @@ async fn an_empty_disk() {
 async fn an_old_disk() {
     a_forgetful_node_waits_for_the_only_good_copy(|cluster| {
         fs::remove_dir_all(cluster.data(1)).unwrap();
-        copy_folder(&cluster.data(4), &cluster.data(1));
+        copy_dir(&cluster.data(4), &cluster.data(1));
     })
     .await;
 }

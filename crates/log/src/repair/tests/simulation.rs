@@ -81,7 +81,7 @@ impl World for Simulated {
         let mut heard = BTreeMap::new();
         for peer in peers {
             let report = self.call(peer, |Shared { cluster, .. }, peer| {
-                let report = Report::new(cluster.nodes[peer].life, &cluster.nodes[peer].memory);
+                let report = Report::new(cluster.nodes[peer].run_id, &cluster.nodes[peer].memory);
                 Some(Report { leads: cluster.leads(peer), ..report })
             });
             heard.extend(report.await.map(|report| (peer, report)));
@@ -159,7 +159,7 @@ impl World for Simulated {
 
     fn announce(&mut self, _: Phase) {}
 
-    async fn pause(&mut self) {
+    async fn back_off(&mut self) {
         turn().await;
     }
 }
@@ -199,15 +199,15 @@ impl Run {
     }
 
     fn restart(&mut self, node: usize) {
-        let life = self.cluster(|cluster| {
+        let run_id = self.cluster(|cluster| {
             let node = &mut cluster.nodes[node];
             (node.memory, node.role) = (node.disk.clone(), Role::Repairing);
-            node.life += 1;
-            node.life
+            node.run_id += 1;
+            node.run_id
         });
         let seeds = (0..self.size).map(|node| (name(node), String::new())).collect();
         let world = Simulated { node, shared: self.shared.clone(), copy: Contents::default() };
-        let mut repair = Repair { name: name(node), life, seeds, world };
+        let mut repair = Repair { name: name(node), run_id, seeds, world };
         self.repairs.insert(node, Box::pin(async move { repair.run().await }));
     }
 

@@ -17,7 +17,7 @@ use crate::types::{Entry, LogId, Membership, Proposal, Vote, log_id};
 pub(super) struct Node {
     pub(super) memory: Contents,
     pub(super) disk: Contents,
-    pub(super) life: u64,
+    pub(super) run_id: u64,
     pub(super) role: Role,
 }
 
@@ -36,8 +36,8 @@ pub(super) struct Message {
     pub(super) from: usize,
     pub(super) to: usize,
     term: u64,
-    /// The life of the node that made the request.
-    life: u64,
+    /// The run of the node that made the request.
+    run_id: u64,
     body: Body,
 }
 
@@ -111,13 +111,13 @@ impl Cluster {
     }
 
     pub(super) fn stand(&mut self, node: usize) {
-        let Node { memory, role, life, .. } = &mut self.nodes[node];
+        let Node { memory, role, run_id, .. } = &mut self.nodes[node];
         if matches!(role, Role::Follower | Role::Candidate(_)) {
             memory.edit(Edit::Vote(Vote::new(memory.term() + 1, name(node))));
             *role = Role::Candidate([node].into());
-            let (life, body) = (*life, Body::AskVote(memory.last()));
+            let (run_id, body) = (*run_id, Body::AskVote(memory.last()));
             self.sync(node);
-            self.broadcast(node, life, &body);
+            self.broadcast(node, run_id, &body);
         }
     }
 
@@ -126,7 +126,7 @@ impl Cluster {
         let leads = self.leads(node);
         let log = Some(&mut self.nodes[node].memory).filter(|_| leads)?;
         let id = log_id(log.term(), log.last().next_index());
-        let barrier = Proposal { stamp: Stamp { life: 0, unix_ms: 0 }, command: None };
+        let barrier = Proposal { stamp: Stamp { run_id: 0, unix_ms: 0 }, command: None };
         let payload = members.map_or(EntryPayload::Normal(barrier), EntryPayload::Membership);
         assert!(self.parents.insert(id, log.last()).is_none(), "two entries are called {id}");
         log.edit(Edit::Append(vec![Entry { log_id: id, payload }]));
@@ -135,8 +135,8 @@ impl Cluster {
 
     pub(super) fn replicate(&mut self, node: usize) {
         if self.leads(node) {
-            let Node { memory, life, .. } = &self.nodes[node];
-            self.broadcast(node, *life, &Body::Append(Rc::new(memory.clone())));
+            let Node { memory, run_id, .. } = &self.nodes[node];
+            self.broadcast(node, *run_id, &Body::Append(Rc::new(memory.clone())));
         }
     }
 
@@ -154,14 +154,14 @@ impl Cluster {
     }
 
     pub(super) fn receive(&mut self, message: Message) {
-        let Message { from, to, term, life, body } = message;
+        let Message { from, to, term, run_id, body } = message;
         let node = &mut self.nodes[to];
         let is_reply = matches!(body, Body::Vote | Body::Acknowledge(_) | Body::Reject);
-        if matches!(node.role, Role::Repairing) || is_reply && life != node.life {
+        if matches!(node.role, Role::Repairing) || is_reply && run_id != node.run_id {
             return;
         }
         if term < node.memory.term() {
-            return self.send(to, from, life, (!is_reply).then_some(Body::Reject));
+            return self.send(to, from, run_id, (!is_reply).then_some(Body::Reject));
         }
         if term > node.memory.term() {
             let wins = matches!(body, Body::AskVote(last) if last >= node.memory.last());
@@ -170,7 +170,7 @@ impl Cluster {
             self.sync(to);
         }
         let reply = self.handle(from, to, body);
-        self.send(to, from, life, reply);
+        self.send(to, from, run_id, reply);
     }
 
     fn handle(&mut self, from: usize, to: usize, body: Body) -> Option<Body> {
@@ -233,15 +233,15 @@ impl Cluster {
         }
     }
 
-    fn broadcast(&mut self, from: usize, life: u64, body: &Body) {
+    fn broadcast(&mut self, from: usize, run_id: u64, body: &Body) {
         for to in (0..self.nodes.len()).filter(|to| *to != from) {
-            self.send(from, to, life, Some(body.clone()));
+            self.send(from, to, run_id, Some(body.clone()));
         }
     }
 
-    fn send(&mut self, from: usize, to: usize, life: u64, body: Option<Body>) {
+    fn send(&mut self, from: usize, to: usize, run_id: u64, body: Option<Body>) {
         let term = self.nodes[from].memory.term();
-        self.network.extend(body.map(|body| Message { from, to, term, life, body }));
+        self.network.extend(body.map(|body| Message { from, to, term, run_id, body }));
     }
 }
 

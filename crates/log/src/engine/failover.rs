@@ -14,13 +14,13 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
 use super::applier::Raft;
-use crate::life::Life;
-use crate::net::{CallError, Line, Reply, Request};
+use crate::net::{CallError, Reply, Request, RpcClient};
+use crate::run::Run;
 use crate::types::{Types, node_address};
 
 /// A refusal takes one round trip. Anything slower is left to the election timeout.
-const REFUSAL_PATIENCE: Duration = Duration::from_millis(200);
-const REDIAL_PAUSE: Duration = Duration::from_millis(10);
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
+const REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// Time for the other followers to notice too.
 const FIRST_TURN: Duration = Duration::from_millis(10);
@@ -28,7 +28,7 @@ const FIRST_TURN: Duration = Duration::from_millis(10);
 /// The followers stand in the order of their names, this far apart, so as not to split the vote.
 const TURN: Duration = Duration::from_millis(40);
 
-impl Life {
+impl Run {
     /// Notes that a connection from `peer` has ended.
     pub(crate) fn hung_up(&self, peer: NodeName) {
         if self.router.leader() == Some(peer) {
@@ -37,23 +37,23 @@ impl Life {
     }
 }
 
-pub(super) async fn watch(life: &Life, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
+pub(super) async fn watch(run: &Run, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
     loop {
-        life.leader_hung_up.notified().await;
+        run.leader_hung_up.notified().await;
         let metrics = raft.metrics().borrow_watched().clone();
         let members = &metrics.membership_config;
         let leader = members.nodes().find(|(name, _)| Some(**name) == metrics.current_leader);
-        let Some(leader) = leader.map(node_address).filter(|it| it.name != life.name) else {
+        let Some(leader) = leader.map(node_address).filter(|it| it.name != run.name) else {
             continue;
         };
-        if timeout(REFUSAL_PATIENCE, is_gone(life.line(leader.clone()))).await != Ok(true) {
+        if timeout(REFUSAL_TIMEOUT, is_gone(run.client(leader.clone()))).await != Ok(true) {
             continue;
         }
         // openraft's word for "this leader has resigned". Naming it as its own heir elects nobody.
         let resignation = TransferLeaderRequest::new(metrics.vote, leader.name, None);
         _ = raft.handle_transfer_leader(resignation).await?;
 
-        let ahead = members.voter_ids().filter(|it| *it < life.name && *it != leader.name);
+        let ahead = members.voter_ids().filter(|it| *it < run.name && *it != leader.name);
         sleep(FIRST_TURN + TURN * ahead.count() as u32).await;
         if raft.metrics().borrow_watched().vote == metrics.vote {
             raft.trigger().elect(true).await?;
@@ -62,12 +62,12 @@ pub(super) async fn watch(life: &Life, raft: &Raft) -> Result<Infallible, Fatal<
 }
 
 /// A connection that breaks proves nothing: whatever broke the last one may have broken it too.
-async fn is_gone(leader: Line) -> bool {
+async fn is_gone(leader: RpcClient) -> bool {
     loop {
         match leader.call(Request::Report).await {
             Ok(Reply::Report(report)) => return !report.leads,
             Ok(_) | Err(CallError::Refused) => return true,
-            Err(CallError::NotSent(_) | CallError::Lost) => sleep(REDIAL_PAUSE).await,
+            Err(CallError::NotSent(_) | CallError::Lost) => sleep(REDIAL_BACKOFF).await,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The way past a poison entry: one that ends every process that applies it (D5).
+//! The way past a poison entry: one that ends every process that applies it (S1).
 //!
 //! A node finds the entry by a [`marker`] that outlives the process, and then goes on [`hold`]
 //! instead of crashing again. An operator's [`skip`](command::skip) has one node [`refound`] the

@@ -1,4 +1,4 @@
-//! The course of one life: open the disk, repair it, then run Raft until something stops it.
+//! The course of one run: open the disk, repair it, then run Raft until something stops it.
 
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -6,22 +6,22 @@ use std::sync::Arc;
 
 use tokio::runtime::Runtime;
 
-use crate::disk::{Folder, off_thread};
-use crate::life::Life;
+use crate::disk::{DataDir, off_thread};
 use crate::poison::Marker;
+use crate::run::Run;
 use crate::types::position;
 use crate::{Machine, Phase, Stopped, engine, repair};
 
-impl Life {
-    /// Blocks until the log has stopped and let go of its folder.
-    pub(crate) fn live(self: Arc<Self>, runtime: Runtime, machine: Box<dyn Machine>) {
-        let mut folder = None;
+impl Run {
+    /// Blocks until the log has stopped and let go of its directory.
+    pub(crate) fn run_until_stopped(self: Arc<Self>, runtime: Runtime, machine: Box<dyn Machine>) {
+        let mut dir = None;
         let reason = catch_unwind(AssertUnwindSafe(|| {
             runtime.block_on(async {
                 tokio::select! {
                     reason = self.halt.stopped() => reason,
                     never = self.respond_to_stalls() => match never {},
-                    Err(reason) = self.run(&mut folder, machine) => reason,
+                    Err(reason) = self.run(&mut dir, machine) => reason,
                 }
             })
         }));
@@ -35,26 +35,26 @@ impl Life {
 
     async fn run(
         self: &Arc<Self>,
-        folder: &mut Option<Folder>,
+        dir: &mut Option<DataDir>,
         mut machine: Box<dyn Machine>,
     ) -> Result<Infallible, Stopped> {
         let (data, halt) = (self.config.data.clone(), self.halt.clone());
-        let (opened, disk) = off_thread(move || Folder::open(data, halt)).await?;
+        let (opened, disk) = off_thread(move || DataDir::open(data, halt)).await?;
         *self.disk.lock() = Some(disk.clone());
-        let folder = folder.insert(opened);
+        let dir = dir.insert(opened);
         let (data, last) = (self.config.data.clone(), position(disk.contents().last()));
         let marker = off_thread(move || Marker::open(&data, last)).await;
         let marker = marker.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
         let marker = self.marker.get_or_init(|| Arc::new(marker));
         if marker.is_on_hold() {
-            machine = self.stay_on_hold((folder, disk.clone(), marker), machine).await?;
+            machine = self.stay_on_hold((dir, disk.clone(), marker), machine).await?;
         }
-        let repaired = repair::run(self, folder, self.disk().unwrap_or(disk)).await;
+        let repaired = repair::run(self, dir, self.disk().unwrap_or(disk)).await;
         let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
         self.enter(Phase::Loading);
         let raft = engine::start(self, disk.clone(), machine, marker.clone()).await?;
         let raft = self.raft.get_or_init(|| raft);
         self.enter(Phase::Running);
-        Err(engine::tend(self, raft, &disk).await)
+        Err(engine::supervise(self, raft, &disk).await)
     }
 }

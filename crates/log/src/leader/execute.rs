@@ -1,29 +1,29 @@
-//! Carries out an order on the node that is believed to lead. It is never passed on from here.
+//! Carries out a request on the node that is believed to lead. It is never passed on from here.
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::raft::{ClientWriteResponse, WriteOption};
 
-use super::{Done, Order};
+use super::{Done, LeaderRequest};
 use crate::ProposeError::{NotApplied, Unknown};
-use crate::life::Life;
+use crate::run::Run;
 use crate::types::{Proposal, Types};
 use crate::{ChangeError, Stamp};
 
 type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
 
-impl Life {
-    pub(crate) async fn obey(&self, order: Order) -> Result<Done, ChangeError> {
+impl Run {
+    pub(crate) async fn execute(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
         let raft = self.raft.get().ok_or(NotApplied)?;
-        match order {
-            Order::Append(command) => {
+        match request {
+            LeaderRequest::Append(command) => {
                 done(raft.client_write(Proposal { stamp: self.stamp(), command }).await)
             }
-            Order::Change { change, basis } => {
+            LeaderRequest::Change { change, basis } => {
                 Box::pin(self.change_members(raft, change, basis)).await
             }
-            Order::HandOver(from) => Box::pin(self.hand_over(raft, from)).await,
+            LeaderRequest::HandOver(from) => Box::pin(self.hand_over(raft, from)).await,
         }
     }
 
@@ -47,7 +47,7 @@ impl Life {
     }
 
     fn stamp(&self) -> Stamp {
-        Stamp { life: self.id, unix_ms: self.config.clock.unix_ms() }
+        Stamp { run_id: self.id, unix_ms: self.config.clock.unix_ms() }
     }
 }
 

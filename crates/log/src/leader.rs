@@ -1,7 +1,7 @@
 //! Orders: what only the leader can do, asked of any node.
 
+mod execute;
 mod members;
-mod obey;
 mod route;
 mod router;
 
@@ -28,7 +28,7 @@ pub enum Change {
 
 /// A job for the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum LeaderRequest {
     /// Commit a command, or a barrier.
     Append(Option<Bytes>),
     Change {
@@ -39,7 +39,7 @@ pub(crate) enum Order {
     HandOver(NodeName),
 }
 
-impl Order {
+impl LeaderRequest {
     pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Append(Some(command)) => command.len(),
@@ -48,7 +48,7 @@ impl Order {
     }
 }
 
-/// An order that was carried out.
+/// A request that was carried out.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Done {
     /// The last entry that it committed, if it took any.

@@ -65,13 +65,13 @@ trait World {
     /// D4.
     fn excused(&self) -> BTreeSet<NodeName>;
     fn announce(&mut self, phase: Phase);
-    async fn pause(&mut self);
+    async fn back_off(&mut self);
 }
 
-/// One life's repair.
+/// One run's repair.
 struct Repair<W> {
     name: NodeName,
-    life: u64,
+    run_id: u64,
     seeds: Addresses,
     world: W,
 }
@@ -85,7 +85,7 @@ impl<W: World> Repair<W> {
                 self.raise_term(Side::Own, target.term);
                 return self.world.sync(Side::Own).await;
             }
-            self.world.pause().await;
+            self.world.back_off().await;
         }
     }
 
@@ -108,7 +108,7 @@ impl<W: World> Repair<W> {
                 Verdict::AskAgain => {}
                 Verdict::Wait(phase) => {
                     self.world.announce(phase);
-                    self.world.pause().await;
+                    self.world.back_off().await;
                 }
             }
         }
@@ -189,7 +189,7 @@ impl<W: World> Repair<W> {
     }
 
     fn own_report(&self) -> Report {
-        self.world.read(Side::Own, |log| Report::new(self.life, log))
+        self.world.read(Side::Own, |log| Report::new(self.run_id, log))
     }
 }
 

@@ -1,14 +1,14 @@
 //! Calls between nodes, many at once on one link.
 
-mod line;
+mod client;
 mod message;
-mod serve;
+mod server;
 mod transfer;
 mod wire;
 
-pub(crate) use self::line::{CallError, Line};
+pub(crate) use self::client::{CallError, RpcClient};
 pub(crate) use self::message::{BATCH_BYTES, Reply, Request};
-pub(crate) use self::serve::serve;
+pub(crate) use self::server::serve;
 pub(crate) use self::transfer::fetch_snapshot;
 
 /// The most calls that may wait on one link, in either direction.

@@ -2,9 +2,9 @@
 
 pub(crate) mod applier;
 mod compaction;
+mod failover;
 mod network;
 mod storage;
-mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -21,9 +21,9 @@ use self::applier::{Applier, Raft};
 use self::compaction::Compaction;
 use self::network::Network;
 use crate::disk::Disk;
-use crate::life::Life;
-use crate::order::Leader;
+use crate::leader::Leader;
 use crate::poison::Marker;
+use crate::run::Run;
 use crate::types::{Types, node_address};
 use crate::{Machine, Stopped};
 
@@ -47,7 +47,7 @@ const MAX_BATCH_ENTRIES: u64 = 4096;
 
 /// Loads the machine from a repaired disk and starts Raft.
 pub(crate) async fn start(
-    life: &Arc<Life>,
+    run: &Arc<Run>,
     disk: Disk,
     machine: Box<dyn Machine>,
     marker: Arc<Marker>,
@@ -69,17 +69,17 @@ pub(crate) async fn start(
     };
     let config = Arc::new(config.validate().map_err(failed)?);
     let applier = Applier::start(machine, disk.clone(), marker).map_err(failed)?;
-    Raft::new(life.name, config, Network(life.clone()), disk, applier).await.map_err(failed)
+    Raft::new(run.name, config, Network(run.clone()), disk, applier).await.map_err(failed)
 }
 
 /// Does what Raft leaves to its owner, for as long as it runs.
-pub(crate) async fn tend(life: &Life, raft: &Raft, disk: &Disk) -> Stopped {
-    let Err(fatal) = tokio::try_join!(keep_house(life, raft, disk), succession::watch(life, raft));
+pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
+    let Err(fatal) = tokio::try_join!(maintain(run, raft, disk), failover::watch(run, raft));
     failed(fatal)
 }
 
-async fn keep_house(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
-    let compaction = Compaction::new(life.config.snapshot_every);
+async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
+    let compaction = Compaction::new(run.config.snapshot_every);
     let mut changes = raft.server_metrics();
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -91,10 +91,10 @@ async fn keep_house(life: &Life, raft: &Raft, disk: &Disk) -> Result<Infallible,
                 // It goes unanswered while Raft waits for a hung disk, and the leader then expires.
                 timeout(LEADER_SILENCE, raft.is_initialized()).await.ok().transpose()?;
                 compaction.step(raft, disk).await?;
-                life.finish_abandoned_change(raft);
+                run.finish_abandoned_change(raft);
             }
         }
-        life.router.follow(leader(raft));
+        run.router.follow(leader(raft));
     }
 }
 

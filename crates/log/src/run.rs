@@ -1,4 +1,4 @@
-//! What the tasks of one life of a node's log share.
+//! What the tasks of one run of a node's log share.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 use crate::disk::Disk;
 use crate::engine::applier::Raft;
 use crate::error::Halt;
-use crate::net::Line;
-use crate::order::Router;
+use crate::leader::Router;
+use crate::net::RpcClient;
 use crate::poison::{Hold, Marker};
 use crate::repair::Report;
 use crate::types::{Addresses, node_address, position, settled_voters};
@@ -23,7 +23,7 @@ use crate::watchdog::Watchdog;
 use crate::{Config, Members, Phase, Status};
 
 /// One run of the log, from its start until it stops.
-pub(crate) struct Life {
+pub(crate) struct Run {
     pub(crate) name: NodeName,
     /// Tells this start from every other (D1).
     pub(crate) id: u64,
@@ -35,7 +35,7 @@ pub(crate) struct Life {
     pub(crate) raft: OnceLock<Raft>,
     /// Set once it is open, and replaced if the repair swaps in a copy.
     pub(crate) disk: Mutex<Option<Disk>>,
-    /// The members that an operator has excused from this life's repair (D4).
+    /// The members that an operator has excused from this run's repair (D4).
     pub(crate) excused: Mutex<BTreeSet<NodeName>>,
     /// Held while a leader's snapshot is fetched, so that its retries do not fetch another.
     pub(crate) installing: tokio::sync::Mutex<()>,
@@ -53,7 +53,7 @@ pub(crate) struct Life {
     phase: Mutex<Phase>,
 }
 
-impl Life {
+impl Run {
     pub(crate) fn new(config: Config, runtime: Handle) -> io::Result<Self> {
         let Identity::Node(name) = *config.dialer.identity() else {
             return Err(io::Error::other("a log needs the certificate of a node"));
@@ -84,9 +84,9 @@ impl Life {
         self.disk.lock().clone()
     }
 
-    /// A new line to another node, which dials when it is first used.
-    pub(crate) fn line(&self, node: NodeAddress) -> Line {
-        Line::new(&self.runtime, self.config.dialer.clone(), node, Purpose::Raft)
+    /// A new client to another node, which dials when it is first used.
+    pub(crate) fn client(&self, node: NodeAddress) -> RpcClient {
+        RpcClient::new(&self.runtime, self.config.dialer.clone(), node, Purpose::Raft)
     }
 
     pub(crate) fn report(&self) -> Option<Report> {

@@ -25,9 +25,9 @@ fn log(term: u64, memberships: &[&[usize]]) -> Contents {
     log
 }
 
-/// Node 0, whose disk is empty, hears `(node, life, log)` from each of `answers`.
+/// Node 0, whose disk is empty, hears `(node, run, log)` from each of `answers`.
 fn round(survey: &mut Survey, answers: &[(usize, u64, &Contents)], excused: &[usize]) -> Verdict {
-    let heard = answers.iter().map(|(node, life, log)| (name(*node), Report::new(*life, log)));
+    let heard = answers.iter().map(|(node, run_id, log)| (name(*node), Report::new(*run_id, log)));
     let excused = excused.iter().copied().map(name).collect();
     survey.judge(Report::new(0, &Contents::default()), heard.collect(), &excused)
 }

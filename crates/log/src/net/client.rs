@@ -1,6 +1,6 @@
 //! The calling side of a link, which dials whenever there is a call and no connection.
 //!
-//! A reply can only come on the connection that carried its request, so it counts only in the life
+//! A reply can only come on the connection that carried its request, so it counts only in the run
 //! that asked (D1). No request is ever sent twice.
 
 use std::collections::HashMap;
@@ -38,12 +38,12 @@ pub(crate) enum CallError {
 
 /// Calls one node. The connection closes when the last clone is dropped and no call waits.
 #[derive(Clone)]
-pub(crate) struct Line {
+pub(crate) struct RpcClient {
     peer: NodeAddress,
     calls: mpsc::Sender<Call>,
 }
 
-impl Line {
+impl RpcClient {
     pub(crate) fn new(on: &Handle, dialer: Dialer, peer: NodeAddress, purpose: Purpose) -> Self {
         let (calls, queue) = mpsc::channel(MAX_CALLS);
         on.spawn(operate(dialer, peer.clone(), purpose, queue));
@@ -62,9 +62,9 @@ impl Line {
         let (caller, reply) = oneshot::channel();
         let queued = self.calls.try_send((request, caller));
         let queued = queued.map_err(|error| CallError::NotSent(error.to_string()));
-        let line = self.calls.clone();
+        let client = self.calls.clone();
         async move {
-            let _keep_open = line;
+            let _keep_open = client;
             queued?;
             reply.await.unwrap_or(Err(CallError::Lost))
         }

@@ -12,13 +12,13 @@ use super::transfer::{self, Offer};
 use super::wire::{self, Numbered, WireError};
 use super::{BATCH_BYTES, MAX_CALLS, Reply, Request};
 use crate::backup::Upload;
-use crate::life::Life;
-use crate::order::Order;
+use crate::leader::LeaderRequest;
 use crate::repair::Piece;
+use crate::run::Run;
 
 /// Answers the calls on `link` until it fails.
 pub(crate) async fn serve(
-    life: Arc<Life>,
+    run: Arc<Run>,
     peer: Identity,
     purpose: Purpose,
     mut link: Link,
@@ -27,7 +27,7 @@ pub(crate) async fn serve(
     let (sender, receiver) = link.split();
     let (replies, mut queue) = mpsc::channel(MAX_CALLS);
     let (offer, upload) = Default::default();
-    let connection = Arc::new(Connection { life, peer, purpose, offer, upload });
+    let connection = Arc::new(Connection { run, peer, purpose, offer, upload });
     tokio::select! {
         ended = connection.listen(receiver, replies) => ended,
         ended = wire::send_all(sender, None, &mut queue, Some) => ended,
@@ -47,7 +47,7 @@ impl Caller {
 }
 
 struct Connection {
-    life: Arc<Life>,
+    run: Arc<Run>,
     peer: Identity,
     purpose: Purpose,
     offer: Offer,
@@ -68,7 +68,9 @@ impl Connection {
                 let slot = replies.clone().reserve_owned().await.map_err(|_| WireError::HungUp)?;
                 let caller = Caller { number, slot };
                 match request {
-                    Request::Order(Order::Append(command)) if self.purpose == Purpose::Raft => {
+                    Request::Leader(LeaderRequest::Append(command))
+                        if self.purpose == Purpose::Raft =>
+                    {
                         commands.push(command);
                         callers.push(caller);
                     }
@@ -86,43 +88,41 @@ impl Connection {
 
     /// In a burst, a task for each proposal would be most of the work of the leader's thread.
     async fn append_all(self: Arc<Self>, commands: Vec<Option<Bytes>>, callers: Vec<Caller>) {
-        let mut outcomes = self.life.append_all(commands).await;
+        let mut outcomes = self.run.append_all(commands).await;
         for caller in callers {
-            caller.tell(outcomes.next().await.map(Reply::Obeyed));
+            caller.tell(outcomes.next().await.map(Reply::Executed));
         }
     }
 
     async fn answer(&self, request: Request) -> Option<Reply> {
-        let life = &*self.life;
-        let raft = life.raft.get();
+        let run = &*self.run;
+        let raft = run.raft.get();
         // Rare calls are boxed, to keep the task of a common one small.
         Some(match request {
-            Request::Report => Reply::Report(life.report()?),
-            Request::Found(members) => Reply::Operated(Box::pin(life.found(members)).await),
+            Request::Report => Reply::Report(run.report()?),
+            Request::Found(members) => Reply::Operated(Box::pin(run.found(members)).await),
             Request::Introduce(members) => {
-                *life.introduced.lock() = members;
+                *run.introduced.lock() = members;
                 Reply::Operated(Ok(()))
             }
-            Request::Health => life.marker.get().map(|_| Reply::Health(life.health()))?,
-            Request::Hold(on) => Reply::Operated(Box::pin(life.set_hold(on)).await),
+            Request::Health => run.marker.get().map(|_| Reply::Health(run.health()))?,
+            Request::Hold(on) => Reply::Operated(Box::pin(run.set_hold(on)).await),
             Request::Skip(skip) => {
-                Reply::Skipped(Box::pin(life.skip(skip, self.peer.clone())).await)
+                Reply::Skipped(Box::pin(run.skip(skip, self.peer.clone())).await)
             }
-            Request::Excuse(member) => Reply::Operated(life.excuse(member)),
+            Request::Excuse(member) => Reply::Operated(run.excuse(member)),
             Request::BeginRestore { members, header } => {
-                Reply::Operated(Box::pin(self.upload.begin(life, members, header)).await)
+                Reply::Operated(Box::pin(self.upload.begin(run, members, header)).await)
             }
-            Request::Restore(bytes) => {
-                Reply::Operated(Box::pin(self.upload.add(life, bytes)).await)
-            }
-            Request::EndRestore => Reply::Operated(Box::pin(self.upload.end(life)).await),
+            Request::Restore(bytes) => Reply::Operated(Box::pin(self.upload.add(run, bytes)).await),
+            Request::EndRestore => Reply::Operated(Box::pin(self.upload.end(run)).await),
             _ if self.purpose != Purpose::Raft => return None,
             Request::Entries { after } => {
-                Reply::Entries(Piece::cut(&life.disk()?.contents(), after, BATCH_BYTES))
+                Reply::Entries(Piece::cut(&run.disk()?.contents(), after, BATCH_BYTES))
             }
-            Request::OpenSnapshot => self.offer.open(life.disk()?).await?,
+            Request::OpenSnapshot => self.offer.open(run.disk()?).await?,
             Request::ReadSnapshot { offset } => self.offer.read(offset).await?,
-            Request::Order(order) => Reply::Obeyed(life.obey(order).await),
+            Request::Leader(request) => Reply::Executed(run.execute(request).await),
             Request::Append(request) => {
                 Reply::Appended(raft?.append_entries(request).await.ok()?.map_err(Into::into))
             }
@@ -132,7 +132,7 @@ impl Connection {
                 Reply::TookOver(Box::pin(raft?.handle_transfer_leader(request)).await.ok()?)
             }
             Request::Install { vote, from } => {
-                Box::pin(transfer::install(life, raft?, vote, from)).await?
+                Box::pin(transfer::install(run, raft?, vote, from)).await?
             }
         })
     }

@@ -1,9 +1,9 @@
-//! The data folder, in which one rename replaces the whole log (D2).
+//! The data directory, in which one rename replaces the whole log (D2).
 //!
 //! ```text
 //! log-7/format, wal/, snapshot     the log: the highest number counts
 //! copy/                            its successor, until that is complete and renamed to log-8
-//! applying, skipped-81234          where the last run was, and an entry that was left out (D5)
+//! applying, skipped-81234          where the last run was, and an entry that was left out (S1)
 //! damaged-1798773609123/           a log that failed its checksums, kept for the operator (D3)
 //! ```
 
@@ -20,30 +20,30 @@ use super::{Disk, damaged};
 use crate::Stopped;
 use crate::error::Halt;
 
-/// Raised whenever anything in a log's folder changes shape.
+/// Raised whenever anything in a log's directory changes shape.
 const FORMAT: &str = "inforce log 2";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
-const COPY_FOLDER: &str = "copy";
+const COPY_DIR: &str = "copy";
 
-/// A data folder, locked against other processes. All its methods block.
+/// A data directory, locked against other processes. All its methods block.
 #[derive(Clone)]
-pub(crate) struct Folder {
+pub(crate) struct DataDir {
     path: PathBuf,
     halt: Halt,
     _lock: Arc<File>,
 }
 
-impl Folder {
-    /// Opens the folder and the log in it. A missing or damaged log opens as an empty one (D3).
+impl DataDir {
+    /// Opens the directory and the log in it. A missing or damaged log opens as an empty one (D3).
     pub(crate) fn open(path: PathBuf, halt: Halt) -> Result<(Self, Disk), Stopped> {
         let opened = lock_dir(&path).and_then(|lock| {
-            let folder = Self { path: path.clone(), halt, _lock: Arc::new(lock) };
-            folder.open_or_create().map(|disk| (folder, disk))
+            let dir = Self { path: path.clone(), halt, _lock: Arc::new(lock) };
+            dir.open_or_create().map(|disk| (dir, disk))
         });
         opened.map_err(|error| match error.kind() {
             io::ErrorKind::Unsupported | io::ErrorKind::WouldBlock => {
-                Stopped::Unusable { folder: path, reason: error.to_string() }
+                Stopped::Unusable { dir: path, reason: error.to_string() }
             }
             _ => Stopped::disk(path, error),
         })
@@ -51,7 +51,7 @@ impl Folder {
 
     /// Begins an empty log beside the current one.
     pub(crate) fn begin_copy(&self) -> io::Result<Disk> {
-        let path = self.path.join(COPY_FOLDER);
+        let path = self.path.join(COPY_DIR);
         remove(&path)?;
         create_dir(&path)?;
         inforce_files::write(&path.join(FORMAT_FILE), sealed(FORMAT))?;
@@ -62,7 +62,7 @@ impl Folder {
     pub(crate) fn swap_in(&self, copy: &Disk) -> io::Result<Disk> {
         copy.close();
         let number = self.numbers()?.last().map_or(1, |last| last + 1);
-        fs::rename(self.path.join(COPY_FOLDER), self.log(number))?;
+        fs::rename(self.path.join(COPY_DIR), self.log(number))?;
         sync_dir(&self.path)?;
         self.tidy()?;
         Disk::open(self.log(number), self.halt.clone())
@@ -73,7 +73,7 @@ impl Folder {
         for number in self.numbers()?.into_iter().rev().skip(1) {
             remove(&self.log(number))?;
         }
-        remove(&self.path.join(COPY_FOLDER))
+        remove(&self.path.join(COPY_DIR))
     }
 
     fn open_or_create(&self) -> io::Result<Disk> {
@@ -138,8 +138,8 @@ fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | Other | UnexpectedEof)
 }
 
-fn remove(folder: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(folder) {
+fn remove(dir: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(dir) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }

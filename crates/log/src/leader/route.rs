@@ -1,36 +1,36 @@
-//! Takes an order to the leader, whoever that is by then.
+//! Takes a request to the leader, whoever that is by then.
 
 use std::time::Duration;
 
 use inforce_link::NodeAddress;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::router::LEADER_PATIENCE;
-use super::{Done, Order};
+use super::router::LEADER_TIMEOUT;
+use super::{Done, LeaderRequest};
 use crate::ProposeError::{NotApplied, Unknown};
-use crate::life::Life;
 use crate::net::{CallError, MAX_CALLS, Reply, Request};
+use crate::run::Run;
 use crate::{ChangeError, MAX_COMMAND_BYTES};
 
-/// How long an order waits for room, and for the answer of a leader that is alive but busy.
-const BUSY_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a request waits for room, and for the answer of a leader that is alive but busy.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A refused order is tried again when the leader changes, or after a pause that doubles.
+/// A refused request is tried again when the leader changes, or after a pause that doubles.
 const RETRY_PAUSE: std::ops::Range<Duration> = Duration::from_millis(5)..Duration::from_millis(160);
 
-/// An order takes one slot for itself and one for each of these, so at most 256 MiB are in flight.
+/// A request takes one slot for itself and one for each of these, so at most 256 MiB are in flight.
 const SLOT_BYTES: usize = 8 << 10;
 const _: () = assert!(MAX_COMMAND_BYTES / SLOT_BYTES < MAX_CALLS);
 
-impl Life {
-    /// Has the leader carry out `order`. It is sent again only where it certainly had no effect.
-    pub(crate) async fn route(&self, order: Order) -> Result<Done, ChangeError> {
-        if order.weight() > MAX_COMMAND_BYTES {
+impl Run {
+    /// Has the leader carry out `request`. It is sent again only where it certainly had no effect.
+    pub(crate) async fn route(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
+        if request.weight() > MAX_COMMAND_BYTES {
             return Err(ChangeError::Refused("the command is too long".into()));
         }
-        let slots = self.router.slots.acquire_many(1 + (order.weight() / SLOT_BYTES) as u32);
-        let _slots = timeout(BUSY_PATIENCE, slots).await.map_err(|_| NotApplied)?;
-        let deadline = Instant::now() + LEADER_PATIENCE;
+        let slots = self.router.slots.acquire_many(1 + (request.weight() / SLOT_BYTES) as u32);
+        let _slots = timeout(BUSY_TIMEOUT, slots).await.map_err(|_| NotApplied)?;
+        let deadline = Instant::now() + LEADER_TIMEOUT;
         let mut pause = RETRY_PAUSE.start;
         while Instant::now() < deadline {
             let leader = timeout_at(deadline, self.router.find(|_| true));
@@ -41,8 +41,8 @@ impl Life {
             }
             let outcome = tokio::select! {
                 biased;
-                outcome = self.deliver(&leader.node, order.clone()) => outcome,
-                _ = timeout(BUSY_PATIENCE, self.router.abandon(&leader)) => Err(Unknown.into()),
+                outcome = self.deliver(&leader.node, request.clone()) => outcome,
+                _ = timeout(BUSY_TIMEOUT, self.router.abandon(&leader)) => Err(Unknown.into()),
             };
             if !matches!(outcome, Err(ChangeError::Unanswered(NotApplied))) {
                 return outcome;
@@ -53,17 +53,21 @@ impl Life {
         Err(NotApplied.into())
     }
 
-    async fn deliver(&self, leader: &NodeAddress, order: Order) -> Result<Done, ChangeError> {
+    async fn deliver(
+        &self,
+        leader: &NodeAddress,
+        request: LeaderRequest,
+    ) -> Result<Done, ChangeError> {
         if leader.name == self.name {
-            return self.obey(order).await;
+            return self.execute(request).await;
         }
         let reply = {
-            let mut line = self.router.line.lock();
-            line.take_if(|line| line.peer() != leader);
-            line.get_or_insert_with(|| self.line(leader.clone())).call(Request::Order(order))
+            let mut client = self.router.client.lock();
+            client.take_if(|client| client.peer() != leader);
+            client.get_or_insert_with(|| self.client(leader.clone())).call(Request::Leader(request))
         };
         match reply.await {
-            Ok(Reply::Obeyed(outcome)) => outcome,
+            Ok(Reply::Executed(outcome)) => outcome,
             Err(CallError::NotSent(_) | CallError::Refused) => Err(NotApplied.into()),
             Ok(_) | Err(CallError::Lost) => Err(Unknown.into()),
         }

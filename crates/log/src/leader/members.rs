@@ -11,17 +11,17 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, Precondition};
 use tokio::time::{sleep, timeout};
 
-use super::obey::done;
+use super::execute::done;
 use super::{Change, Done};
 use crate::ChangeError;
 use crate::ProposeError::{NotApplied, Unknown};
 use crate::engine::applier::Raft;
-use crate::life::Life;
+use crate::run::Run;
 use crate::types::{node_address, position};
 
 /// A successor must have answered a heartbeat this recently.
 const SUCCESSOR_SILENCE: Duration = Duration::from_millis(500);
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a voter that was just started at a new address gets to answer there.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +30,7 @@ const MOVE_POLL: Duration = Duration::from_millis(50);
 /// Former voters stay learners (R3).
 const RETAIN: bool = true;
 
-impl Life {
+impl Run {
     /// Makes `change`, unless the members are no longer those of the entry at `basis`.
     pub(super) async fn change_members(
         &self,
@@ -90,7 +90,7 @@ impl Life {
             let successor = self.successor(raft).await.ok_or_else(refusal)?;
             raft.trigger().transfer_leader(successor).await.map_err(|_| Unknown)?;
             let replaced = self.router.find(|leader| leader.node.name != from);
-            timeout(HAND_OVER_PATIENCE, replaced).await.map_err(|_| NotApplied)?;
+            timeout(HAND_OVER_TIMEOUT, replaced).await.map_err(|_| NotApplied)?;
         }
         Ok(Done::default())
     }
@@ -98,7 +98,7 @@ impl Life {
     /// The best of the candidates whose disk works.
     async fn successor(&self, raft: &Raft) -> Option<NodeName> {
         for node in candidates(raft)? {
-            if self.line(node.clone()).health().await.is_some_and(|health| !health.stalled) {
+            if self.client(node.clone()).health().await.is_some_and(|health| !health.stalled) {
                 return Some(node.name);
             }
         }
@@ -112,7 +112,7 @@ impl Life {
         let is_voter = members.voter_ids().any(|voter| voter == new.name);
         let Some(old) = members.get_node(&new.name).filter(|_| is_voter) else { return Ok(()) };
         let (name, address) = (new.name, &new.address);
-        let (here, there) = (self.line(node_address((&name, old))), self.line(new.clone()));
+        let (here, there) = (self.client(node_address((&name, old))), self.client(new.clone()));
         let arrived = timeout(MOVE_TIMEOUT, async {
             loop {
                 match there.health().await {
@@ -124,7 +124,7 @@ impl Life {
         let arrived = arrived.await.ok();
         let problem = match (here.health().await, arrived) {
             (_, None) => format!("{name} does not answer at {address}; start it there first"),
-            (Some(before), Some(after)) if before.life != after.life => {
+            (Some(before), Some(after)) if before.run_id != after.run_id => {
                 format!("another process still runs as {name} at {old}; stop it first")
             }
             _ => return Ok(()),

@@ -4,7 +4,7 @@
 //! start. After that no read and no write makes the caller wait for the disk.
 
 mod contents;
-mod folder;
+mod data_dir;
 mod record;
 mod snapshot;
 #[cfg(test)]
@@ -19,14 +19,14 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 pub(crate) use self::contents::{Contents, Edit};
-pub(crate) use self::folder::Folder;
+pub(crate) use self::data_dir::DataDir;
 pub(crate) use self::snapshot::{Draft, Header, Snapshot};
 use self::wal::{Synced, Wal};
 use crate::Stopped;
 use crate::error::Halt;
 use crate::types::LogId;
 
-const WAL_FOLDER: &str = "wal";
+const WAL_DIR: &str = "wal";
 const SNAPSHOT_FILE: &str = "snapshot";
 
 /// An open log. Clones share it.
@@ -51,7 +51,7 @@ impl Disk {
         let snapshot = Snapshot::open(path.join(SNAPSHOT_FILE))?;
         snapshot.as_ref().map(Snapshot::verify).transpose()?;
         let header = snapshot.map(|snapshot| snapshot.header).unwrap_or_default();
-        let (wal, contents) = Wal::open(&path.join(WAL_FOLDER), header, halt.clone())?;
+        let (wal, contents) = Wal::open(&path.join(WAL_DIR), header, halt.clone())?;
         inforce_files::sync_dir(&path)?;
         let contents = Mutex::new(contents);
         Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing: Mutex::default() })))

@@ -1,4 +1,4 @@
-//! Who leads, as far as this node knows, and its line to that leader.
+//! Who leads, as far as this node knows, and its client to that leader.
 
 use std::time::Duration;
 
@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::net::{Line, MAX_CALLS};
+use crate::net::{MAX_CALLS, RpcClient};
 
-/// How long an order waits for a leader: several elections.
-pub(super) const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a request waits for a leader: several elections.
+pub(super) const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A leader that hands over still answers what it had taken, and is given this long to do so.
 const LAST_WORDS: Duration = Duration::from_millis(50);
@@ -23,10 +23,10 @@ pub(crate) struct Leader {
     pub(crate) term: u64,
 }
 
-/// Knows the leader, and bounds the orders that this node has on their way to it.
+/// Knows the leader, and bounds the requests that this node has on their way to it.
 pub(crate) struct Router {
     leader: watch::Sender<Option<Leader>>,
-    pub(super) line: Mutex<Option<Line>>,
+    pub(super) client: Mutex<Option<RpcClient>>,
     pub(super) slots: Semaphore,
 }
 
@@ -34,7 +34,7 @@ impl Default for Router {
     fn default() -> Self {
         Self {
             leader: watch::Sender::default(),
-            line: Mutex::default(),
+            client: Mutex::default(),
             slots: Semaphore::new(MAX_CALLS),
         }
     }
@@ -70,7 +70,7 @@ impl Router {
     pub(super) async fn abandon(&self, leader: &Leader) {
         loop {
             _ = self.leader.subscribe().wait_for(|known| known.as_ref() != Some(leader)).await;
-            match timeout(LEADER_PATIENCE, self.find(|_| true)).await {
+            match timeout(LEADER_TIMEOUT, self.find(|_| true)).await {
                 Ok(known) if known == *leader => {}
                 _ => return sleep(LAST_WORDS).await,
             }
