@@ -43,6 +43,8 @@ and trials that preceded the project, and is not in this repository.
 | testing and measuring | asks |
 | --- | --- |
 | [Bugs found](bugs-found.md) | What did the fault tests catch? |
+| [Runs of the fault tests](fault-test-runs.md) | Which runs passed, and which failed? |
+| [Runs of the benchmark](benchmark-runs.md) | What did earlier commits and other setups measure? |
 | [The simulation](simulation.md) | How does one seed run the production protocol? |
 | [Judging from outside](judging-from-outside.md) | What does "after the acknowledgement" mean with no common clock? |
 | [The benchmark's harness](benchmark-harness.md) | How are two million checks a second verified? |

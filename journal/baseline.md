@@ -11,7 +11,7 @@ The baseline's status has no `reaches_majority`, so that field has a default.
 ## Its figures
 
 At full size, on a 32-core virtual machine (AMD EPYC) that ran nothing else, three runs taking turns with `db47874`, or for the last three rows with `c1a6423`, whose
-drivers ran both. Waits are p50/p99 in ms; [performance.md](../docs/performance.md) has every scenario. It finished them all, with no stale or wrong answer.
+drivers ran both. Waits are p50/p99 in ms; [benchmark-runs.md](benchmark-runs.md) has every scenario. It finished them all, with no stale or wrong answer.
 
 | | run 1 | run 2 | run 3 |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Getting a burst to every cache
 
 All figures here are ours, from `inforce bench burst burst-large` with 450 agents on 12 cores of a busy machine,
-one run of two bursts each, unless said. docs/performance.md has the full fleet.
+one run of two bursts each, unless said. [benchmark-runs.md](benchmark-runs.md) has the full fleet.
 
 ## Bytes
 

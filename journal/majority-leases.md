@@ -32,7 +32,7 @@ vouches from a majority, so one node has seen both. Nothing in that mentions a l
 renewal to each node, and a node that restarts must keep from vouching for 2 s, which the others cover.
 
 We built only the last. The first cannot meet "no refused check when the leader dies" at any lease
-below an election's length, so there was nothing to measure it against; docs/performance.md has the
+below an election's length, so there was nothing to measure it against; [benchmark-runs.md](benchmark-runs.md) has the
 run in which the leader is killed at peak.
 
 ## What we took from earlier work

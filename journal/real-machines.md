@@ -63,7 +63,7 @@ some checks on the clean network too, which 500 ms never did, and it needs a new
 
 ## Who is slow
 
-In [the last runs](../docs/performance.md#on-separate-machines) one commit met the steady target on 14 machines and missed it on 33. So we moved things about on the 33, in turn, twice, with two scenarios of 8 s each time (`043294a`):
+In [the last runs](benchmark-runs.md#on-separate-machines) one commit met the steady target on 14 machines and missed it on 33. So we moved things about on the 33, in turn, twice, with two scenarios of 8 s each time (`043294a`):
 
 | | cores stolen from the load, and from the worst server | steady p50 | steady p99 |
 | --- | --- | --- | --- |
@@ -76,7 +76,7 @@ starved, and a delay of tens of milliseconds is far too short to fence anybody o
 
 ## Faults
 
-[The guarantees](../docs/guarantees.md#on-separate-machines) have the verdicts. Five nodes of 4 cores and 14 servers of 2, with packets of 1,500 bytes; waits are in ms.
+[The guarantees](fault-test-runs.md#on-separate-machines) have the verdicts. Five nodes of 4 cores and 14 servers of 2, with packets of 1,500 bytes; waits are in ms.
 Beside the product, every machine exchanged numbered datagrams with the nodes, and appended to a file that it never synced.
 
 | fault | how we know that it fired | what came of it at `c1b6728` |

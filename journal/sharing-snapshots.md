@@ -37,7 +37,7 @@ A node now sends one copy (`08dc938`): the log shares its link, and the median s
 one slow server can now hold up all who came to its node, not half. The chain did as well, but with 300 servers it would be a hundred long.
 
 The slowest servers were on machines that had four or five in the wave, or loaded from one whose host was taking half its cores: in the 8.7 s, that one sent 70 to 97 MB/s in all.
-[The runs that followed](../docs/performance.md#on-separate-machines) were *worse*, 7 s or more in every wave. One machine of that set got 46 MB/s from any other, by a bare TCP transfer, where two others got 250 to 310.
+[The runs that followed](benchmark-runs.md#on-separate-machines) were *worse*, 7 s or more in every wave. One machine of that set got 46 MB/s from any other, by a bare TCP transfer, where two others got 250 to 310.
 It was among the last in every wave, and up to five servers on other machines waited with it. Without it, eleven waves of twelve met the 5 s.
 
 Not built: leaving a source that is merely slow, and compression. LZ4 took 35% off this snapshot of 320 MB in 0.6 s of processor time, but the benchmark's names are regular, and we did not try UUIDs.

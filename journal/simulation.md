@@ -10,7 +10,7 @@ faults in a run of minutes will not hit a race that needs three of them within a
 So `crates/sim` runs the product's own `Grantor`, `Collector`, `Window`, `Rosters`, `History` and `Replica`
 from one seed. A seed is about 12 simulated seconds and 15,000 steps, and takes about 15 ms. Every
 figure here was measured on a machine that was busy with other work. The counts are in
-[docs/guarantees.md](../docs/guarantees.md).
+[docs/testing.md](../docs/testing.md).
 
 ## Decisions
 

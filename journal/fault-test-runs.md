@@ -1,0 +1,107 @@
+# Runs of the fault tests
+
+Every recorded run of the fault tests, failures included. [docs/testing.md](../docs/testing.md) describes the tests, and
+[docs/guarantees.md](../docs/guarantees.md) numbers the promises.
+
+## On one machine
+
+All on one shared machine of 32 cores, with 500 ms leases. **No run gave a stale or wrong answer, or lost
+an acknowledged change.** Not every run passed.
+
+| commit | nodes, caches, time | answers judged | refused | checks owed an answer | writes | faults | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c88d0a0 | 3, shared, 4 min | 4,959,200 | 1,314,774 | 2,453,055 | 44,682 | 257 | passed |
+| c88d0a0 | 5, shared, 4 min | 4,961,940 | 1,224,985 | 2,513,370 | 44,635 | 253 | passed |
+| c88d0a0 | 3, private, 4 min | 5,048,592 | 887,912 | 2,636,072 | 44,271 | 153 | passed |
+| c88d0a0 | 5, private, 4 min | 4,969,979 | 1,073,373 | 2,537,808 | 45,562 | 148 | **failed** `Wait` |
+| c485093 | the same, same seed | 4,913,169 | 983,407 | 2,501,416 | 44,381 | 149 | passed |
+| b5d94cf | 3, shared, 30 min | 34,542,438 | 9,679,468 | 18,184,822 | 318,986 | 1,930 | **failed** `Trail` |
+| c88d0a0 | the same, same seed | 35,552,115 | 9,549,764 | 18,457,301 | 321,303 | 1,928 | passed |
+| 45b3789 | 5, shared, 4 min | 4,911,627 | 1,231,590 | 2,635,652 | 44,648 | 241 | passed |
+| 0b75a80 | 3, shared, 4 min | 5,038,672 | 1,285,267 | 3,007,788 | 45,337 | 229 | passed |
+| 0b75a80 | 5, private, 200 s | 4,546,236 | 939,388 | 2,850,024 | 40,208 | 113 | passed |
+| 48db908 | 5, 9 agents, 4 min | 5,004,591 | 1,215,970 | 278,533 | 45,734 | 240 | **failed** `Wait` |
+| 48db908 | the same, same seed | 5,661,093 | 1,234,766 | 3,034,945 | 44,738 | 244 | passed |
+| bc52991 | 3, shared, 4 min | 4,768,651 | 1,461,906 | 2,054,603 | 45,138 | 235 | passed |
+| bc52991 | 5, shared, 4 min | 4,791,624 | 1,536,708 | 2,429,639 | 45,454 | 239 | passed |
+| fb7305b | 5, 9 agents, 4 min, seed 1355379880 | 5,315,493 | 1,274,979 | 2,762,814 | 45,110 | 248 | passed |
+| fb7305b | 3, shared, 4 min | 4,755,670 | 1,335,946 | 2,539,694 | 45,274 | 236 | passed |
+| 043294a | 3, shared, 30 min | 34,111,876 | 11,763,541 | 16,998,365 | 326,588 | 1,770 | passed |
+| 67e3452 | 3, 1,200 agents with 9,600 workers, 2 min | 237,039,976 | 23,227,661 | 174,476,161 | 59,184 | 117 | passed |
+
+In these runs no check that was owed an answer was refused, and only seed 1355379880, in its failed run, had refusals that needed a stall as their excuse: 203.
+
+- **The `Wait` failure** (seed 104). Just after all nodes had restarted, one cache took 1.5 s to catch up and
+  was renewed meanwhile, so 49 attempts waited up to 976 ms. That is within the 2 s that a slow cache may cost,
+  but the rule allows one lease unless a server was made slow on purpose. c485093 fixes it, with a test. It had shown in about
+  two runs in 25, so one pass says little; three minutes of nothing but killing every node passed as well.
+- **The second `Wait` failure** (seed 1355379880) was the harness's. Seven attempts waited 769 to 852 ms while compilers and two other runs shared its cores.
+  The administrator, short of processor time, [held up its own connection to a node](judging-from-outside.md#a-wait-that-was-the-administrators-own) while it parsed an export.
+  It now parses on another thread, and the rule is unchanged. In that run every write took about 280 ms, and few checks were owed an answer.
+- With 24 busy loops on their six cores, five runs of five failed `Wait`, one of them after that fix, and two `Available` too. Writes took up to 2.2 s in the one that we looked into, mostly waiting to come into force.
+  Bystanders mostly sleep, so they are let in ahead of a thread that has work to do, and **see only part of such starvation**.
+- **The `Trail` failure** lost five audit volumes on every node. A four-minute run (seed 1458947616) had
+  lost one too, because damage was noticed only when a volume was read; c88d0a0 fixes that.
+- The large run was `--servers 1200 --workers 8 --checks 2000000 --round 32 --writes 500`. So each worker made
+  32 checks at a time rather than 8, and only eight servers' links could be cut. Of the 64,537 writes that fell due, all but one were sent.
+- Earlier runs broke `Available` and `Wait`; [the journal](bugs-found.md) has those bugs. One of them (seed
+  1796737321) was fixed as late as f9a45a2. On a machine with a load of over 800, a run with 300 servers and a first
+  30-minute run beside it both failed `Progress`: the nodes got no processor time, and recovered when the load ended.
+- One run of the test command (seed 3065600070) failed `Evidence`: there was no checkpoint to wipe. An agent discards its own when
+  it reloads, and [the harness raced with that](judging-from-outside.md#a-fault-that-did-not-fire). It now tries again after the
+  server has recovered, but only if the agent logged a reload. A checkpoint that goes for no reason still fails the run.
+- The rows for 45b3789 and 0b75a80 are the last of 17 runs, with new seeds, made since the crash loop and the slow flap were added. All 17 passed.
+- One run of 50 s under `strace`, at a load of 290 (seed 1), failed `Wait` and `Available`. The refusals came while starting a process
+  took 0.4 s, so we suspect the tracer, which the bystanders cannot see. That is not proven.
+- No run was long enough to test the whole hour of promise 7. No agent shared a snapshot in the runs before 48db908.
+
+**A second recorder and checker** were written from the README and these pages alone, and drove only the public commands and HTTP. They are not in this repository. They listed 90 claims and tested 70,
+with all 19 above under faults, and caught all 26 breaches that were planted in their records. At 043294a, four runs on 3 and 5 nodes passed: 10,870,335 answers, 264,001 acknowledged writes and 321 faults.
+Servers that paused or crashed for 0.2, 0.3 or 0.6 s every 3 s stopped holding writes up (for 150 ms or more) after the eighth, fifth or third time. They answered within 4.4 s of the last, and refused nothing when a minority of nodes then failed.
+In 32 waves of six emptied agents that shared 1.5 million grants, every unharmed one answered within 4.1 s.
+At 4cf1a56, all 68 edge cases passed (one as relaxed below), and three runs of four, one of which grew from 40,000 subjects by 100,000 more, eight to a write; the four had 9,279,771 answers, 220,165 acknowledged writes and 434 faults.
+The other **failed** (seed 93005, 5 nodes) and was not repeated: one attempt, sent as the leader was killed and answered 412, applied nothing but left two `rejected` entries in the audit trail, where [the page on the trail](../docs/audit.md) said one for each attempt.
+A node resends a request whose leader was lost, on purpose, so **we corrected that claim, not the system**.
+**No run gave a stale or wrong answer**, but not every run passed:
+
+- A fifth run at 043294a **failed** (seed 91105): a server that was down for 50 ms every second was never fenced out, and cost writes up to 82 ms each time. This page then said that a server is fenced out after its third crash.
+  **We changed the claim and the test, not the system**: a crash counts by how long it holds writes up, since fencing that server would refuse far more than it saves.
+- Two runs of waves **failed** for lack of evidence: three waves had no server in the middle to harm. With such waves sent to one node, both passed.
+- One of 68 edge cases **failed** by expecting more than is promised: a request for an audit volume with one character altered can still get that volume, intact.
+- Before 7925cac, three runs **failed** promise 16, and one of them 17 too. Two did so at the moment when a benchmark took their cores for up to 0.66 s.
+  The other was on an overloaded machine, behind a proxy that lagged; that it was the cause is not proven. At 7925cac two runs passed, with 3,692,979 answers.
+
+## On separate machines
+
+Twenty virtual machines in two sites: five nodes, twelve servers with an agent, two with a private cache, and the administrator, who sent 500 requests
+a second. The faults were made from outside, and [each was seen to fire](real-machines.md#faults). The rules about time were judged
+afterwards, from when each fault was made, on clocks that agreed within 50 ms. No stall was excused, and no grant had an expiry.
+**No run gave a stale or wrong answer, or lost an acknowledged change.**
+
+| commit | faults | answers judged | checks owed an answer | writes | verdict |
+| --- | --- | --- | --- | --- | --- |
+| c1b6728 | power lost on two nodes, on either site, on all nodes, and on all nodes and servers; eleven partitions, five of them one-way | 20,721,439 | 17,302,336 | 165,138 | passed |
+| c1b6728 | loss, delay and reordering; slow disks and full ones; wall clocks stepped by two days; sites 30 ms apart; a node replaced by an empty machine | 20,483,313 | 17,337,832 | 181,448 | **failed** `Wait` |
+| 7925cac | most of both in one run, on 16 machines with ten servers whose agents `--share`; a node's disk was emptied rather than its machine replaced | 12,572,089 | 9,517,184 | 180,164 | passed |
+| 043294a | the same but for full disks, on 14 machines with eight servers; nine partitions, four of them one-way | 8,074,629 | 6,447,456 | 161,995 | passed, once a start was recorded |
+
+- **The `Wait` failure.** Five seconds after the sites were moved 30 ms apart, as a batch of 2,000 changes was sent, 43 attempts waited 750 to 875 ms. That is within
+  the 2 s that a slow cache may cost, but the rule allows 750. Five further runs, and 14 more such steps, did not repeat it. [The kernel's congestion control is the likely cause](real-machines.md#faults), **but that is not proven**.
+- **The last run first failed `Available`**, by 168 refusals, all within 0.22 s of its beginning, from a private cache that was still starting. Our list of faults had left out that start, which
+  `inforce verify` records by itself on one machine. The same records pass with it. In that list a fault on nodes lasts until 4 s after it was undone.
+- While packets were being lost, the servers were not owed an answer. At 1%, one of the 14 refused 4,008 checks at c1b6728, and none at 7925cac or 043294a; at 20% between the sites, only those without a majority of nodes on their side refused.
+
+## The simulation
+
+**A million seeds passed** at commit `043294a`, by [the one command above](simulation.md#a-million-by-one-command), in 12 minutes on 20 cores. Earlier millions found [two bugs](bugs-found.md) that cost time, and none that gave a wrong answer.
+
+| count | of | count | of |
+| ---: | --- | ---: | --- |
+| 16,590,565,511 | steps, each judged | 4,562,463 | partitions |
+| 13,014,761 | simulated seconds | 17,920,625 | pauses, 8,948,137 of them inside a check |
+| 182,305,819 | writes | 2,286,759 | node crashes, besides 2,293,216 power cuts |
+| 825,849,123 | leases | 10,524,122 | starts from an old or empty disk |
+| 240,702,438 | checks answered, 44,160,984 of them racing a change | 2,287,507 | cache crashes |
+| 111,690,844 | checks refused, 30,684,017 of them by a stale cache | 2,274,268 | roster changes |
+| 407,858,124 | states compared with the log's | 99,670 | restores |
+| 100,551 | seeds with the real ledger and index | 160,180 | drills |
