@@ -2,7 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked
+RUN cargo build --release --locked --package inforce
 
 FROM debian:bookworm-slim
 # For an identity provider's keys, and for nodes whose https has a public certificate.

@@ -120,7 +120,7 @@ Each test fails without its fix.
 | --- | --- | --- |
 | An agent in a crash loop, or one that flapped with good spells of over 2 s, was never fenced out. | [Absences follow the server's name.](fencing.md#a-server-that-fails-again-and-again) | `crates/protocol/tests/protocol/absences.rs`; `an_agent_that_keeps_crashing_is_fenced_out_until_it_stops` in `crates/cli/tests/cluster/agents.rs` |
 | That fix at first fenced out a healthy cache that was slow to apply bursts. A review found it. | Only a whole lease of silence is an absence. | `crates/protocol/tests/protocol/stragglers.rs` |
-| Pauses shorter than a lease then escaped, and a life that never caught up let its successor in. | [The cache says when it was paused, and how old its process is.](fencing.md#what-only-the-cache-knows) | `absences.rs` as above; the drills of `crates/sim`; `an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops` |
+| Pauses shorter than a lease then escaped, and a life that never caught up let its successor in. | [The cache says when it was paused, and how old its process is.](fencing.md#what-only-the-cache-knows) | `absences.rs` as above; the drills of `lab/sim`; `an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops` |
 | A cache that was heard but deaf delayed a write by a lease and a quarter. | [Its leases count from when it fell behind.](fencing.md#a-cache-that-is-heard-but-deaf) | `a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease` in `crates/protocol/tests/protocol/recoveries.rs` |
 | That fix allowed for a quarter of a lease, but a round on a slow clock is longer. Four seeds in a million found it. | It allows for two sevenths. | `so_does_one_whose_clock_is_slow`, in the same file |
 | With 1% of packets lost, a change of feeder could take a second, and healthy servers refused. | [A second connection races the first.](packet-loss.md) | `a_lost_syn_is_not_waited_a_second_for` in `crates/link/src/socket.rs` |

@@ -7,7 +7,7 @@ nothing about the code, and the model left out clock drift, restored histories a
 choosing a feeder, fencing out slow caches, reloading. Real processes cover those, but a few hundred
 faults in a run of minutes will not hit a race that needs three of them within a millisecond.
 
-So `crates/sim` runs the product's own `Grantor`, `Collector`, `Window`, `Rosters`, `History` and `Replica`
+So `lab/sim` runs the product's own `Grantor`, `Collector`, `Window`, `Rosters`, `History` and `Replica`
 from one seed. A seed is about 12 simulated seconds and 15,000 steps, and takes about 15 ms. Every
 figure here was measured on a machine that was busy with other work. The counts are in
 [docs/testing.md](../docs/testing.md).

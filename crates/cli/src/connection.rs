@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use inforce_api::client::Client;
-use inforce_fleet::ClusterFile;
+use inforce_local::ClusterFile;
 
 use crate::failure::BadInput;
 

@@ -34,7 +34,7 @@ pub(crate) fn become_member(output: Output) -> Result<()> {
         Output::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
         Output::Json => logs.json().flatten_event(true).init(),
     }
-    Ok(inforce_fleet::raise_open_file_limit()?)
+    Ok(inforce_files::raise_open_file_limit()?)
 }
 
 /// A killed process keeps its ports until the kernel has freed its memory, and whoever killed it

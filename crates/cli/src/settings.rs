@@ -14,9 +14,6 @@ use toml::{Table, Value};
 /// Names the config file, as `--config` does.
 pub(crate) const CONFIG_VARIABLE: &str = "INFORCE_CONFIG";
 
-/// Measurements and fault tests are defined by their command line alone.
-const SELF_CONTAINED: [&str; 2] = ["bench", "verify"];
-
 /// Extends `grammar` with the variables and the config file.
 pub(crate) fn apply(grammar: Command) -> Result<Command> {
     let Some(path) = config_path() else { return Ok(extend(grammar, &Table::new())) };
@@ -39,11 +36,7 @@ fn config_path() -> Option<PathBuf> {
 }
 
 fn extend(command: Command, settings: &Table) -> Command {
-    let at_top = command.get_name() == env!("CARGO_PKG_NAME");
     command.mut_args(|arg| extend_flag(arg, settings)).mut_subcommands(|subcommand| {
-        if at_top && SELF_CONTAINED.contains(&subcommand.get_name()) {
-            return subcommand;
-        }
         let mut inherited = settings.clone();
         inherited.retain(|_, value| !value.is_table());
         if let Some(Value::Table(own)) = settings.get(subcommand.get_name()) {

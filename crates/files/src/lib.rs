@@ -8,3 +8,10 @@ mod directory;
 
 pub use atomic::{AtomicFile, remove_drafts, write};
 pub use directory::{create_dir, lock_dir, restrict_dir, sync_dir};
+
+/// Raises this process's soft limit on open files to its hard limit.
+pub fn raise_open_file_limit() -> std::io::Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}

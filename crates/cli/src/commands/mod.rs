@@ -6,7 +6,6 @@ mod apply;
 mod ask;
 mod audit;
 mod backup;
-mod bench;
 mod cert;
 mod change;
 mod check;
@@ -63,14 +62,6 @@ pub(crate) enum Command {
     Restore(restore::Args),
     #[command(subcommand)]
     Cert(cert::Command),
-    #[command(after_help = "Examples:
-  inforce bench steady storm --servers 20
-  inforce bench burst --shape deep --out results")]
-    Bench(inforce_bench::Args),
-    #[command(after_help = "Examples:
-  inforce verify
-  inforce verify --nodes 5 --layout private --duration 30m")]
-    Verify(inforce_verify::Args),
     Completions(completions::Args),
 }
 
@@ -98,11 +89,9 @@ impl Command {
             Self::Skip(args) => block_on(skip::run(args, output))?,
             Self::Backup(args) => block_on(backup::run(args, output))?,
             Self::Restore(args) => block_on(restore::run(args, output))?,
-            Self::Verify(args) => return inforce_verify::run(args),
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,
             Self::Agent(args) => block_on(agent::run(args, output))?,
-            Self::Bench(args) => return bench::run(&args, output),
             Self::Completions(args) => completions::run(&args)?,
         }
         Ok(ExitCode::SUCCESS)

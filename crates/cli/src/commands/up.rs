@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_fleet::{ClusterFile, Config, Fleet, Process, ServerConfig};
+use inforce_local::{ClusterFile, Config, Fleet, Process, ServerConfig};
 use inforce_protocol::LeaseLength;
 use serde::{Deserialize, Serialize};
 use serde_json::json;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use inforce_fleet::Flow;
+use inforce_local::Flow;
 use inforce_protocol::MAX_LEASE;
 use rustix::process::Signal;
 use tokio::time::sleep;

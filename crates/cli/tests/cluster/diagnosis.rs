@@ -56,8 +56,8 @@ async fn the_probe_takes_refusals_calmly_and_leaves_no_canary() {
 async fn the_probe_raises_the_alarm_at_a_cache_that_does_not_follow_the_writes() {
     let cluster = Cluster::start(0).await;
     let dir = cluster.dir().join("other");
-    let other = inforce_fleet::Config { servers: 1, dir, ..cluster.config().clone() };
-    let other = inforce_fleet::Fleet::start(other).await.unwrap();
+    let other = inforce_local::Config { servers: 1, dir, ..cluster.config().clone() };
+    let other = inforce_local::Fleet::start(other).await.unwrap();
     let probe = cluster.inforce("probe --cache").arg(&other.server(0).cache);
     probe.run().await.ended(1, "STALE ANSWER");
 }

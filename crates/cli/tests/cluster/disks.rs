@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use inforce_api::WriteRequest;
-use inforce_fleet::Node;
+use inforce_local::Node;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::harness::{Cluster, LEASE, eventually, reader};

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use inforce_api::{Change, Grant, Timestamp, TrimRequest, WriteRequest};
-use inforce_fleet::Flow;
+use inforce_local::Flow;
 use reqwest::Method;
 
 use crate::harness::Answer::{Allow, Deny};

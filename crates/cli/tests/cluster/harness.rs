@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use inforce_api::client::Client;
 use inforce_api::{Change, Grant, WriteReply, WriteRequest};
-use inforce_fleet::{Config, Fleet};
+use inforce_local::{Config, Fleet};
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tempfile::TempDir;

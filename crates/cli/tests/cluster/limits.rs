@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_api::{Grant, MAX_CHANGES, MAX_REQUEST_BYTES, WriteRequest};
-use inforce_fleet::Process;
+use inforce_local::Process;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use inforce_api::{Change, Grant, Timestamp};
-use inforce_fleet::{Port, Process};
+use inforce_local::{Port, Process};
 use reqwest::Method;
 use serde_json::{Value, json};
 

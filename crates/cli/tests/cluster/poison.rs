@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_fleet::Node;
 use inforce_link::{Acceptor, Credentials, Dialer};
+use inforce_local::Node;
 use inforce_log::{Committed, Config, Founding, Log, Machine, WriteSnapshot};
 use tokio::net::TcpListener;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use inforce_api::WriteRequest;
-use inforce_fleet::Process;
+use inforce_local::Process;
 use reqwest::{Certificate, Method};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

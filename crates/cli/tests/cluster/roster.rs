@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use inforce_fleet::Flow;
+use inforce_local::Flow;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;

@@ -1,4 +1,4 @@
-//! The protocol through its public interface. The simulation, in `crates/sim`, does the rest.
+//! The protocol through its public interface. The simulation, in `lab/sim`, does the rest.
 
 mod garbage;
 mod pauses;

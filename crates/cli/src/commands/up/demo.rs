@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use inforce_api::Grant;
-use inforce_fleet::Fleet;
+use inforce_local::Fleet;
 use inforce_worker::Cache;
 use tokio::time::sleep;
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use inforce_fleet::{ClusterFile, Fleet};
+use inforce_local::{ClusterFile, Fleet};
 
 use super::demo;
 use crate::output::{count, table};

@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use inforce_fleet::Node;
+use inforce_local::Node;
 
 use super::files;
 use crate::harness::Cluster;

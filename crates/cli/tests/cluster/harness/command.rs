@@ -26,7 +26,7 @@ pub(crate) fn inforce(line: &str) -> Inforce {
     let mut command = Command::new(BINARY);
     command.args(line.split_whitespace()).env_clear().env("PATH", "/usr/bin:/bin");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
-    inforce_fleet::tether(command.as_std_mut()).unwrap();
+    inforce_local::tether(command.as_std_mut()).unwrap();
     Inforce(command)
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use inforce_api::Grant;
-use inforce_fleet::{Fleet, Server};
+use inforce_local::{Fleet, Server};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::{Value, json};

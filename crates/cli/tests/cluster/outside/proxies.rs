@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use axum::Router;
-use inforce_fleet::{Port, Process};
+use inforce_local::{Port, Process};
 use reqwest::Method;
 use tempfile::TempDir;
 use tokio::net::TcpListener;

@@ -1,0 +1,239 @@
+//! A whole cluster on this machine: its members' command lines, and its start and end.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::{self, Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use inforce_api::client::Client;
+use inforce_link::{Identity, NodeAddress};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+
+use crate::folder::Folder;
+use crate::{Config, Network, Node, Process, Server, ServerConfig};
+
+/// A running cluster. Dropping it kills every member and removes their regions.
+pub struct Fleet {
+    // The members come first, so that they are dead before the folder gives up their ports.
+    servers: Mutex<Vec<Arc<Server>>>,
+    nodes: Vec<Arc<Node>>,
+    network: Network,
+    folder: Mutex<Folder>,
+    config: Config,
+    operator_tls: PathBuf,
+    token: String,
+}
+
+impl Fleet {
+    /// Creates or resumes a cluster, and returns once every node vouches and every cache answers.
+    pub async fn start(mut config: Config) -> Result<Self> {
+        inforce_files::raise_open_file_limit()?;
+        config.dir = path::absolute(&config.dir)?;
+        config.binary = path::absolute(&config.binary)?;
+        let folder = Folder::open(&config.dir, config.nodes)?;
+        let mut fleet = Self {
+            servers: Mutex::default(),
+            nodes: Vec::new(),
+            network: Network::default(),
+            operator_tls: folder.tls("operator", &Identity::Operator("operator".into()))?,
+            token: folder.token()?,
+            folder: Mutex::new(folder),
+            config,
+        };
+        fleet.nodes = fleet.plan_nodes()?;
+        fleet.founders().iter().try_for_each(|node| node.start())?;
+        if !fleet.folder.lock().is_created() {
+            fleet.init().await?;
+        }
+        fleet.wait_for_nodes().await?;
+        fleet.add_servers(fleet.config.servers).await?;
+        Ok(fleet)
+    }
+
+    /// Starts more servers like the configured ones, and returns once their caches answer.
+    pub async fn add_servers(&self, count: usize) -> Result<Vec<Arc<Server>>> {
+        let plans = (0..count).map(|_| self.plan_server(&self.config.server));
+        let servers = plans.collect::<Result<Vec<_>>>()?;
+        self.folder.lock().save()?;
+        servers.iter().try_for_each(|server| server.start())?;
+        self.wait_for_servers(&servers).await?;
+        Ok(servers)
+    }
+
+    /// Adds a server, with credentials, ports and routes, whose agent is not started.
+    pub fn plan_server(&self, config: &ServerConfig) -> Result<Arc<Server>> {
+        let (mut folder, mut servers) = (self.folder.lock(), self.servers.lock());
+        let name = format!("server-{}", servers.len() + 1);
+        let tls = folder.tls(&name, &Identity::Cache(name.parse()?))?;
+        let (data, cache) = (folder.data(&name)?, folder.regions().join(&name));
+        let http = config.http.then(|| folder.http_port(&name)).transpose()?;
+        let nodes = self.node_addresses();
+        let routes = if config.proxied { self.routes(&name, &nodes)? } else { Vec::new() };
+        let argv = self
+            .command("agent", &tls)
+            .flag("--data", [data.display()])
+            .flag("--cache", [cache.display()])
+            .flag("--http", http)
+            .flag("--node", &nodes)
+            .flag("--route", &routes)
+            .flag("--lease", [humantime::format_duration(config.lease.get())])
+            .finish(&config.args);
+        let process = Process::new(argv, folder.log(&name));
+        let server =
+            Arc::new(Server { name, url: http.map(url), tls, data, cache, routes, process });
+        servers.push(server.clone());
+        Ok(server)
+    }
+
+    /// Stops the servers, so that they can give up their leases, and then the nodes.
+    pub async fn stop(&self) {
+        let servers = self.servers();
+        Process::stop_all(servers.iter().map(|server| &server.process).collect::<Vec<_>>()).await;
+        Process::stop_all(self.nodes.iter().map(|node| &node.process).collect::<Vec<_>>()).await;
+    }
+
+    /// Every node, spare ones last.
+    pub fn nodes(&self) -> &[Arc<Node>] {
+        &self.nodes
+    }
+
+    /// Where every node listens, spare ones last.
+    pub fn node_addresses(&self) -> Vec<NodeAddress> {
+        self.nodes.iter().map(|node| node.address.clone()).collect()
+    }
+
+    /// Every server, in the order that they were added in.
+    pub fn servers(&self) -> Vec<Arc<Server>> {
+        self.servers.lock().clone()
+    }
+
+    /// The server at this place in [`servers`](Self::servers).
+    pub fn server(&self, index: usize) -> Arc<Server> {
+        self.servers.lock()[index].clone()
+    }
+
+    /// The links that can be cut and delayed.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// A new client of every node, in the order of [`nodes`](Self::nodes).
+    pub fn client(&self) -> Client {
+        let urls = self.nodes.iter().map(|node| &node.url);
+        Client::new(urls, &self.token).expect("the fleet's own URLs and token are well formed")
+    }
+
+    /// The bearer token of the HTTP API.
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// The credentials of an operator.
+    pub fn operator_tls(&self) -> &Path {
+        &self.operator_tls
+    }
+
+    /// The fleet's folder. Its certificate authority is in `ca` below it.
+    pub fn dir(&self) -> &Path {
+        &self.config.dir
+    }
+
+    /// A folder in shared memory that goes when the fleet does.
+    pub fn regions(&self) -> PathBuf {
+        self.folder.lock().regions().to_owned()
+    }
+
+    /// The shape that the fleet was started with.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub(crate) fn founders(&self) -> &[Arc<Node>] {
+        &self.nodes[..self.config.nodes]
+    }
+
+    fn plan_nodes(&self) -> Result<Vec<Arc<Node>>> {
+        let mut peers = Vec::new();
+        for number in 1..=self.config.nodes + self.config.spare_nodes {
+            let name = format!("node-{number}");
+            let address = self.folder.lock().link_port(&name)?.to_string();
+            peers.push(NodeAddress { name: name.parse()?, address });
+        }
+        let nodes = peers.iter().map(|address| self.plan_node(address, &peers).map(Arc::new));
+        let nodes = nodes.collect::<Result<_>>()?;
+        self.folder.lock().save()?;
+        Ok(nodes)
+    }
+
+    fn plan_node(&self, address: &NodeAddress, peers: &[NodeAddress]) -> Result<Node> {
+        let (mut folder, name) = (self.folder.lock(), address.name.to_string());
+        let tls = folder.tls(&name, &Identity::Node(address.name))?;
+        let (data, http) = (folder.data(&name)?, folder.http_port(&name)?);
+        let routes =
+            if self.config.proxied_nodes { self.routes(&name, peers)? } else { Vec::new() };
+        let argv = self
+            .command("node", &tls)
+            .flag("--data", [data.display()])
+            .flag("--listen", [&address.address])
+            .flag("--http", [http])
+            .flag("--token-file", [folder.token_file().display()])
+            .flag("--peer", peers)
+            .flag("--route", routes)
+            .finish(&self.config.node_args);
+        let process = Process::new(argv, folder.log(&name));
+        Ok(Node { name, address: address.clone(), url: url(http), tls, data, process })
+    }
+
+    fn routes(&self, dialer: &str, nodes: &[NodeAddress]) -> Result<Vec<NodeAddress>> {
+        let others = nodes.iter().filter(|node| node.name.as_str() != dialer);
+        others.map(|node| self.network.route(dialer, node.name, node.address.parse()?)).collect()
+    }
+
+    async fn init(&self) -> Result<()> {
+        let founders = self.founders().iter().map(|node| &node.address);
+        let argv = self.command("init", &self.operator_tls).flag("--peer", founders).finish(&[]);
+        let init = Process::new(argv, self.folder.lock().log("init"));
+        init.start()?;
+        let status = init.ended_by(Instant::now() + self.config.patience).await;
+        self.founders().iter().try_for_each(|node| crate::ready::alive(&node.name, node))?;
+        let status = status.context("`inforce init` did not finish")?;
+        ensure!(status.success(), "`inforce init` failed:\n{}", init.last_words());
+        self.folder.lock().note_created()
+    }
+
+    fn command(&self, name: &str, tls: &Path) -> Argv {
+        Argv(vec![self.config.binary.display().to_string(), name.to_owned()])
+            .flag("--tls", [tls.display()])
+    }
+}
+
+impl Drop for Fleet {
+    /// Lets a thousand agents die side by side, before each is waited for in turn.
+    fn drop(&mut self) {
+        self.servers.get_mut().iter().for_each(|server| server.signal(Signal::KILL));
+        self.nodes.iter().for_each(|node| node.kill());
+        self.servers.get_mut().iter().for_each(|server| server.kill());
+    }
+}
+
+struct Argv(Vec<String>);
+
+impl Argv {
+    /// Repeats the flag for each of `values`.
+    fn flag(mut self, flag: &str, values: impl IntoIterator<Item: Display>) -> Self {
+        self.0.extend(values.into_iter().flat_map(|value| [flag.to_owned(), value.to_string()]));
+        self
+    }
+
+    fn finish(mut self, rest: &[String]) -> Vec<String> {
+        self.0.extend_from_slice(rest);
+        self.0
+    }
+}
+
+fn url(address: SocketAddr) -> String {
+    format!("http://{address}")
+}

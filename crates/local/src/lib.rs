@@ -1,0 +1,27 @@
+//! Starts and controls a cluster of real processes on one machine.
+//!
+//! A [`Fleet`] knows inforce only by its command line and its HTTP API, so it can run any release's
+//! binary. `inforce up`, the end-to-end tests, the benchmark and the fault tests all stand on it.
+//! Its errors are for people to read; no caller has a decision to make on them.
+
+mod cluster_file;
+mod config;
+mod fleet;
+mod folder;
+mod member;
+mod network;
+mod port;
+mod process;
+mod proxy;
+mod ready;
+mod sentry;
+
+pub use cluster_file::{ClusterFile, MemberEntry};
+pub use config::{Config, ServerConfig};
+pub use fleet::Fleet;
+pub use member::{Node, Server};
+pub use network::Network;
+pub use port::Port;
+pub use process::Process;
+pub use proxy::{Flow, Proxy};
+pub use sentry::{Scratch, tether};

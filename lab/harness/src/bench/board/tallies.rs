@@ -1,0 +1,129 @@
+//! What workers count. The driver measures a span by reading the counts at both its ends.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use inforce_protocol::Moment;
+
+use super::Words;
+use crate::bench::histogram::{BUCKETS, Histogram, bucket_of};
+
+/// Workers share histograms: enough that they seldom meet, few enough to be read in an instant.
+const SHARDS: usize = 64;
+const SHARD_WORDS: usize = 2 * BUCKETS;
+
+/// After the shards, each worker has two cache lines of its own.
+const TALLIES: usize = SHARDS * SHARD_WORDS;
+const TALLY_WORDS: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Count {
+    /// Checks made while the server was healthy, answered or not.
+    Healthy = 0,
+    /// Checks refused while the server was healthy.
+    Refused = 1,
+    /// Checks refused while a fault excused the server.
+    Excused = 2,
+    Answered = 3,
+    /// Answers that no longer wait for the truth.
+    Judged = 4,
+    /// Answers whose decision was never compared with the truth: it was not known in time.
+    Unverified = 5,
+    /// Answers from below a position that was acknowledged, or answered from, before they began.
+    Stale = 6,
+    /// Answers that differ from the truth at their own position, and errors other than refusals.
+    Wrong = 7,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Mark {
+    LastAnswer = 8,
+    LastRefusal = 9,
+    /// Set by the driver: until then the worker does not count as healthy.
+    ExcusedUntil = 10,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Latency {
+    /// The call's own time.
+    Call = 0,
+    /// From when the check was due, so with the wait for a core and for earlier checks.
+    FromDue = 1,
+}
+
+pub(crate) struct Tallies(Words);
+
+impl Tallies {
+    pub(super) fn words_for(workers: usize) -> usize {
+        TALLIES + workers * TALLY_WORDS
+    }
+
+    pub(super) fn new(words: Words) -> Self {
+        Self(words)
+    }
+
+    pub(crate) fn of(&self, worker: usize) -> Tally<'_> {
+        Tally { words: &self.0, worker }
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        (self.0.len() - TALLIES) / TALLY_WORDS
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = Tally<'_>> {
+        (0..self.workers()).map(|worker| self.of(worker))
+    }
+
+    pub(crate) fn total(&self, count: Count) -> u64 {
+        self.all().map(|tally| tally.count(count)).sum()
+    }
+
+    /// The latencies of all checks made so far on healthy servers.
+    pub(crate) fn histogram(&self, latency: Latency) -> Histogram {
+        let count = |shard, bucket| self.0[bucket_word(shard, latency, bucket)].load(Relaxed);
+        Histogram((0..BUCKETS).map(|at| (0..SHARDS).map(|shard| count(shard, at)).sum()).collect())
+    }
+}
+
+fn bucket_word(shard: usize, latency: Latency, bucket: usize) -> usize {
+    shard * SHARD_WORDS + latency as usize * BUCKETS + bucket
+}
+
+/// One worker's part of the tallies.
+#[derive(Clone, Copy)]
+pub(crate) struct Tally<'a> {
+    words: &'a Words,
+    worker: usize,
+}
+
+impl Tally<'_> {
+    pub(crate) fn count(&self, count: Count) -> u64 {
+        self.word(count as usize).load(Relaxed)
+    }
+
+    pub(crate) fn add(&self, count: Count, more: u64) {
+        self.word(count as usize).fetch_add(more, Relaxed);
+    }
+
+    pub(crate) fn take(&self, count: Count) -> u64 {
+        self.word(count as usize).swap(0, Relaxed)
+    }
+
+    pub(crate) fn mark(&self, mark: Mark) -> Moment {
+        Moment(self.word(mark as usize).load(Relaxed))
+    }
+
+    pub(crate) fn set(&self, mark: Mark, moment: Moment) {
+        self.word(mark as usize).store(moment.0, Relaxed);
+    }
+
+    pub(crate) fn time(&self, latency: Latency, took: Duration) {
+        let word = bucket_word(self.worker % SHARDS, latency, bucket_of(took));
+        self.words[word].fetch_add(1, Relaxed);
+    }
+
+    fn word(&self, word: usize) -> &AtomicU64 {
+        &self.words[TALLIES + self.worker * TALLY_WORDS + word]
+    }
+}

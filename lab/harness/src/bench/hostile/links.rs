@@ -1,0 +1,122 @@
+//! Attacks on a node's link port: by a stranger, and by two servers whose certificates are stolen.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::future::{join_all, try_join_all};
+use inforce_link::{Authority, Credentials, Dialer, Identity, Link, LinkError, Purpose};
+use inforce_local::Fleet;
+use inforce_protocol::{
+    Condition, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, NodeAddress, Position,
+    RequestId, ToFeeder, ToGrantor,
+};
+use tokio::net::TcpStream;
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::{sleep, timeout};
+
+/// For each node: connections that say nothing, and are opened again when the node drops them.
+const SILENT: usize = 2_000;
+const BEFORE_RECONNECTING: Duration = Duration::from_millis(100);
+
+/// For each node and purpose: 100 attempts a second, and so thousands in a run.
+const BETWEEN_LINKS: Duration = Duration::from_millis(10);
+
+/// For each node: incarnations that are invented on each link, and the pause between two links.
+const INVENTED_A_LINK: usize = 100;
+const BETWEEN_INVENTIONS: Duration = Duration::from_millis(10);
+
+/// Attacks every node until `until`. It is an error if an attack never reached one.
+pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
+    let (hoarder, inventor) = (&steal(fleet, "hoarder")?, &steal(fleet, "inventor")?);
+    let nodes = fleet.node_addresses();
+    let attacks = nodes.iter().map(async |node| {
+        // Tasks of their own, or the first node's would use up the turns of all other attacks.
+        let silence = join_all((0..SILENT).map(|_| spawn_local(keep_silent(node.clone(), until))));
+        let (silent, feeds, leases, invented) = tokio::join!(
+            silence,
+            hoard(hoarder, node, Purpose::Feed, until),
+            hoard(hoarder, node, Purpose::Lease, until),
+            invent(inventor, node, until),
+        );
+        let silent: usize = silent.into_iter().flatten().sum();
+        eprintln!(
+            "{} took {silent} silent connections, {feeds} feed links, {leases} lease links and \
+             {invented} invented incarnations",
+            node.name
+        );
+        ensure!(![silent, feeds, leases, invented].contains(&0), "an attack missed {}", node.name);
+        Ok(())
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, try_join_all(attacks)).map(drop)
+}
+
+fn steal(fleet: &Fleet, name: &str) -> Result<Dialer> {
+    let (authority, tls) = (Authority::open(&fleet.dir().join("ca"))?, fleet.dir().join(name));
+    authority.issue(&Identity::Cache(name.parse()?), Authority::DEFAULT_LIFETIME, &tls)?;
+    Ok(Dialer::new(Credentials::load(tls)?, Vec::new()))
+}
+
+/// Repeats `attempt` after each `pause`, and adds up what it returns.
+async fn repeat(until: Instant, pause: Duration, mut attempt: impl AsyncFnMut() -> usize) -> usize {
+    let mut sum = 0;
+    let attempts = async {
+        loop {
+            sum += attempt().await;
+            sleep(pause).await;
+        }
+    };
+    timeout(until.saturating_duration_since(Instant::now()), attempts).await.unwrap_or(());
+    sum
+}
+
+async fn keep_silent(node: NodeAddress, until: Instant) -> usize {
+    let attempt = async || {
+        let Ok(stream) = TcpStream::connect(&node.address).await else { return 0 };
+        stream.peek(&mut [0]).await.ok();
+        1
+    };
+    repeat(until, BEFORE_RECONNECTING, attempt).await
+}
+
+/// Keeps every link that it gets. On a feed link it follows from a position that the log never
+/// reaches, so that each range wakes the link and none is ever sent.
+async fn hoard(dialer: &Dialer, node: &NodeAddress, purpose: Purpose, until: Instant) -> usize {
+    let applied = Mark { position: Position(u64::MAX / 2), ..Mark::default() };
+    let follow = ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied };
+    let mut kept = Vec::new();
+    let attempt = async || {
+        let Ok(mut link) = dialer.dial(node, purpose).await else { return 0 };
+        if purpose == Purpose::Feed {
+            link.send(&follow).await.ok();
+        }
+        kept.push(link);
+        1
+    };
+    repeat(until, BETWEEN_LINKS, attempt).await
+}
+
+async fn invent(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
+    let attempt = async || {
+        let Ok(mut link) = dialer.dial(node, Purpose::Lease).await else { return 0 };
+        let mut answered = 0;
+        while answered < INVENTED_A_LINK && take_lease(&mut link).await.is_ok() {
+            answered += 1;
+        }
+        answered
+    };
+    repeat(until, BETWEEN_INVENTIONS, attempt).await
+}
+
+/// A new incarnation claims to be old and up to date, takes the longest lease, and falls silent.
+async fn take_lease(link: &mut Link) -> Result<(), LinkError> {
+    let (incarnation, mut applied) = (Incarnation(rand::random()), Mark::default());
+    let length = MAX_LEASE.try_into().expect("the longest lease is a lease");
+    let condition = Condition { running_for: Duration::from_secs(3_600), ..Condition::default() };
+    for id in [0, 1].map(RequestId) {
+        let request = LeaseRequest { incarnation, id, length, applied, condition };
+        link.send(&ToGrantor::Request(request)).await?;
+        applied = link.receive::<LeaseReply>().await?.latest;
+    }
+    Ok(())
+}

@@ -1,0 +1,226 @@
+//! The administrator's side of a benchmark.
+//!
+//! The load is open-loop: a change is sent when it is due, however many are still waiting, and
+//! its wait is timed from then.
+
+mod admin;
+mod overload;
+mod picker;
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use self::admin::Admin;
+pub(crate) use self::admin::{Draft, Service};
+pub(crate) use self::overload::Overload;
+use self::picker::Picker;
+use crate::bench::board::Toggle;
+use crate::bench::clock::sleep_until;
+use crate::bench::data::{Data, Key};
+use crate::bench::floor::Floor;
+use crate::bench::news::{Audience, Cue, News};
+use crate::bench::scenario::{Burst, Scenario};
+use crate::bench::size::Size;
+use crate::bench::traffic::Traffic;
+
+/// Changes flow for this long before anything is measured.
+const WARM_UP: Duration = Duration::from_secs(2);
+const BETWEEN_BURSTS: Duration = Duration::from_secs(4);
+const BETWEEN_FLOOR_ROUNDS: Duration = Duration::from_millis(20);
+
+/// Many requests come from many clients. One connection would be the bottleneck.
+const COLLEAGUES: usize = 8;
+
+const IMPORT_BATCH: u64 = 100_000;
+const IMPORTS_AT_ONCE: usize = 3;
+const RESTORE_BATCH: usize = 10_000;
+
+/// What the administrator saw of one scenario.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Writes {
+    pub waits: Vec<Wait>,
+    pub bursts: Vec<BurstWait>,
+    pub overload: Option<Overload>,
+    /// All that the nodes sent to caches, if they are on this machine.
+    pub bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// Since the scenario began.
+    pub due: Duration,
+    pub took: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BurstWait {
+    /// Until the last of its revocations was in force.
+    pub wait: Wait,
+    pub revocations: usize,
+    /// All that the nodes sent to caches meanwhile, leases and other changes included.
+    pub bytes: Option<u64>,
+}
+
+pub(crate) struct Load {
+    size: Size,
+    data: Data,
+    runtime: Handle,
+    audience: Arc<dyn Audience>,
+    admin: Admin,
+    /// They send the bursts.
+    colleagues: Vec<Admin>,
+    traffic: Traffic,
+}
+
+impl Load {
+    pub(crate) fn new(
+        size: &Size,
+        runtime: Handle,
+        connect: impl Fn() -> Result<Arc<dyn Service>>,
+        audience: Arc<dyn Audience>,
+        traffic: Traffic,
+    ) -> Result<Self> {
+        let admin = Admin::new(connect()?, audience.clone());
+        let colleagues = (0..COLLEAGUES).map(|_| Ok(admin.colleague(connect()?)));
+        let colleagues = colleagues.collect::<Result<_>>()?;
+        let (size, data) = (size.clone(), size.data());
+        Ok(Self { size, data, runtime, audience, admin, colleagues, traffic })
+    }
+
+    /// Makes the grants that the run begins with.
+    pub(crate) fn import(&self) -> Result<()> {
+        let grants = self.data.grants();
+        let batches = (0..grants).step_by(IMPORT_BATCH as usize).map(|first| {
+            let keys = first..grants.min(first + IMPORT_BATCH);
+            let toggles = keys.map(|key| Toggle { key: Key(key), granted: true }).collect();
+            self.dispatch(&self.admin, Draft::new(&self.data, toggles).unannounced())
+        });
+        let sent = stream::iter(batches).buffer_unordered(IMPORTS_AT_ONCE);
+        self.runtime.block_on(sent.err_into().try_for_each(async |sent| sent.map(drop)))
+    }
+
+    pub(crate) fn play(&self, scenario: Scenario) -> Result<Writes> {
+        let mut picker = Picker::new(self.data);
+        let writes = match scenario {
+            Scenario::Floor => self.floor(),
+            _ => self.changes(scenario, &mut picker),
+        };
+        let writes = writes.or_else(|error| self.cue(Cue::GiveUp).and(Err(error)))?;
+        for toggles in picker.restore().chunks(RESTORE_BATCH) {
+            self.send(Draft::new(&self.data, toggles.to_vec()))?;
+        }
+        // Lands above every answer of the scenario, so that all of them can be judged.
+        self.send(Draft::new(&self.data, Vec::new()))?;
+        Ok(writes)
+    }
+
+    fn changes(&self, scenario: Scenario, picker: &mut Picker) -> Result<Writes> {
+        let bursts = scenario.burst().map(|burst| self.draft_bursts(burst, picker));
+        let begin = Instant::now() + WARM_UP;
+        thread::scope(|scope| {
+            let waits = scope.spawn(|| self.singles(scenario, picker, begin));
+            sleep_until(begin);
+            self.cue(Cue::Begin)?;
+            let before = self.traffic.read();
+            let bursts = self.bursts(bursts.unwrap_or_default(), begin)?;
+            let end = begin + scenario.length(&self.size);
+            let overload =
+                (scenario == Scenario::Overload).then(|| self.overload(end)).transpose()?;
+            sleep_until(end);
+            self.cue(Cue::End)?;
+            let bytes = self.traffic.since(before);
+            let waits = waits.join().expect("the pacer does not panic")?;
+            Ok(Writes { waits, bursts, overload, bytes })
+        })
+    }
+
+    /// Paced by a thread, because the runtime's timers would add a millisecond to every wait.
+    fn singles(
+        &self,
+        scenario: Scenario,
+        picker: &mut Picker,
+        begin: Instant,
+    ) -> Result<Vec<Wait>> {
+        let gap = Duration::from_secs(1) / scenario.changes_per_second();
+        let schedule = (0..).map(|step| begin - WARM_UP + gap * step);
+        let mut sent = Vec::new();
+        for due in schedule.take_while(|&due| due < begin + scenario.length(&self.size)) {
+            let draft = Draft::new(&self.data, vec![picker.single()]);
+            sleep_until(due);
+            sent.push((due, self.dispatch(&self.admin, draft)));
+        }
+        let mut waits = Vec::new();
+        for (due, request) in sent {
+            let took = self.runtime.block_on(request)?? - due;
+            waits.extend(due.checked_duration_since(begin).map(|due| Wait { due, took }));
+        }
+        Ok(waits)
+    }
+
+    fn draft_bursts(&self, burst: Burst, picker: &mut Picker) -> Vec<Vec<Draft>> {
+        let count = (self.size.length.div_duration_f64(BETWEEN_BURSTS) as usize).max(1);
+        let draft = |part: &[Toggle]| Draft::new(&self.data, part.to_vec());
+        let bursts = picker.bursts(count, burst.revocations);
+        bursts.iter().map(|all| all.chunks(burst.per_request).map(draft).collect()).collect()
+    }
+
+    fn bursts(&self, bursts: Vec<Vec<Draft>>, begin: Instant) -> Result<Vec<BurstWait>> {
+        let gap = self.size.length / bursts.len().max(1) as u32;
+        let mut waits = Vec::new();
+        for (drafts, step) in bursts.into_iter().zip(0..) {
+            let revocations = drafts.iter().map(Draft::changes).sum();
+            sleep_until(begin + gap / 4 + gap * step);
+            let before = self.traffic.read();
+            let wait = self.burst(drafts, begin)?;
+            waits.push(BurstWait { wait, revocations, bytes: self.traffic.since(before) });
+        }
+        Ok(waits)
+    }
+
+    fn burst(&self, drafts: Vec<Draft>, begin: Instant) -> Result<Wait> {
+        self.cue(Cue::BurstBegins)?;
+        let due = Instant::now();
+        let shared_out = self.colleagues.iter().cycle().zip(drafts);
+        let sent: Vec<_> = shared_out.map(|(admin, draft)| self.dispatch(admin, draft)).collect();
+        let mut last = due;
+        for request in sent {
+            last = last.max(self.runtime.block_on(request)??);
+        }
+        self.cue(Cue::BurstEnds)?;
+        Ok(Wait { due: due - begin, took: last - due })
+    }
+
+    fn floor(&self) -> Result<Writes> {
+        let started = Instant::now();
+        let floor = Floor::start(self.size.caches())?;
+        eprintln!("the bare processes have started after {:.1?} more", started.elapsed());
+        self.cue(Cue::Begin)?;
+        let begin = Instant::now();
+        let mut waits = Vec::new();
+        while begin.elapsed() < self.size.length {
+            waits.push(Wait { due: begin.elapsed(), took: floor.round()? });
+            thread::sleep(BETWEEN_FLOOR_ROUNDS);
+        }
+        self.cue(Cue::End)?;
+        Ok(Writes { waits, ..Writes::default() })
+    }
+
+    fn dispatch(&self, admin: &Admin, draft: Draft) -> JoinHandle<Result<Instant>> {
+        self.runtime.spawn(admin.clone().send(draft))
+    }
+
+    fn send(&self, draft: Draft) -> Result<Instant> {
+        self.runtime.block_on(self.admin.clone().send(draft))
+    }
+
+    fn cue(&self, cue: Cue) -> Result<()> {
+        self.audience.tell(News::Cue(cue))
+    }
+}

@@ -1,0 +1,133 @@
+//! The figures of one scenario, as they appear in the JSON and in the tables.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::bench::histogram::Histogram;
+use crate::bench::load::{BurstWait, Writes};
+use crate::bench::scenario::Scenario;
+use crate::bench::servers::{Checks, Counts, Violations};
+use crate::bench::size::Size;
+use crate::bench::usage::{Role, Usage};
+
+const SLOW_WRITE: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Serialize)]
+pub(super) struct Figures {
+    pub scenario: Scenario,
+    pub writes: usize,
+    pub wait_ms: Spread,
+    pub wait_in_onset_ms: Option<Spread>,
+    pub percent_over_100_ms: f64,
+    pub bursts: Vec<BurstFigures>,
+    pub overload: Option<OverloadFigures>,
+    pub checks_per_second: f64,
+    pub check_call_ms: Spread,
+    pub check_from_due_ms: Spread,
+    pub check_call_in_bursts_ms: Spread,
+    pub check_from_due_in_bursts_ms: Spread,
+    pub checks: Counts,
+    pub refused_per_100_000_healthy: f64,
+    pub recovery_ms: f64,
+    pub violations: Violations,
+    pub usage: BTreeMap<Role, Usage>,
+    pub bytes_sent_per_second: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(super) struct Spread {
+    pub p50: f64,
+    pub p99: f64,
+    pub p99_9: f64,
+    pub max: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct BurstFigures {
+    pub revocations: usize,
+    pub in_force_ms: f64,
+    pub bytes_per_revocation_per_cache: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct OverloadFigures {
+    pub changes_per_second: u64,
+    pub turned_away: u64,
+}
+
+impl Figures {
+    pub(super) fn new(size: &Size, scenario: Scenario, writes: &Writes, checks: &Checks) -> Self {
+        let mut waits: Vec<_> = writes.waits.iter().map(|wait| wait.took).collect();
+        let in_onset = writes.waits.partition_point(|wait| wait.due < scenario.onset());
+        let onset = (in_onset > 0).then(|| Spread::of_samples(waits.drain(..in_onset).collect()));
+        let slow = waits.iter().filter(|&&wait| wait > SLOW_WRITE).count();
+        let (counts, seconds) = (checks.counts, checks.length.as_secs_f64());
+        Self {
+            scenario,
+            writes: waits.len(),
+            percent_over_100_ms: 100.0 * slow as f64 / waits.len().max(1) as f64,
+            wait_ms: Spread::of_samples(waits),
+            wait_in_onset_ms: onset,
+            bursts: writes.bursts.iter().map(|burst| BurstFigures::new(size, burst)).collect(),
+            overload: writes.overload.map(|overload| OverloadFigures {
+                changes_per_second: overload.changes / size.length.as_secs(),
+                turned_away: overload.turned_away,
+            }),
+            checks_per_second: (counts.answered + counts.refused + counts.excused) as f64 / seconds,
+            check_call_ms: Spread::of_histogram(&checks.latencies.call),
+            check_from_due_ms: Spread::of_histogram(&checks.latencies.from_due),
+            check_call_in_bursts_ms: Spread::of_histogram(&checks.latencies_in_bursts.call),
+            check_from_due_in_bursts_ms: Spread::of_histogram(&checks.latencies_in_bursts.from_due),
+            checks: counts,
+            refused_per_100_000_healthy: 1e5 * counts.refused as f64 / counts.healthy.max(1) as f64,
+            recovery_ms: milliseconds(checks.recovery),
+            violations: checks.violations,
+            usage: checks.usage.clone(),
+            bytes_sent_per_second: writes.bytes.map(|bytes| bytes as f64 / seconds),
+        }
+    }
+
+    pub(super) fn slowest_burst(&self) -> Option<&BurstFigures> {
+        self.bursts.iter().max_by(|a, b| a.in_force_ms.total_cmp(&b.in_force_ms))
+    }
+
+    pub(super) fn bad_answers(&self) -> u64 {
+        self.violations.stale + self.violations.wrong
+    }
+}
+
+impl BurstFigures {
+    fn new(size: &Size, burst: &BurstWait) -> Self {
+        let copies = (burst.revocations * size.caches()) as f64;
+        Self {
+            revocations: burst.revocations,
+            in_force_ms: milliseconds(burst.wait.took),
+            bytes_per_revocation_per_cache: burst.bytes.map(|bytes| bytes as f64 / copies),
+        }
+    }
+}
+
+impl Spread {
+    fn of_samples(mut samples: Vec<Duration>) -> Self {
+        samples.sort_unstable();
+        Self::of(|quantile| {
+            let rank = (samples.len() as f64 * quantile).ceil() as usize;
+            samples.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+        })
+    }
+
+    fn of_histogram(histogram: &Histogram) -> Self {
+        Self::of(|quantile| histogram.quantile(quantile))
+    }
+
+    fn of(quantile: impl Fn(f64) -> Duration) -> Self {
+        let [p50, p99, p99_9, max] = [0.5, 0.99, 0.999, 1.0].map(quantile).map(milliseconds);
+        Self { p50, p99, p99_9, max }
+    }
+}
+
+pub(super) fn milliseconds(duration: Duration) -> f64 {
+    duration.as_nanos() as f64 / 1e6
+}

@@ -1,0 +1,266 @@
+//! The scenarios: what each asks of the administrator, and which faults it injects.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::index;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::bench::size::{FULL_WORKERS, Size};
+
+const SECOND: Duration = Duration::from_secs(1);
+const CHANGES_PER_SECOND: u32 = 500;
+const FLOOD_CHANGES_PER_SECOND: u32 = 5_000;
+const FROZEN_WORKERS_PER_SECOND: usize = 160;
+const SLOW_SERVERS: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Scenario {
+    /// No changes: one frame to a bare process for each cache, and one reply from each
+    Floor,
+    /// 500 changes a second. The scenarios below add to this
+    Steady,
+    /// 160 workers in 9,600 are frozen each second, for 10 ms to 3 s
+    FrozenWorkers,
+    /// Each second another server is frozen, killed or cut off, for 100 ms to 10 s
+    Storm,
+    /// Ten servers are slow or flapping throughout. The first 6 s are reported apart
+    Slow,
+    /// Bursts of 20,000 revocations, each as one request
+    Burst,
+    /// Bursts of 20,000 revocations, each as 20,000 requests
+    BurstSingles,
+    /// Bursts of 200,000 revocations, each as one request
+    BurstLarge,
+    /// A quarter of the servers are stopped cleanly and started again, all at once
+    Restart,
+    /// A quarter of the servers are killed and started again, all at once
+    RestartKilled,
+    /// A quarter of the servers are stopped, and started again with empty disks
+    RestartEmpty,
+    /// The leader is killed, and started again 3 s later
+    LeaderKilled,
+    /// The leader is frozen for 3 s
+    LeaderFrozen,
+    /// 5,000 changes a second
+    Flood,
+    /// Clients that stall, guess tokens and send malformed bodies, silent connections, and servers
+    /// that hoard links and invent incarnations, on every node. The first 10 s are reported apart
+    Hostile,
+    /// 256 administrators send requests of 20,000 changes, back to back
+    Overload,
+}
+
+/// A burst of revocations, cut into requests of `per_request`.
+#[derive(Clone, Copy)]
+pub(crate) struct Burst {
+    pub revocations: usize,
+    pub per_request: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fault {
+    pub at: Duration,
+    pub lasts: Duration,
+    pub harm: Harm,
+    pub victim: Victim,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Harm {
+    Freeze,
+    Kill,
+    CutOff,
+    Stop,
+    StopAndEmptyDisk,
+}
+
+/// Servers and workers are numbered from 0, across the whole fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Victim {
+    /// The processes that hold the server's leases. Workers of an agent go on checking.
+    Server(usize),
+    Worker(usize),
+    Leader,
+}
+
+impl Scenario {
+    pub(crate) fn changes_per_second(self) -> u32 {
+        if self == Self::Flood { FLOOD_CHANGES_PER_SECOND } else { CHANGES_PER_SECOND }
+    }
+
+    /// The first span of a scenario, whose waits are reported apart. No node can foresee a
+    /// server's first lapse, and these scenarios are about servers that are known to be bad.
+    pub(crate) fn onset(self) -> Duration {
+        match self {
+            Self::Slow => 6 * SECOND,
+            Self::Hostile => 10 * SECOND,
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn length(self, size: &Size) -> Duration {
+        self.onset() + size.length
+    }
+
+    pub(crate) fn burst(self) -> Option<Burst> {
+        match self {
+            Self::Burst => Some(Burst { revocations: 20_000, per_request: 20_000 }),
+            Self::BurstSingles => Some(Burst { revocations: 20_000, per_request: 1 }),
+            Self::BurstLarge => Some(Burst { revocations: 200_000, per_request: 200_000 }),
+            _ => None,
+        }
+    }
+
+    /// Whether the fleet's nodes or bare processes must be on the driver's machine.
+    pub(crate) fn needs_one_machine(self) -> bool {
+        matches!(self, Self::Floor | Self::LeaderKilled | Self::LeaderFrozen | Self::Hostile)
+    }
+
+    /// The same size gives the same faults, so each machine can work out its own share.
+    pub(crate) fn faults(self, size: &Size) -> Vec<Fault> {
+        let length = self.length(size);
+        let mut plan = Plan { size, length, rng: StdRng::seed_from_u64(size.seed ^ self as u64) };
+        let mut faults = match self {
+            Self::FrozenWorkers => plan.frozen_workers(),
+            Self::Storm => plan.storm(),
+            Self::Slow => plan.slow_servers(),
+            Self::Restart => plan.wave(Harm::Stop),
+            Self::RestartKilled => plan.wave(Harm::Kill),
+            Self::RestartEmpty => plan.wave(Harm::StopAndEmptyDisk),
+            Self::LeaderKilled => plan.leader(Harm::Kill),
+            Self::LeaderFrozen => plan.leader(Harm::Freeze),
+            _ => Vec::new(),
+        };
+        for fault in &mut faults {
+            fault.lasts = fault.lasts.min(length - fault.at);
+        }
+        faults
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no scenario is hidden").get_name())
+    }
+}
+
+struct Plan<'a> {
+    size: &'a Size,
+    length: Duration,
+    rng: StdRng,
+}
+
+impl Plan<'_> {
+    fn frozen_workers(&mut self) -> Vec<Fault> {
+        let workers = self.size.all_workers();
+        let rate = (FROZEN_WORKERS_PER_SECOND * workers).div_ceil(FULL_WORKERS);
+        self.one_after_another(SECOND / rate as u32, workers, |plan, worker| {
+            (Harm::Freeze, Victim::Worker(worker), plan.between(0.01, 3.0))
+        })
+    }
+
+    fn storm(&mut self) -> Vec<Fault> {
+        self.one_after_another(SECOND, self.size.servers, |plan, server| {
+            let harm = [Harm::Freeze, Harm::Kill, Harm::CutOff][plan.rng.random_range(0..3)];
+            (harm, Victim::Server(server), plan.between(0.1, 10.0))
+        })
+    }
+
+    /// A fault every `gap`, each on a victim that is not suffering one already.
+    fn one_after_another(
+        &mut self,
+        gap: Duration,
+        victims: usize,
+        draw: impl Fn(&mut Self, usize) -> (Harm, Victim, Duration),
+    ) -> Vec<Fault> {
+        let mut busy_until = vec![Duration::ZERO; victims];
+        let mut faults = Vec::new();
+        for at in self.every(gap, gap / 2) {
+            let first = self.rng.random_range(0..victims);
+            let Some(free) = (first..victims).chain(0..first).find(|&one| busy_until[one] < at)
+            else {
+                continue;
+            };
+            let (harm, victim, lasts) = draw(self, free);
+            busy_until[free] = at + lasts;
+            faults.push(Fault { at, lasts, harm, victim });
+        }
+        faults
+    }
+
+    /// A slow server runs for a tenth of the time, yet often enough to renew its lease. A
+    /// flapping one is away for longer than its lease, and then well for a second.
+    fn slow_servers(&mut self) -> Vec<Fault> {
+        let slow = (Duration::from_millis(180), Duration::from_millis(20));
+        let flapping = (self.size.lease * 3 / 2, SECOND);
+        let servers = self.some_servers(SLOW_SERVERS.min(self.size.servers.div_ceil(4)));
+        let mut faults = Vec::new();
+        for (victim, (lasts, runs)) in servers.into_iter().zip([slow, flapping].iter().cycle()) {
+            let period = *lasts + *runs;
+            let first = period.mul_f64(self.rng.random());
+            let freeze = |at| Fault { at, lasts: *lasts, harm: Harm::Freeze, victim };
+            faults.extend(self.every(period, first).into_iter().map(freeze));
+        }
+        faults
+    }
+
+    fn wave(&mut self, harm: Harm) -> Vec<Fault> {
+        let at = self.length / 4;
+        let servers = self.some_servers(self.size.servers.div_ceil(4));
+        servers
+            .into_iter()
+            .map(|victim| Fault { at, lasts: Duration::ZERO, harm, victim })
+            .collect()
+    }
+
+    fn leader(&self, harm: Harm) -> Vec<Fault> {
+        vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim: Victim::Leader }]
+    }
+
+    fn some_servers(&mut self, count: usize) -> Vec<Victim> {
+        let servers = index::sample(&mut self.rng, self.size.servers, count);
+        servers.into_iter().map(Victim::Server).collect()
+    }
+
+    fn every(&self, gap: Duration, first: Duration) -> Vec<Duration> {
+        (0..).map(|step| first + gap * step).take_while(|&at| at < self.length).collect()
+    }
+
+    /// Uniform on a logarithmic scale, so between 0.1 s and 10 s the median is 1 s.
+    fn between(&mut self, shortest: f64, longest: f64) -> Duration {
+        Duration::from_secs_f64(self.rng.random_range(shortest.ln()..longest.ln()).exp())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_storm_silences_a_server_each_second_for_about_a_second() {
+        let size = Size { length: 1_000 * SECOND, ..Size::full() };
+        let mut silences: Vec<_> = Scenario::Storm.faults(&size).iter().map(|f| f.lasts).collect();
+        silences.sort();
+        assert_eq!(silences.len(), 1_000);
+        assert!((0.8..1.25).contains(&silences[500].as_secs_f64()));
+    }
+
+    #[test]
+    fn nobody_suffers_two_faults_at_once_even_in_a_small_fleet() {
+        let size = Size { servers: 2, workers: 1, ..Size::full() };
+        for scenario in Scenario::value_variants() {
+            let faults = scenario.faults(&size);
+            for (index, first) in faults.iter().enumerate() {
+                let mut later = faults[index + 1..].iter().filter(|f| f.victim == first.victim);
+                assert!(later.all(|f| f.at > first.at + first.lasts), "{scenario}");
+            }
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The servers' side of a benchmark: the agents and workers on one machine.
+
+mod faults;
+mod recorder;
+mod server;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use inforce_link::{Authority, NodeAddress};
+use inforce_local::Process;
+use inforce_protocol::Moment;
+use rustix::process::Signal;
+
+pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations, record};
+use self::server::Server;
+use crate::bench::board::{Board, Count, Mark, Tally};
+use crate::bench::clock::{self, poll};
+use crate::bench::news::{Audience, Cue, News};
+use crate::bench::scenario::{Harm, Scenario, Victim};
+use crate::bench::size::Size;
+use crate::bench::usage::{Cast, Meter, Role};
+use crate::build::Build;
+
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A scenario begins once no worker has refused for this long.
+const CALM: Duration = Duration::from_secs(1);
+
+/// If the fleet is never calm, it is measured all the same: its refusals are a result.
+const CALM_PATIENCE: Duration = Duration::from_secs(20);
+const VERDICT_PATIENCE: Duration = Duration::from_secs(60);
+const STARTING_THREADS: usize = 8;
+
+/// Where the servers of one machine live.
+pub(crate) struct Site {
+    /// Which of the fleet's servers these are.
+    pub servers: Range<usize>,
+    pub build: Build,
+    pub authority: PathBuf,
+    pub nodes: Vec<NodeAddress>,
+    pub disk: PathBuf,
+    /// A folder in shared memory, for the regions and the board.
+    pub memory: PathBuf,
+    pub logs: PathBuf,
+}
+
+impl Site {
+    fn process(&self, program: &Path, log: &str, args: impl Iterator<Item = String>) -> Process {
+        let argv = std::iter::once(program.display().to_string()).chain(args).collect();
+        Process::new(argv, self.logs.join(format!("{log}.log")))
+    }
+}
+
+/// Dropping it kills every agent and worker.
+pub(crate) struct Servers {
+    size: Size,
+    first: usize,
+    servers: Vec<Server>,
+    board: Arc<Board>,
+}
+
+/// Takes in the news for the servers of this machine.
+pub(crate) struct Noticeboard {
+    board: Arc<Board>,
+    cues: Sender<Cue>,
+}
+
+impl Noticeboard {
+    /// Also returns the cues that will be heard there.
+    pub(crate) fn new(board: Arc<Board>) -> (Self, Receiver<Cue>) {
+        let (cues, heard) = mpsc::channel();
+        (Self { board, cues }, heard)
+    }
+}
+
+impl Audience for Noticeboard {
+    fn tell(&self, news: News) -> Result<()> {
+        match news {
+            News::InForce { toggles, position, settled } => {
+                self.board.history.record(&toggles, position, settled)
+            }
+            News::Cue(cue) => self.cues.send(cue).context("the servers have stopped"),
+        }
+    }
+}
+
+impl Servers {
+    /// Prepares servers that can play `scenarios`, and starts nothing.
+    pub(crate) fn plan(site: &Site, size: &Size, scenarios: &[Scenario]) -> Result<Self> {
+        let board = Board::create(&site.memory, size, site.servers.len() * size.workers)?;
+        let faults = scenarios.iter().flat_map(|scenario| scenario.faults(size));
+        let cut_off: Vec<_> = faults.filter(|f| f.harm == Harm::CutOff).map(|f| f.victim).collect();
+        let authority = Authority::open(&site.authority)?;
+        std::fs::create_dir_all(&site.logs)?;
+        let servers = site.servers.clone().map(|number| {
+            Server::plan(site, size, &authority, number, cut_off.contains(&Victim::Server(number)))
+        });
+        let servers = servers.collect::<Result<_>>()?;
+        Ok(Self { size: size.clone(), first: site.servers.start, servers, board: Arc::new(board) })
+    }
+
+    pub(crate) fn noticeboard(&self) -> (Noticeboard, Receiver<Cue>) {
+        Noticeboard::new(self.board.clone())
+    }
+
+    /// Returns once every worker has had an answer. The grants must be in force by now.
+    pub(crate) fn start(&self) -> Result<()> {
+        thread::scope(|scope| {
+            let shares = self.servers.chunks(self.servers.len().div_ceil(STARTING_THREADS));
+            let start = |share: &[Server]| {
+                share.iter().flat_map(Server::processes).try_for_each(Process::start)
+            };
+            let starters: Vec<_> = shares.map(|share| scope.spawn(move || start(share))).collect();
+            starters.into_iter().try_for_each(|starter| starter.join().expect("it does not panic"))
+        })?;
+        self.answering_since(Moment::ZERO)?;
+        self.calm_down();
+        Ok(())
+    }
+
+    /// Plays this machine's part in a scenario, and returns once the servers are well again.
+    /// `nodes` are those on this machine, the leader first.
+    pub(crate) fn play(
+        &self,
+        scenario: Scenario,
+        cues: &Receiver<Cue>,
+        nodes: &[&Process],
+    ) -> Result<Checks> {
+        let blows = self.aim(&scenario.faults(&self.size), nodes.first().copied());
+        ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
+        let (begin, began) = (Instant::now(), clock::now());
+        let (mut checks, answered, meter) = thread::scope(|scope| {
+            let meter = scope.spawn(|| Meter::start(&self.cast(nodes)));
+            let faults = scope.spawn(|| self.inject(&blows, begin));
+            let checks = record(&self.board.tallies, cues, begin)?;
+            let answered = self.answered();
+            faults.join().expect("injecting does not panic")?;
+            anyhow::Ok((checks, answered, meter.join().expect("metering does not panic")))
+        })?;
+        checks.usage = meter.read(&self.cast(nodes));
+        let unjudged = self.await_verdicts(&answered);
+        self.answering_since(clock::now())?;
+        self.calm_down();
+        checks.recovery = self.recovery(&blows, began);
+        checks.violations = Violations::take(&self.board.tallies);
+        checks.violations.unverified += unjudged;
+        Ok(checks)
+    }
+
+    /// How many answers each worker has had. Ask as a scenario ends: soon after, the leader logs
+    /// an entry of its own, and answers from there cannot be judged before the next write.
+    fn answered(&self) -> Vec<u64> {
+        self.board.tallies.all().map(|tally| tally.count(Count::Answered)).collect()
+    }
+
+    /// Waits until that many answers have been judged, and returns how many were not.
+    fn await_verdicts(&self, answered: &[u64]) -> u64 {
+        let tallies = &self.board.tallies;
+        let left = |(tally, answered): (Tally<'_>, &u64)| {
+            answered.saturating_sub(tally.count(Count::Judged))
+        };
+        let unjudged = || tallies.all().zip(answered).map(left).sum::<u64>();
+        poll(VERDICT_PATIENCE, || unjudged() == 0);
+        unjudged()
+    }
+
+    fn answering_since(&self, since: Moment) -> Result<()> {
+        let silent =
+            || self.board.tallies.all().filter(|t| t.mark(Mark::LastAnswer) <= since).count();
+        poll(PATIENCE, || silent() == 0 || self.all_alive().is_err());
+        self.all_alive()?;
+        ensure!(silent() == 0, "{} workers have had no answer for {PATIENCE:?}", silent());
+        Ok(())
+    }
+
+    /// Waits for refusals to stop, and ends every excuse.
+    fn calm_down(&self) {
+        let tallies = &self.board.tallies;
+        let calm = |tally: Tally<'_>| tally.mark(Mark::LastRefusal) + CALM < clock::now();
+        poll(CALM_PATIENCE, || tallies.all().all(calm));
+        tallies.all().for_each(|tally| tally.set(Mark::ExcusedUntil, Moment::ZERO));
+    }
+
+    fn all_alive(&self) -> Result<()> {
+        for process in self.servers.iter().flat_map(Server::processes) {
+            if let Some(status) = process.exit_status() {
+                let argv = process.argv().join(" ");
+                bail!("`{argv}` ended with {status}:\n{}", process.last_words());
+            }
+        }
+        Ok(())
+    }
+
+    fn cast(&self, nodes: &[&Process]) -> Cast {
+        let agents = self.servers.iter().flat_map(|server| &server.agent);
+        let workers = self.servers.iter().flat_map(|server| &server.workers);
+        let mut cast = Cast::from([
+            (Role::Nodes, nodes.iter().filter_map(|node| node.pid()).collect()),
+            (Role::Agents, agents.filter_map(Process::pid).collect()),
+            (Role::Workers, workers.filter_map(Process::pid).collect()),
+            (Role::Driver, vec![std::process::id()]),
+        ]);
+        cast.retain(|_, pids| !pids.is_empty());
+        cast
+    }
+
+    fn server(&self, number: usize) -> Option<&Server> {
+        self.servers.get(number.checked_sub(self.first)?)
+    }
+}
+
+impl Drop for Servers {
+    /// Lets them all die side by side, before each is waited for in turn.
+    fn drop(&mut self) {
+        self.servers.iter().flat_map(Server::processes).for_each(|one| one.signal(Signal::KILL));
+    }
+}

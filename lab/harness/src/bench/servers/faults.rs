@@ -1,0 +1,129 @@
+//! Injects a scenario's faults on time, and tells the workers that they excuse.
+
+use std::ops::Range;
+use std::slice;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use inforce_local::{Flow, Process};
+use inforce_protocol::Moment;
+use rustix::process::Signal;
+
+use super::server::Server;
+use super::{PATIENCE, Servers};
+use crate::bench::board::Mark;
+use crate::bench::clock::{self, poll, sleep_until};
+use crate::bench::scenario::{Fault, Harm, Victim};
+
+/// A server counts as healthy again this long after its fault has ended.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// A fault whose victim is on this machine.
+pub(super) struct Blow<'a> {
+    fault: Fault,
+    server: Option<&'a Server>,
+    processes: &'a [Process],
+    excused_tallies: Range<usize>,
+}
+
+impl Servers {
+    /// This machine's share of `faults`.
+    pub(super) fn aim<'a>(
+        &'a self,
+        faults: &[Fault],
+        leader: Option<&'a Process>,
+    ) -> Vec<Blow<'a>> {
+        let workers = self.size.workers;
+        let blow = |&fault: &Fault| match fault.victim {
+            Victim::Server(number) => self.server(number).map(|server| Blow {
+                fault,
+                server: Some(server),
+                processes: server.lease_holders(),
+                excused_tallies: server.first_tally..server.first_tally + workers,
+            }),
+            Victim::Worker(number) => self.server(number / workers).map(|server| {
+                let tally = server.first_tally + number % workers;
+                let processes = slice::from_ref(&server.workers[number % workers]);
+                Blow { fault, server: None, processes, excused_tallies: tally..tally + 1 }
+            }),
+            Victim::Leader => {
+                let processes = slice::from_ref(leader.expect("the nodes are on this machine"));
+                Some(Blow { fault, server: None, processes, excused_tallies: 0..0 })
+            }
+        };
+        faults.iter().filter_map(blow).collect()
+    }
+
+    /// Returns once the last fault has ended.
+    pub(super) fn inject(&self, blows: &[Blow<'_>], begin: Instant) -> Result<()> {
+        let starts = blows.iter().map(|blow| (blow.fault.at, false, blow));
+        let ends = blows.iter().map(|blow| (blow.fault.at + blow.fault.lasts, true, blow));
+        let mut events: Vec<_> = starts.chain(ends).collect();
+        // A whole wave goes down before any of it comes back.
+        events.sort_by_key(|&(at, is_end, _)| (at, is_end));
+        for (at, is_end, blow) in events {
+            sleep_until(begin + at);
+            if is_end {
+                blow.end()?;
+                self.excuse(blow, clock::now() + GRACE);
+            } else {
+                self.excuse(blow, Moment(u64::MAX));
+                blow.start();
+            }
+        }
+        Ok(())
+    }
+
+    /// The longest that a victim refused after its last fault was due to end.
+    pub(super) fn recovery(&self, blows: &[Blow<'_>], begin: Moment) -> Duration {
+        let mut ended = vec![None; self.board.tallies.workers()];
+        for Blow { fault, excused_tallies, .. } in blows {
+            ended[excused_tallies.clone()].fill(Some(begin + fault.at + fault.lasts));
+        }
+        let victims = self.board.tallies.all().zip(ended);
+        let spans =
+            victims.filter_map(|(tally, end)| Some(tally.mark(Mark::LastRefusal).since(end?)));
+        spans.max().unwrap_or_default()
+    }
+
+    fn excuse(&self, blow: &Blow<'_>, until: Moment) {
+        for tally in blow.excused_tallies.clone() {
+            self.board.tallies.of(tally).set(Mark::ExcusedUntil, until);
+        }
+    }
+}
+
+impl Blow<'_> {
+    /// Waits for nothing, so that the faults of a wave fall together.
+    fn start(&self) {
+        let signal = match self.fault.harm {
+            Harm::CutOff => return self.server().set_flow(Flow::Cut),
+            Harm::Freeze => Signal::STOP,
+            Harm::Kill => Signal::KILL,
+            Harm::Stop | Harm::StopAndEmptyDisk => Signal::TERM,
+        };
+        self.processes.iter().for_each(|process| process.signal(signal));
+    }
+
+    fn end(&self) -> Result<()> {
+        match self.fault.harm {
+            Harm::CutOff => self.server().set_flow(Flow::Open),
+            Harm::Freeze => self.processes.iter().for_each(Process::thaw),
+            Harm::Kill | Harm::Stop | Harm::StopAndEmptyDisk => self.restart()?,
+        }
+        Ok(())
+    }
+
+    fn restart(&self) -> Result<()> {
+        let stopped = poll(PATIENCE, || !self.processes.iter().any(Process::is_running));
+        ensure!(stopped, "{:?} does not stop", self.fault.victim);
+        if self.fault.harm == Harm::StopAndEmptyDisk {
+            self.server().empty_disk().context("cannot empty a server's disk")?;
+        }
+        self.processes.iter().try_for_each(Process::start)
+    }
+
+    fn server(&self) -> &Server {
+        self.server.expect("only whole servers are cut off or lose their disks")
+    }
+}

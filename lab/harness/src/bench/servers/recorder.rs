@@ -1,0 +1,160 @@
+//! Reads the workers' tallies as a scenario goes by.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+
+use crate::bench::board::{Count, Latency, Tallies};
+use crate::bench::histogram::Histogram;
+use crate::bench::news::Cue;
+use crate::bench::usage::{Role, Usage};
+
+/// The grain of the timeline.
+pub(crate) const SLOT: Duration = Duration::from_millis(100);
+
+/// What the servers of one machine, or of all, saw of one scenario.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checks {
+    pub length: Duration,
+    pub counts: Counts,
+    pub violations: Violations,
+    pub latencies: Latencies,
+    pub latencies_in_bursts: Latencies,
+    /// The counts of each [`SLOT`].
+    pub timeline: Vec<Counts>,
+    /// The longest that a server went on refusing after its fault had ended.
+    pub recovery: Duration,
+    pub usage: BTreeMap<Role, Usage>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counts {
+    pub answered: u64,
+    pub healthy: u64,
+    pub refused: u64,
+    pub excused: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Violations {
+    pub stale: u64,
+    pub wrong: u64,
+    pub unverified: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Latencies {
+    pub call: Histogram,
+    pub from_due: Histogram,
+}
+
+impl Checks {
+    /// Adds what another machine saw.
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.length = self.length.max(other.length);
+        self.counts.add(other.counts);
+        self.violations.stale += other.violations.stale;
+        self.violations.wrong += other.violations.wrong;
+        self.violations.unverified += other.violations.unverified;
+        self.latencies.add(&other.latencies);
+        self.latencies_in_bursts.add(&other.latencies_in_bursts);
+        self.timeline.resize(self.timeline.len().max(other.timeline.len()), Counts::default());
+        self.timeline.iter_mut().zip(&other.timeline).for_each(|(slot, more)| slot.add(*more));
+        self.recovery = self.recovery.max(other.recovery);
+        for (role, more) in &other.usage {
+            let usage = self.usage.entry(*role).or_default();
+            usage.cores += more.cores;
+            usage.memory_bytes += more.memory_bytes;
+        }
+    }
+}
+
+impl Counts {
+    fn read(tallies: &Tallies) -> Self {
+        Self {
+            answered: tallies.total(Count::Answered),
+            healthy: tallies.total(Count::Healthy),
+            refused: tallies.total(Count::Refused),
+            excused: tallies.total(Count::Excused),
+        }
+    }
+
+    fn add(&mut self, more: Self) {
+        self.answered += more.answered;
+        self.healthy += more.healthy;
+        self.refused += more.refused;
+        self.excused += more.excused;
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            answered: self.answered - earlier.answered,
+            healthy: self.healthy - earlier.healthy,
+            refused: self.refused - earlier.refused,
+            excused: self.excused - earlier.excused,
+        }
+    }
+}
+
+impl Violations {
+    /// Moves them out of the tallies, so that those between two scenarios are reported too.
+    pub(crate) fn take(tallies: &Tallies) -> Self {
+        let take = |count| tallies.all().map(|tally| tally.take(count)).sum();
+        Self {
+            stale: take(Count::Stale),
+            wrong: take(Count::Wrong),
+            unverified: take(Count::Unverified),
+        }
+    }
+}
+
+impl Latencies {
+    fn read(tallies: &Tallies) -> Self {
+        let (call, from_due) = (Latency::Call, Latency::FromDue);
+        Self { call: tallies.histogram(call), from_due: tallies.histogram(from_due) }
+    }
+
+    fn add(&mut self, more: &Self) {
+        self.call.add(&more.call);
+        self.from_due.add(&more.from_due);
+    }
+
+    fn since(&self, earlier: &Self) -> Self {
+        Self {
+            call: self.call.since(&earlier.call),
+            from_due: self.from_due.since(&earlier.from_due),
+        }
+    }
+}
+
+/// Records from `begin` until the cue to end.
+pub(crate) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
+    let mut checks = Checks::default();
+    let (first, at_begin) = (Counts::read(tallies), Latencies::read(tallies));
+    let (mut previous, mut before_burst) = (first, Latencies::default());
+    loop {
+        let slot_ends = begin + SLOT * (checks.timeline.len() as u32 + 1);
+        match cues.recv_timeout(slot_ends.saturating_duration_since(Instant::now())) {
+            Ok(Cue::BurstBegins) => before_burst = Latencies::read(tallies),
+            Ok(Cue::BurstEnds) => {
+                checks.latencies_in_bursts.add(&Latencies::read(tallies).since(&before_burst));
+            }
+            Ok(Cue::End) => break,
+            Err(RecvTimeoutError::Timeout) => {
+                let counts = Counts::read(tallies);
+                checks.timeline.push(counts.since(previous));
+                previous = counts;
+            }
+            Ok(Cue::Begin | Cue::GiveUp) | Err(RecvTimeoutError::Disconnected) => {
+                bail!("the load stopped in the middle of a scenario")
+            }
+        }
+    }
+    checks.length = begin.elapsed();
+    checks.counts = Counts::read(tallies).since(first);
+    checks.latencies = Latencies::read(tallies).since(&at_begin);
+    Ok(checks)
+}

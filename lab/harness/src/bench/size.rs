@@ -1,0 +1,177 @@
+//! How large a run is: what was asked for, or else what this machine can hold.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use procfs::{Current, Meminfo};
+use serde::{Deserialize, Serialize};
+
+use crate::bench::data::Data;
+
+const FULL_CORES: usize = 32;
+pub(crate) const FULL_SERVERS: usize = 1_200;
+const WORKERS_PER_SERVER: usize = 8;
+pub(crate) const FULL_WORKERS: usize = FULL_SERVERS * WORKERS_PER_SERVER;
+const FULL_CHECKS_PER_SECOND: u64 = 2_000_000;
+const FULL_GRANTS: u64 = 60_000_000;
+const LEAST_WIDE_GRANTS: u64 = 500_000;
+const PRIVATE_GRANTS: u64 = 50_000;
+
+/// What a copy of a grant is assumed to take, with room for a checkpoint in the page cache.
+const BYTES_PER_GRANT: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Shape {
+    /// 1,200 agents of 8 workers each, with as many grants as fit
+    Wide,
+    /// 60 million grants, on as many servers as fit
+    Deep,
+    /// No agents: 9,600 workers with caches and leases of their own, and few grants
+    Private,
+}
+
+/// The flags that decide a run's size.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Wishes {
+    /// Which axis is to be full size
+    #[arg(long, value_enum, default_value = "wide")]
+    shape: Shape,
+    /// Servers in the whole fleet [default: what the machine can hold]
+    #[arg(long)]
+    servers: Option<usize>,
+    /// Workers on each server [default: 8, or fewer to stay within 9,600 in all]
+    #[arg(long)]
+    workers: Option<usize>,
+    /// Grants to begin with [default: what the machine can hold]
+    #[arg(long)]
+    grants: Option<u64>,
+    /// Checks a second in the whole fleet [default: 2 million for each 9,600 workers]
+    #[arg(long)]
+    checks: Option<u64>,
+    /// A worker's checks fall due in batches, this often: waking costs more than checking does
+    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
+    tick: Duration,
+    /// The length of a cache's leases
+    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
+    lease: Duration,
+    /// How long each scenario is measured
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// Decides the data and the faults [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Size {
+    pub shape: Shape,
+    pub servers: usize,
+    /// On each server.
+    pub workers: usize,
+    pub grants: u64,
+    pub checks_per_second: u64,
+    pub tick: Duration,
+    pub lease: Duration,
+    /// Of each scenario.
+    pub length: Duration,
+    pub seed: u64,
+}
+
+impl Wishes {
+    pub(crate) fn size(&self) -> Result<Size> {
+        let (servers, grants) = self.what_fits()?;
+        let servers = self.servers.unwrap_or(servers);
+        ensure!(servers > 0 && self.workers != Some(0), "a fleet needs a server and a worker");
+        ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
+        let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
+        let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        Ok(Size {
+            shape: self.shape,
+            servers,
+            workers,
+            grants: Data::new(seed, self.grants.unwrap_or(grants)).grants(),
+            checks_per_second: self.checks.unwrap_or(checks),
+            tick: self.tick,
+            lease: self.lease,
+            length: Duration::from_secs(self.seconds),
+            seed,
+        })
+    }
+
+    /// Whether the size is the same on every machine.
+    pub(crate) fn is_explicit(&self) -> bool {
+        self.servers.is_some() && self.grants.is_some() && self.seed.is_some()
+    }
+
+    /// Servers and grants. The grants do not grow when fewer servers are asked for, so that
+    /// fleets of different sizes can be compared.
+    fn what_fits(&self) -> Result<(usize, u64)> {
+        let cores = std::thread::available_parallelism()?.get();
+        let by_cores = FULL_SERVERS * cores.min(FULL_CORES) / FULL_CORES;
+        let copies = Meminfo::current()?.mem_total / 3 / BYTES_PER_GRANT;
+        let servers_with = |grants: u64| by_cores.min((copies / grants) as usize).max(1);
+        Ok(match self.shape {
+            Shape::Wide => {
+                let grants = copies / by_cores as u64 / LEAST_WIDE_GRANTS * LEAST_WIDE_GRANTS;
+                (servers_with(LEAST_WIDE_GRANTS), grants.clamp(LEAST_WIDE_GRANTS, FULL_GRANTS))
+            }
+            Shape::Deep => (servers_with(FULL_GRANTS), FULL_GRANTS),
+            Shape::Private => {
+                (servers_with(PRIVATE_GRANTS * WORKERS_PER_SERVER as u64), PRIVATE_GRANTS)
+            }
+        })
+    }
+}
+
+impl Size {
+    pub(crate) fn data(&self) -> Data {
+        Data::new(self.seed, self.grants)
+    }
+
+    pub(crate) fn all_workers(&self) -> usize {
+        self.servers * self.workers
+    }
+
+    pub(crate) fn caches(&self) -> usize {
+        if self.shape == Shape::Private { self.all_workers() } else { self.servers }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn full() -> Self {
+        Self {
+            shape: Shape::Wide,
+            servers: FULL_SERVERS,
+            workers: WORKERS_PER_SERVER,
+            grants: FULL_GRANTS,
+            checks_per_second: FULL_CHECKS_PER_SECOND,
+            tick: Duration::from_millis(200),
+            lease: Duration::from_millis(500),
+            length: Duration::from_secs(60),
+            seed: 1,
+        }
+    }
+}
+
+/// Says of each axis whether it is full size.
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let axes = [
+            ("servers", self.servers as u64, FULL_SERVERS as u64),
+            ("workers", self.all_workers() as u64, FULL_WORKERS as u64),
+            ("checks/s", self.checks_per_second, FULL_CHECKS_PER_SECOND),
+            ("grants", self.grants, FULL_GRANTS),
+        ];
+        for (axis, size, full) in axes {
+            if size >= full {
+                write!(f, "{size} {axis} (full), ")?;
+            } else {
+                write!(f, "{size} {axis} (of {full}), ")?;
+            }
+        }
+        write!(f, "{} caches, lease {:?}, seed {}", self.caches(), self.lease, self.seed)
+    }
+}

@@ -1,0 +1,104 @@
+//! A worker process, which stands for an application that checks permissions.
+//!
+//! Its flags and the board are all that a driver knows of it. Keep both as they are, so that a
+//! newer driver can measure an older build.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use inforce_link::NodeAddress;
+use inforce_protocol::Moment;
+use inforce_worker::{Cache, CheckError, PrivateCache, PrivateConfig};
+use signal_hook::consts::SIGTERM;
+
+use crate::bench::board::Board;
+use crate::bench::clock;
+use crate::bench::data::{Data, Names};
+use crate::bench::probe::{Probe, Reply};
+
+/// Steps of the golden ratio spread the ticks of any run of workers evenly.
+const SPREAD: f64 = 0.618_033_988_749_895;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// The folder of the board
+    #[arg(long)]
+    board: PathBuf,
+    /// This worker's place on the board
+    #[arg(long)]
+    tally: usize,
+    /// With --grants, decides the data
+    #[arg(long)]
+    seed: u64,
+    #[arg(long)]
+    grants: u64,
+    /// Checks a second
+    #[arg(long)]
+    rate: f64,
+    /// The time between batches of checks
+    #[arg(long, value_parser = humantime::parse_duration)]
+    tick: Duration,
+    /// The agent's region. Without it the worker runs a cache of its own, by the flags below
+    #[arg(long, required_unless_present = "tls")]
+    cache: Option<PathBuf>,
+    #[arg(long)]
+    tls: Option<PathBuf>,
+    #[arg(long)]
+    node: Vec<NodeAddress>,
+    #[arg(long)]
+    route: Vec<NodeAddress>,
+    #[arg(long, value_parser = humantime::parse_duration)]
+    lease: Option<Duration>,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let stop = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(SIGTERM, stop.clone())?;
+    match &args.cache {
+        Some(path) => check_until(&stop, args, &Cache::open(path)),
+        None => {
+            let cache = PrivateCache::start(private_config(args)?)?;
+            check_until(&stop, args, &cache)?;
+            Ok(cache.leave()?)
+        }
+    }
+}
+
+fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
+    let board = Board::open(&args.board)?;
+    let mut probe = Probe::new(Data::new(args.seed, args.grants), &board, args.tally);
+
+    let phase = args.tick.mul_f64((args.tally as f64 * SPREAD).fract());
+    let now = clock::now();
+    let mut due = Moment(now.0 - now.0 % args.tick.as_nanos() as u64) + args.tick + phase;
+    let mut owed = 0.0;
+    while !stop.load(Ordering::Relaxed) {
+        thread::sleep(due.since(clock::now()));
+        owed += args.rate * args.tick.as_secs_f64();
+        while owed >= 1.0 {
+            probe.check(due, |names| ask(cache, names));
+            owed -= 1.0;
+        }
+        probe.judge();
+        due = due + args.tick;
+    }
+    Ok(())
+}
+
+fn private_config(args: &Args) -> Result<PrivateConfig> {
+    let (tls, lease) = args.tls.clone().zip(args.lease).context("--tls and --lease are missing")?;
+    let (nodes, routes) = (args.node.clone(), args.route.clone());
+    Ok(PrivateConfig { tls, nodes, routes, lease: lease.try_into()? })
+}
+
+fn ask(cache: &Cache, names: &Names) -> Reply {
+    match cache.check(&names.subject, names.action, &names.resource) {
+        Ok(decision) => Reply::Answered { allowed: decision.allowed, position: decision.position },
+        Err(refusal @ CheckError::NotCurrent(_)) => Reply::Refused(refusal.to_string()),
+        Err(error) => Reply::Failed(error.to_string()),
+    }
+}

@@ -1,0 +1,45 @@
+//! Finds the programs of the build under test.
+
+use std::path::{self, Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+/// The programs of one build of inforce.
+#[derive(Clone, Debug)]
+pub(crate) struct Build {
+    /// Runs the nodes and agents.
+    pub(crate) inforce: PathBuf,
+    /// Runs the workers. They read an agent's shared memory, so they come from the same build.
+    pub(crate) worker: PathBuf,
+}
+
+impl Build {
+    /// The build that `--binary` names, or else the one that this program belongs to.
+    pub(crate) fn find(binary: Option<&Path>) -> Result<Self> {
+        let this = std::env::current_exe()?;
+        let Some(binary) = binary else {
+            let inforce = this.with_file_name("inforce");
+            let advice = "build it with `cargo build -p inforce`, or name another with --binary";
+            ensure!(inforce.is_file(), "{} does not exist: {advice}", inforce.display());
+            return Ok(Self { inforce, worker: this });
+        };
+        let inforce = path::absolute(binary)?;
+        let sibling = inforce.with_file_name("inforce-lab");
+        let worker = if contains_workers(&inforce)? {
+            inforce.clone()
+        } else if sibling.is_file() {
+            sibling
+        } else {
+            eprintln!("{} does not exist, so this build runs the workers", sibling.display());
+            this
+        };
+        Ok(Self { inforce, worker })
+    }
+}
+
+/// Builds from before `inforce-lab` existed have the workers as hidden subcommands.
+fn contains_workers(inforce: &Path) -> Result<bool> {
+    let help = Command::new(inforce).args(["bench", "worker", "--help"]).output();
+    Ok(help.with_context(|| format!("cannot run {}", inforce.display()))?.status.success())
+}

@@ -1,0 +1,227 @@
+//! The administrator: sends requests at a steady rate to any node, and records every attempt.
+
+mod reads;
+mod schedule;
+mod trail;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::join_all;
+use inforce_api::{
+    ProblemKind, WriteReply, WriteRequest,
+    client::{Client, Error},
+};
+use inforce_checker::{
+    history::{Attempt, Event, Moment, Outcome, Position, Request},
+    ward::{Op, TRIPLES, Triple, Ward},
+};
+use parking_lot::Mutex;
+use rand::{random_range, random_ratio, seq::IndexedRandom};
+use tokio::{
+    sync::oneshot,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::verify::{clock::Clock, names, notice::Herald, scribe::Scribe};
+
+/// How many decided requests are kept to be sent again.
+const MEMORY: usize = 256;
+/// An id is promised to be remembered for an hour; this leaves time for the attempt itself.
+const OLDEST_REPEAT: Duration = Duration::from_secs(55 * 60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Longer than any write may wait while the nodes are well.
+const ATTEMPT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the last requests have to come to an outcome.
+const CLOSING_TIME: Duration = Duration::from_secs(30);
+
+/// What the administrator sends.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct Load {
+    /// Requests a second, whether or not earlier ones have been answered
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) writes: u32,
+    /// Changes in the large batch that is sent every few seconds
+    #[arg(long, default_value_t = 2_000)]
+    pub(crate) burst: usize,
+    /// Independent sets of names, of up to twenty grants and links each
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) wards: u32,
+}
+
+/// A request as the checker knows it and as the API does.
+struct Letter {
+    id: u64,
+    aim: (Ward, Triple),
+    body: WriteRequest,
+    written: Instant,
+}
+
+pub(crate) struct Administrator {
+    pub(crate) herald: Herald,
+    clock: Clock,
+    scribe: Scribe,
+    client: Mutex<Client>,
+    decided: Mutex<Vec<Arc<Letter>>>,
+    /// When the youngest of the acknowledged requests was first sent.
+    youngest_success: Mutex<Moment>,
+    watched: Mutex<Vec<(Position, Option<u64>)>>,
+}
+
+impl Administrator {
+    pub(crate) fn new(client: Client, herald: Herald, clock: Clock, scribe: Scribe) -> Arc<Self> {
+        let (decided, youngest_success, watched) = Default::default();
+        Arc::new(Self {
+            herald,
+            clock,
+            scribe,
+            client: client.into(),
+            decided,
+            youngest_success,
+            watched,
+        })
+    }
+
+    /// Talks to these nodes from now on.
+    pub(crate) fn turn_to(&self, client: Client) {
+        *self.client.lock() = client;
+    }
+
+    pub(crate) fn has_succeeded_since(&self, moment: Moment) -> bool {
+        *self.youngest_success.lock() > moment
+    }
+
+    /// Works until `closing` completes, then sees its requests through and exports once more.
+    /// Grants expire only if `timed`, since judging them takes a clock shared with the nodes.
+    pub(crate) async fn work<T>(
+        self: &Arc<Self>,
+        load: Load,
+        seed: u64,
+        timed: bool,
+        closing: impl Future<Output = T>,
+    ) -> T {
+        let watcher = tokio::spawn(self.clone().watch());
+        // On a task of its own, because `closing` may block this one to start and kill processes.
+        let (stop, stopped) = oneshot::channel();
+        let schedule = tokio::spawn(self.clone().keep_schedule(load, seed, timed, stopped));
+        let result = closing.await;
+        _ = stop.send(());
+        let errands = schedule.await.expect("the schedule panicked");
+        self.close(errands).await;
+        watcher.abort();
+        self.herald.announce(|notice| notice.over = true);
+        result
+    }
+
+    async fn close(&self, errands: JoinSet<()>) {
+        // The checker reports each request that this leaves without an outcome.
+        drop(timeout(CLOSING_TIME, errands.join_all()).await);
+        let last_export = async {
+            while self.export().await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        if timeout(CLOSING_TIME, last_export).await.is_err() {
+            self.scribe.record(&Event::Casualty(self.clock.now(), "no last export".into()));
+        }
+        self.close_trail().await;
+    }
+
+    /// Sends a request until its fate is known. Some go to two nodes at once, and some are given
+    /// up after "not applied", so that the word is put to the test.
+    async fn pursue(self: Arc<Self>, request: Request) {
+        let (body, written) = (names::request(&request, self.clock), Instant::now());
+        let letter = Arc::new(Letter { id: request.id, aim: aim(&request), body, written });
+        self.scribe.record(&Event::Request(request));
+        self.herald.announce(|notice| notice.pending = letter.aim);
+        let (began, mut in_doubt) = (self.clock.now(), false);
+        loop {
+            let copies = if random_ratio(1, 20) { 2 } else { 1 };
+            let outcomes = join_all((0..copies).map(|_| self.attempt(&letter, false))).await;
+            if outcomes.iter().any(|outcome| matches!(outcome, Outcome::InForce(_))) {
+                let mut youngest = self.youngest_success.lock();
+                *youngest = began.max(*youngest);
+                break;
+            }
+            if outcomes.contains(&Outcome::PreconditionFailed) {
+                break;
+            }
+            in_doubt |= outcomes.iter().any(|outcome| *outcome != Outcome::NotApplied);
+            if !in_doubt && rand::random() {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.remember(letter);
+    }
+
+    /// Seldom replaces an old request, so that some stay for minutes.
+    fn remember(&self, letter: Arc<Letter>) {
+        let mut decided = self.decided.lock();
+        if decided.len() < MEMORY {
+            decided.push(letter);
+        } else if random_ratio(1, 50) {
+            decided[random_range(0..MEMORY)] = letter;
+        }
+    }
+
+    /// Sends an old request again, as it was or with one more change.
+    async fn repeat(self: Arc<Self>) {
+        let old = self.decided.lock().choose(&mut rand::rng()).cloned();
+        if let Some(letter) = old.filter(|letter| letter.written.elapsed() < OLDEST_REPEAT) {
+            self.attempt(&letter, random_ratio(1, 4)).await;
+        }
+    }
+
+    async fn attempt(&self, letter: &Letter, altered: bool) -> Outcome {
+        let mut body = letter.body.clone();
+        body.changes.extend(altered.then(|| names::grant(letter.aim.0, letter.aim.1).grant()));
+        let (node, told, from) = (self.any_node(), self.herald.latest().told(), self.clock.now());
+        let reply = node.write_once(0, &body).await;
+        let span = self.clock.until_now(from);
+        if let Ok(reply) = &reply {
+            self.herald.announce(|notice| {
+                if reply.position.0 > notice.told() {
+                    (notice.token, notice.acknowledged) = (Some(reply.token), letter.aim);
+                }
+            });
+        }
+        let outcome = outcome(reply);
+        let attempt = Attempt { request: letter.id, altered, told, span, outcome: outcome.clone() };
+        self.scribe.record(&Event::Attempt(attempt));
+        outcome
+    }
+
+    fn any_node(&self) -> Client {
+        self.client.lock().only(rand::random::<u16>().into()).with_patience(ATTEMPT_PATIENCE)
+    }
+}
+
+/// A question whose answer the request is likely to change.
+fn aim(request: &Request) -> (Ward, Triple) {
+    match request.changes.last() {
+        Some(&(ward, Op::Grant { grant, .. } | Op::Revoke { grant })) => (ward, grant),
+        Some(&(ward, _)) => (ward, Triple(random_range(0..TRIPLES))),
+        None => Default::default(),
+    }
+}
+
+fn outcome(reply: Result<WriteReply, Error>) -> Outcome {
+    let error = match reply {
+        Ok(reply) if reply.token.position == reply.position => {
+            return Outcome::InForce(reply.position.0);
+        }
+        Ok(reply) => return Outcome::Absurd(format!("{reply:?}")),
+        Err(error) => error,
+    };
+    match (error.kind(), error.outcome()) {
+        (Some(ProblemKind::IdReused), _) => Outcome::Conflict,
+        (Some(ProblemKind::PreconditionFailed), _) => Outcome::PreconditionFailed,
+        _ if !error.is_retryable() => Outcome::Absurd(error.to_string()),
+        (_, inforce_api::Outcome::NotApplied) => Outcome::NotApplied,
+        (_, inforce_api::Outcome::Unknown) => Outcome::Unknown,
+    }
+}

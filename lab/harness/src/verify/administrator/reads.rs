@@ -1,0 +1,78 @@
+//! What the administrator reads from the nodes. A read may fail: only its successes are judged.
+
+use anyhow::Result;
+use inforce_api::{Access, Grant, GrantsReader, HoldersQuery, PageSize, PermissionsQuery, Verdict};
+use inforce_checker::{
+    history::{Event, Export, Inquiry, Position},
+    ward::{TRIPLES, Triple},
+};
+use tokio::task::spawn_blocking;
+
+use super::Administrator;
+use crate::verify::names;
+
+impl Administrator {
+    pub(super) async fn export(&self) -> Result<()> {
+        let told = self.herald.latest().told();
+        let mut download = self.any_node().export().await?;
+        let mut csv = Vec::new();
+        while let Some(chunk) = download.chunk().await? {
+            csv.extend(chunk);
+        }
+        let (position, scribe) = (download.position.0, self.scribe.clone());
+        let record = move || {
+            read_export(told, position, &csv).map(|export| scribe.record(&Event::Export(export)))
+        };
+        // The node's one connection may be queued behind this task, where no other thread can take
+        // it. Parsing here would hold up every write to that node, and the node would be blamed.
+        spawn_blocking(record).await.expect("reading an export panicked")
+    }
+
+    /// Asks one of the three questions about the change that was acknowledged last.
+    pub(super) async fn inquire(&self) -> Result<()> {
+        let (notice, node) = (self.herald.latest(), self.any_node());
+        let (told, (ward, aim)) = (notice.told(), notice.acknowledged);
+        let check = names::grant(ward, aim);
+        let (action, after, limit) = (None, None, PageSize::MAX);
+        let sharing = |part: fn(Triple) -> u8| {
+            (0..TRIPLES).map(Triple).filter(|&it| part(it) == part(aim)).collect()
+        };
+        let (asked, position, rows) = match rand::random_range(0..3) {
+            0 => {
+                let query = PermissionsQuery { subject: check.subject, action, after, limit };
+                let page = node.permissions(&query).await?;
+                (sharing(Triple::subject), page.position, checks(page.access))
+            }
+            1 => {
+                let query = HoldersQuery { resource: check.resource, action, after, limit };
+                let page = node.holders(&query).await?;
+                (sharing(Triple::resource), page.position, checks(page.access))
+            }
+            _ => {
+                let reply = node.explain(&check).await?;
+                let allowed = (reply.decision == Verdict::Allow).then_some(check);
+                (vec![aim], reply.position, Vec::from_iter(allowed))
+            }
+        };
+        let in_ward = |row| names::recognise(row).filter(|it| it.0 == ward).map(|it| it.1);
+        let (position, allowed) = (position.0, rows.iter().map(in_ward).collect());
+        self.scribe.record(&Event::Inquiry(Inquiry { told, position, ward, asked, allowed }));
+        Ok(())
+    }
+}
+
+fn read_export(told: Position, position: Position, csv: &[u8]) -> Result<Export> {
+    let mut export = Export { told, position, grants: Vec::new(), strangers: Vec::new() };
+    for row in GrantsReader::new(csv)? {
+        match row.as_ref().ok().and_then(names::recognise) {
+            Some(grant) => export.grants.push(grant),
+            None => export.strangers.push(format!("{row:?}")),
+        }
+    }
+    Ok(export)
+}
+
+fn checks(rows: Vec<Access>) -> Vec<Grant> {
+    let check = |Access { subject, action, resource, .. }| Grant { subject, action, resource };
+    rows.into_iter().map(check).collect()
+}

@@ -1,0 +1,58 @@
+//! The administrator by itself, for a cluster whose machines and faults are somebody else's.
+
+use std::{fs, net::SocketAddr, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use inforce_api::client::Client;
+use tokio::{net::TcpListener, time::sleep};
+
+use crate::verify::{
+    administrator::{Administrator, Load},
+    clock::Clock,
+    notice::Herald,
+    scribe::Scribe,
+};
+
+/// How long probes that are cut off have to hear that the run is over.
+const FAREWELL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, clap::Args)]
+#[group(id = "administer")]
+pub(crate) struct Args {
+    /// A node's HTTP API; repeat it for each node
+    #[arg(long, required = true)]
+    url: Vec<String>,
+    /// Holds the bearer token
+    #[arg(long)]
+    token_file: PathBuf,
+    /// The certificate authority of the nodes' HTTPS
+    #[arg(long)]
+    ca_file: Option<PathBuf>,
+    /// Where probes connect, to be told what has been acknowledged
+    #[arg(long)]
+    listen: SocketAddr,
+    /// The folder to record in
+    #[arg(long)]
+    records: PathBuf,
+    /// How long to write
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Chooses the changes
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    load: Load,
+}
+
+pub(crate) async fn administer(args: Args) -> Result<()> {
+    let token = fs::read_to_string(&args.token_file).context("cannot read the token")?;
+    let authority = args.ca_file.map(fs::read).transpose().context("cannot read the authority")?;
+    let client = Client::with_authority(&args.url, &token, authority.as_deref())?;
+    let herald = Herald::start(args.load.wards, TcpListener::bind(args.listen).await?, None);
+    let scribe = Scribe::create(&args.records)?;
+    let administrator = Administrator::new(client, herald, Clock::start(), scribe.clone());
+    administrator.work(args.load, args.seed, false, sleep(args.duration)).await;
+    scribe.finish()?;
+    sleep(FAREWELL).await;
+    Ok(())
+}

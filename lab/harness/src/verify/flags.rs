@@ -1,0 +1,58 @@
+//! The flags of a whole run on one machine.
+
+use std::{num::NonZero, path::PathBuf, time::Duration};
+
+use inforce_protocol::LeaseLength;
+
+use crate::verify::administrator::Load;
+
+#[derive(Debug, clap::Args)]
+#[group(id = "trial")]
+pub(crate) struct Args {
+    /// Log nodes: 3 or 5
+    #[arg(long, default_value_t = 3)]
+    pub(crate) nodes: usize,
+    /// Servers. The first is spared, to show that a healthy one refuses nothing
+    #[arg(long, default_value_t = 6)]
+    pub(crate) servers: usize,
+    /// Worker processes on each server
+    #[arg(long, default_value_t = 2)]
+    pub(crate) workers: usize,
+    /// Where the caches live
+    #[arg(long, value_enum, default_value_t = Layout::Shared)]
+    pub(crate) layout: Layout,
+    /// The caches' lease
+    #[arg(long, default_value = "500ms", value_parser = crate::verify::lease)]
+    pub(crate) lease: LeaseLength,
+    /// Checks a second, by all workers together
+    #[arg(long, default_value_t = 20_000)]
+    pub(crate) checks: u64,
+    /// Checks in a row, each time that a worker wakes. More costs less CPU, and looks less often
+    #[arg(long, default_value = "8")]
+    pub(crate) round: NonZero<u8>,
+    #[command(flatten)]
+    pub(crate) load: Load,
+    /// How long to go on with faults. Every kind comes up within about four minutes
+    #[arg(long, default_value = "4m", value_parser = humantime::parse_duration)]
+    pub(crate) duration: Duration,
+    /// Inject only the faults whose names contain this
+    #[arg(long, default_value = "")]
+    pub(crate) only: String,
+    /// Chooses the changes, the faults and their victims [default: a new one]
+    #[arg(long)]
+    pub(crate) seed: Option<u64>,
+    /// A new folder for logs and records [default: a temporary one, kept if the run fails]
+    #[arg(long)]
+    pub(crate) dir: Option<PathBuf>,
+    /// The build of inforce to test [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    pub(crate) binary: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum Layout {
+    /// One in an agent on each server
+    Shared,
+    /// One in each worker
+    Private,
+}

@@ -1,0 +1,198 @@
+//! A worker that checks, through the worker library, and records each answer.
+
+use std::{
+    net::SocketAddr,
+    num::NonZero,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use inforce_checker::{
+    history::{Handle, Manner, Position, Reply, Round},
+    record::Recorder,
+    ward::{SUBJECTS, TRIPLES, Triple, Ward},
+};
+use inforce_link::NodeAddress;
+use inforce_protocol::LeaseLength;
+use inforce_worker::{Cache, CheckError, Demand, PrivateCache, PrivateConfig, Question, Token};
+use rand::random_range;
+
+use crate::verify::{
+    clock::Clock,
+    names,
+    notice::{Ear, Notice},
+};
+
+/// A probe that is killed loses the evidence of this long.
+const FLUSH_EVERY: Duration = Duration::from_millis(250);
+/// A probe that was frozen makes up for this much of the time that it lost.
+const LONGEST_BACKLOG: Duration = Duration::from_millis(100);
+
+#[derive(Debug, clap::Args)]
+#[group(id = "probe")]
+pub(crate) struct Args {
+    /// The folder to record in
+    #[arg(long)]
+    records: PathBuf,
+    /// The number of this server, for reports
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    server: u32,
+    /// Checks a second, besides those made at once after each acknowledgement
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
+    checks: u32,
+    /// Checks in a row, each time that it wakes
+    #[arg(long, default_value = "8")]
+    round: NonZero<u8>,
+    /// Where `inforce-lab verify administer` listens
+    #[arg(long, required_unless_present = "board")]
+    administrator: Option<SocketAddr>,
+    /// The file that an administrator on this machine posts its notices to
+    #[arg(long, hide = true)]
+    board: Option<PathBuf>,
+    /// When that administrator's clock started
+    #[arg(long, hide = true)]
+    epoch: Option<u64>,
+    /// The agent's cache
+    #[arg(long, required_unless_present = "tls", conflicts_with = "tls")]
+    cache: Option<PathBuf>,
+    /// Run a private cache instead, with these credentials
+    #[arg(long, requires = "node")]
+    tls: Option<PathBuf>,
+    /// A node of the private cache, as NAME=HOST:PORT; repeat it for each
+    #[arg(long)]
+    node: Vec<NodeAddress>,
+    /// Another address for the private cache to reach a node at
+    #[arg(long)]
+    route: Vec<NodeAddress>,
+    /// The private cache's lease
+    #[arg(long, default_value = "500ms", value_parser = crate::verify::lease)]
+    lease: LeaseLength,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let Some(tls) = args.tls.clone() else {
+        return probe(args, &Cache::open(args.cache.as_ref().context("no cache")?));
+    };
+    let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), args.lease);
+    let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease })?;
+    probe(args, &cache)?;
+    Ok(cache.leave()?)
+}
+
+fn probe(args: &Args, cache: &Cache) -> Result<()> {
+    let ear = match &args.board {
+        Some(board) => Ear::on_board(board)?,
+        None => Ear::on_wire(args.administrator.context("no administrator")?),
+    };
+    let name = format!("server-{}-worker-{:012x}", args.server, rand::random::<u64>() >> 16);
+    let handle = Handle { server: args.server as usize - 1, name };
+    std::fs::create_dir_all(&args.records)?;
+    let mut recorder = Recorder::of_rounds(&args.records, &handle)?;
+    let clock = args.epoch.map_or_else(Clock::start, Clock::since);
+    let mut asker = Asker { cache, clock, length: args.round.get().into(), last_error: None };
+
+    let period = Duration::from_secs(args.round.get().into()) / args.checks;
+    let (mut due, mut flushed) = (Instant::now(), Instant::now());
+    loop {
+        thread::park_timeout(due.saturating_duration_since(Instant::now()));
+        let notice = ear.latest()?;
+        if notice.over {
+            return Ok(recorder.flush()?);
+        }
+        if notice.token.is_some() {
+            recorder.record(&asker.round(&notice))?;
+        }
+        let now = Instant::now();
+        if now >= due {
+            due = due.max(now - LONGEST_BACKLOG) + period;
+        }
+        if now >= flushed + FLUSH_EVERY {
+            recorder.flush()?;
+            flushed = now;
+        }
+    }
+}
+
+struct Asker<'a> {
+    cache: &'a Cache,
+    clock: Clock,
+    length: usize,
+    last_error: Option<CheckError>,
+}
+
+impl Asker<'_> {
+    /// Asks about the change just acknowledged, the one under way, or anything at all.
+    fn round(&mut self, notice: &Notice) -> Round {
+        let (ward, first) = match random_range(0..3) {
+            0 => notice.acknowledged,
+            1 => notice.pending,
+            _ => (Ward(random_range(0..notice.wards)), Triple(random_range(0..TRIPLES))),
+        };
+        let manner = match random_range(0..16) {
+            0 | 1 => Manner::Together,
+            2 => Manner::AtLeast(random_range(0..3)),
+            _ => Manner::Singly,
+        };
+        let names: Vec<_> = (0..SUBJECTS).map(|number| names::spell(ward, number)).collect();
+        let name = |number| names[usize::from(number)].as_str();
+        let questions: Vec<_> = (first.onwards().take(self.length))
+            .map(|it| Question {
+                subject: name(it.subject()),
+                action: name(it.action()),
+                resource: name(it.resource()),
+            })
+            .collect();
+
+        let (told, began) = (notice.told(), self.clock.now());
+        let results = self.ask(&questions, manner, notice.token);
+        let took = self.clock.now().0 - began.0;
+        let replies = results.into_iter().map(|result| match result {
+            Ok((allowed, position)) => answer(allowed, position, told),
+            Err(error) => self.failure(error, manner),
+        });
+        Round { began, took, told, ward, first, manner, replies: replies.collect() }
+    }
+
+    fn ask(
+        &self,
+        questions: &[Question],
+        manner: Manner,
+        token: Option<Token>,
+    ) -> Vec<Result<(bool, Position), CheckError>> {
+        if manner == Manner::Together {
+            let mut allowed = vec![false; questions.len()];
+            let position = self.cache.check_many(questions, &mut allowed, Demand::default());
+            return allowed.iter().map(|&allowed| Ok((allowed, position?.0))).collect();
+        }
+        let ask = |&Question { subject, action, resource }| match (manner, token) {
+            // A real token comes with the acknowledgement, when every cache is that far anyway.
+            // Only one from the future shows whether tokens are looked at.
+            (Manner::AtLeast(lead), Some(mut token)) => {
+                token.position.0 += lead;
+                let demand = Demand { at_least: Some(token), wait_until: None };
+                self.cache.check_with(subject, action, resource, demand)
+            }
+            _ => self.cache.check(subject, action, resource),
+        };
+        questions
+            .iter()
+            .map(|question| ask(question).map(|it| (it.allowed, it.position.0)))
+            .collect()
+    }
+
+    fn failure(&mut self, error: CheckError, manner: Manner) -> Reply {
+        if !error.is_retryable() {
+            return Reply::Failed(error.to_string());
+        }
+        let expected = matches!(manner, Manner::AtLeast(1..));
+        let is_new = !expected && self.last_error.replace(error) != Some(error);
+        Reply::Refused(is_new.then(|| format!("{error:?}")))
+    }
+}
+
+pub(crate) fn answer(allowed: bool, position: Position, told: Position) -> Reply {
+    let lead = position.wrapping_sub(told).cast_signed();
+    if allowed { Reply::Allow(lead) } else { Reply::Deny(lead) }
+}

@@ -1,0 +1,67 @@
+//! The saboteur: three lanes of faults side by side, on nodes, on servers and on workers.
+//!
+//! Each lane deals its faults from a shuffled deck, so that every kind comes up once before any
+//! comes up again. It does one at a time, which keeps the nodes within the fault assumption.
+
+mod disks;
+mod injury;
+mod links;
+mod nodes;
+mod servers;
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::Result;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tokio::time::{Instant, sleep};
+
+use self::links::Links;
+use crate::verify::stage::Stage;
+
+const POLL: Duration = Duration::from_millis(20);
+
+pub(crate) async fn rampage(
+    stage: &Stage,
+    seed: u64,
+    duration: Duration,
+    only: &str,
+) -> Result<()> {
+    let (links, until) = (Links::new(stage.fleet.network()), Instant::now() + duration);
+    let lane = |number: u64| {
+        let random = StdRng::seed_from_u64(seed ^ (number << 60));
+        Lane { stage, links: &links, random, only, until }
+    };
+    tokio::try_join!(nodes::lane(lane(1)), servers::lane(lane(2)), servers::worker_lane(lane(3)))?;
+    tokio::time::sleep_until(until).await;
+    Ok(())
+}
+
+struct Lane<'a> {
+    stage: &'a Stage,
+    links: &'a Links<'a>,
+    random: StdRng,
+    only: &'a str,
+    until: Instant,
+}
+
+/// A fault's name, and what to do.
+type Card<T> = (&'static str, T);
+
+impl Lane<'_> {
+    /// The next fault, or none when time is up. `hand` holds those not yet dealt from `deck`.
+    fn deal<T: Copy>(&mut self, deck: &[Card<T>], hand: &mut Vec<Card<T>>) -> Option<Card<T>> {
+        if hand.is_empty() {
+            hand.extend(deck.iter().filter(|(name, _)| name.contains(self.only)));
+            hand.shuffle(&mut self.random);
+        }
+        hand.pop().filter(|_| Instant::now() < self.until)
+    }
+
+    fn some_time(&mut self, milliseconds: Range<u64>) -> Duration {
+        Duration::from_millis(self.random.random_range(milliseconds))
+    }
+
+    async fn pause(&mut self, milliseconds: Range<u64>) {
+        sleep(self.some_time(milliseconds)).await;
+    }
+}

@@ -1,0 +1,102 @@
+//! What can happen to a member's disk while its process is down.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use inforce_local::Process;
+use rand::{RngExt, rngs::StdRng};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Damage {
+    None,
+    Wipe,
+    /// Puts back the last backup.
+    RollBack,
+    Corrupt,
+}
+
+impl Damage {
+    /// Returns whether there was something to damage.
+    pub(super) fn inflict(self, data: &Path, random: &mut StdRng) -> Result<bool> {
+        if self == Self::None {
+            return Ok(true);
+        }
+        let before = read(data)?;
+        let after = match self {
+            Self::None | Self::Wipe => Vec::new(),
+            Self::RollBack => read(&backup(data))?,
+            Self::Corrupt => corrupt(before.clone(), random),
+        };
+        write(data, &after)?;
+        Ok(before != after)
+    }
+}
+
+/// Keeps a running member's disk as a kill would leave it.
+pub(super) fn back_up(process: &Process, data: &Path) -> io::Result<()> {
+    process.freeze();
+    let files = read(data);
+    process.thaw();
+    write(&backup(data), &files?)
+}
+
+/// Keeps a disk that holds just this file.
+pub(super) fn back_up_file(data: &Path, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+    write(&backup(data), &vec![(name.into(), bytes)])
+}
+
+fn backup(data: &Path) -> PathBuf {
+    data.with_extension("backup")
+}
+
+/// Every file below a folder, by its path from there.
+type Files = Vec<(PathBuf, Vec<u8>)>;
+
+/// Garbles, cuts short or loses the largest file, and some of the others.
+fn corrupt(mut files: Files, random: &mut StdRng) -> Files {
+    let largest = files.iter().map(|(_, bytes)| bytes.len()).max();
+    files.retain_mut(|(_, bytes)| {
+        if bytes.is_empty() || Some(bytes.len()) != largest && random.random() {
+            return true;
+        }
+        let place = random.random_range(0..bytes.len());
+        match random.random_range(0..5) {
+            0 => return false,
+            1 => bytes.truncate(place),
+            2 => bytes[place..].iter_mut().take(4096).for_each(|byte| *byte = !*byte),
+            _ => bytes[place] ^= 1 << random.random_range(0..8),
+        }
+        true
+    });
+    files
+}
+
+fn read(folder: &Path) -> io::Result<Files> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = PathBuf::from(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            files.extend(read(&entry.path())?.into_iter().map(|(path, it)| (name.join(path), it)));
+        } else {
+            files.push((name, fs::read(entry.path())?));
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn write(folder: &Path, files: &Files) -> io::Result<()> {
+    if folder.exists() {
+        fs::remove_dir_all(folder)?;
+    }
+    fs::create_dir(folder)?;
+    files.iter().try_for_each(|(path, bytes)| {
+        let path = folder.join(path);
+        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        fs::write(path, bytes)
+    })
+}

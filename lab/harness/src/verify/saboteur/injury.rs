@@ -1,0 +1,99 @@
+//! The record of one fault, and the blows that can be dealt to processes.
+
+use std::{fs, time::Duration};
+
+use anyhow::Result;
+use inforce_checker::history::{Event, Fault, Reach, Span};
+use inforce_local::Process;
+
+use crate::verify::stage::Stage;
+
+/// A fault under way. It is recorded when dropped, as endless unless it was [`over`](Self::over).
+pub(super) struct Injury<'a> {
+    stage: &'a Stage,
+    fault: Fault,
+}
+
+impl<'a> Injury<'a> {
+    /// To be called before the first blow.
+    pub(super) fn begin(stage: &'a Stage, kind: &str, reach: Reach, victims: &str) -> Self {
+        let now = stage.clock.now();
+        if reach != Reach::Workers {
+            println!("{:>10}  {kind}: {victims}", now.to_string());
+        }
+        let span = Span { from: now, to: now + Duration::from_hours(24) };
+        let held = Span { from: now, to: now };
+        Self { stage, fault: Fault { kind: kind.into(), reach, span, held, fired: false } }
+    }
+
+    /// Notes that the blows have landed, and runs `meanwhile` before anything is undone.
+    pub(super) async fn hold<T>(&mut self, fired: bool, meanwhile: impl Future<Output = T>) -> T {
+        let from = self.stage.clock.now();
+        let outcome = meanwhile.await;
+        (self.fault.fired, self.fault.held) = (fired, self.stage.clock.until_now(from));
+        outcome
+    }
+
+    /// For a fault that cannot fail to fire, and that undoes itself.
+    pub(super) async fn during(mut self, harm: impl Future<Output = ()>) {
+        self.hold(true, harm).await;
+        self.over();
+    }
+
+    /// For a fault that has turned out to be another.
+    pub(super) fn rename(&mut self, kind: &str) {
+        println!("{:>10}  which came to: {kind}", self.stage.clock.now().to_string());
+        self.fault.kind = kind.into();
+    }
+
+    pub(super) fn over(mut self) {
+        self.fault.span.to = self.stage.clock.now();
+    }
+}
+
+impl Drop for Injury<'_> {
+    fn drop(&mut self) {
+        self.stage.scribe.record(&Event::Fault(self.fault.clone()));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Blow {
+    Freeze,
+    Kill,
+    /// Asks politely.
+    Stop,
+}
+
+impl Blow {
+    /// Returns whether all were alive before, and are out of action now.
+    pub(super) async fn deal(self, victims: &[&Process]) -> bool {
+        let were_alive = victims.iter().all(|victim| victim.is_running());
+        match self {
+            Self::Freeze => victims.iter().for_each(|victim| victim.freeze()),
+            Self::Kill => victims.iter().for_each(|victim| victim.kill()),
+            Self::Stop => Process::stop_all(victims.to_vec()).await,
+        }
+        let is_out = |victim: &&Process| match victim.pid() {
+            Some(pid) => self == Self::Freeze && is_stopped(pid),
+            None => self != Self::Freeze,
+        };
+        were_alive && victims.iter().all(is_out)
+    }
+
+    pub(super) async fn undo(self, victims: &[&Process]) -> Result<()> {
+        for victim in victims {
+            match self {
+                Self::Freeze => victim.thaw(),
+                Self::Kill | Self::Stop => victim.start()?,
+            }
+            // Starting hundreds takes a while, and the administrator runs on this task too.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}
+
+fn is_stopped(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| it.contains("T (stopped)"))
+}

@@ -1,0 +1,248 @@
+//! The fleet of a run on one machine, with its probes, its administrator and its bystanders.
+
+use std::{
+    fs::File,
+    net::{Ipv4Addr, SocketAddr},
+    os::unix::process::ExitStatusExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use inforce_api::{CacheState, Status};
+use inforce_checker::history::{self, Event, Fault, Reach};
+use inforce_local::{Config, Fleet, Process, Server, ServerConfig};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::{
+    net::TcpListener,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::build::Build;
+use crate::verify::{
+    administrator::Administrator,
+    bystanders::Bystanders,
+    caller::Caller,
+    clock::Clock,
+    flags::{Args, Layout},
+    notice::Herald,
+    scribe::Scribe,
+};
+
+/// This many servers have links that can be cut, a probe on the wire and a caller over HTTP.
+/// All of those live in one process, which could not carry a whole fleet's.
+pub(crate) const WIRED_SERVERS: usize = 8;
+/// One agent in this many does not `--share`, so that both ways of loading are tested.
+const LOADS_ALONE: usize = 4;
+/// Short, so that a node or a cache that was away often finds the log compacted.
+const SNAPSHOT_EVERY: &str = "1000";
+const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
+const LEAVING_TIME: Duration = Duration::from_secs(30);
+
+/// A server and its workers.
+pub(crate) struct Host {
+    pub(crate) server: Arc<Server>,
+    pub(crate) workers: Vec<Process>,
+}
+
+pub(crate) struct Stage {
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) fleet: Fleet,
+    pub(crate) layout: Layout,
+    pub(crate) lease: Duration,
+    pub(crate) administrator: Arc<Administrator>,
+    pub(crate) clock: Clock,
+    pub(crate) scribe: Scribe,
+    callers: Mutex<JoinSet<Result<()>>>,
+    _bystanders: Bystanders,
+}
+
+/// What every probe is told on its command line.
+struct Briefing<'a> {
+    args: &'a Args,
+    worker: PathBuf,
+    fleet: &'a Fleet,
+    records: PathBuf,
+    board: PathBuf,
+    wire: SocketAddr,
+    clock: Clock,
+}
+
+impl Stage {
+    /// Returns once every server answers.
+    pub(crate) async fn set(args: &Args, dir: &Path) -> Result<Self> {
+        let Build { inforce, worker } = Build::find(args.binary.as_deref())?;
+        let (clock, records) = (Clock::start(), dir.join("records"));
+        println!("times count from {:.3}", clock.on_the_wall(history::Moment(0)));
+        let scribe = Scribe::create(&records)?;
+        let _bystanders = Bystanders::start(dir, clock, &scribe)?;
+        let fleet = Fleet::start(Config {
+            nodes: args.nodes,
+            spare_nodes: 1,
+            node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
+            proxied_nodes: true,
+            ..Config::new(inforce, dir)
+        })
+        .await?;
+
+        let (listener, board) =
+            (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, fleet.regions().join("board"));
+        let wire = listener.local_addr()?;
+        let herald = Herald::start(args.load.wards, listener, Some(File::create(&board)?));
+        let administrator = Administrator::new(fleet.client(), herald, clock, scribe.clone());
+        let briefing =
+            Briefing { args, worker, fleet: &fleet, records: records.clone(), board, wire, clock };
+        let hosts = (0..args.servers).map(|index| briefing.host(index)).collect::<Result<_>>()?;
+
+        let (layout, lease, callers) = (args.layout, args.lease.get(), Mutex::default());
+        let stage = Self {
+            hosts,
+            fleet,
+            layout,
+            lease,
+            administrator,
+            clock,
+            scribe,
+            callers,
+            _bystanders,
+        };
+        let setting = history::Stage { lease, servers: args.servers };
+        stage.scribe.record(&Event::Staged(setting));
+        stage.open(&records).await?;
+        Ok(stage)
+    }
+
+    async fn open(&self, records: &Path) -> Result<()> {
+        let began = self.clock.now();
+        let hosts = 0..self.hosts.len();
+        hosts.clone().flat_map(|host| self.processes(host)).try_for_each(Process::start)?;
+        timeout(self.fleet.config().patience, self.all_current())
+            .await
+            .context("the caches did not all start")?;
+        let (span, reach) = (self.clock.until_now(began), Reach::Hampered(hosts.collect()));
+        let start =
+            Fault { kind: "start every server".into(), reach, span, held: span, fired: true };
+        self.scribe.record(&Event::Fault(start));
+
+        for (server, host) in self.hosts.iter().enumerate() {
+            if let Some(url) = host.server.url.clone() {
+                let (records, administrator) = (records.to_owned(), self.administrator.clone());
+                let caller = Caller { server, url, records, clock: self.clock, administrator };
+                self.callers.lock().spawn(caller.run());
+            }
+        }
+        Ok(())
+    }
+
+    async fn all_current(&self) {
+        let expected: usize = (0..self.hosts.len()).map(|host| self.caches(host).len()).sum();
+        let client = self.fleet.client();
+        let current = |status: Status| {
+            status.caches.iter().filter(|cache| cache.state == CacheState::Current).count()
+        };
+        while client.status().await.map_or(0, current) < expected {
+            sleep(ROLL_CALL_EVERY).await;
+        }
+    }
+
+    /// The processes of a server that hold its leases.
+    pub(crate) fn caches(&self, host: usize) -> Vec<&Process> {
+        match self.layout {
+            Layout::Shared => vec![&self.hosts[host].server],
+            Layout::Private => self.hosts[host].workers.iter().collect(),
+        }
+    }
+
+    /// All the processes of a server.
+    pub(crate) fn processes(&self, host: usize) -> Vec<&Process> {
+        let Host { server, workers } = &self.hosts[host];
+        let agent = (self.layout == Layout::Shared).then_some::<&Process>(server);
+        agent.into_iter().chain(workers).collect()
+    }
+
+    /// The servers whose agents share snapshots and whose links can be cut.
+    pub(crate) fn wired_sharers(&self) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len().min(WIRED_SERVERS)).filter(|&host| shares(self.layout, host))
+    }
+
+    /// Completes if a process ends in a way that the saboteur never asks for.
+    pub(crate) async fn unbidden_death(&self) -> anyhow::Error {
+        let bidden = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
+        loop {
+            let nodes = self.fleet.nodes().iter().map(|node| -> &Process { node });
+            for process in nodes.chain((0..self.hosts.len()).flat_map(|it| self.processes(it))) {
+                if let Some(status) = process.exit_status()
+                    && !(status.success() || bidden.contains(&status.signal()))
+                {
+                    let (log, words) = (process.log().display(), process.last_words());
+                    return anyhow!("a process ended with {status}; {log} ends:\n{words}");
+                }
+            }
+            sleep(ROLL_CALL_EVERY).await;
+        }
+    }
+
+    /// Waits for the probes and callers, which leave when the administrator says it is over.
+    pub(crate) async fn clear(&self) -> Result<()> {
+        let callers = std::mem::take(&mut *self.callers.lock());
+        callers.join_all().await.into_iter().collect::<Result<()>>()?;
+        let deadline = Instant::now() + LEAVING_TIME;
+        for worker in self.hosts.iter().flat_map(|host| &host.workers) {
+            worker.thaw();
+            let left = worker.ended_by(deadline).await.is_some_and(|status| status.success());
+            ensure!(left, "the worker that logs to {} did not finish", worker.log().display());
+        }
+        Ok(())
+    }
+}
+
+fn shares(layout: Layout, host: usize) -> bool {
+    layout == Layout::Shared && !host.is_multiple_of(LOADS_ALONE)
+}
+
+impl Briefing<'_> {
+    fn host(&self, index: usize) -> Result<Host> {
+        let wired = index < WIRED_SERVERS;
+        let http = wired && self.args.layout == Layout::Shared;
+        let share = shares(self.args.layout, index).then(|| "--share=127.0.0.1:0".into());
+        let args = share.into_iter().collect();
+        let config = ServerConfig { lease: self.args.lease, http, proxied: wired, args };
+        let server = self.fleet.plan_server(&config)?;
+        let log = self.fleet.dir().join("logs").join(format!("{}-workers.log", server.name));
+        let workers = (0..self.args.workers)
+            .map(|worker| Process::new(self.argv(index, &server, wired && worker == 0), &log))
+            .collect();
+        Ok(Host { server, workers })
+    }
+
+    fn argv(&self, index: usize, server: &Server, on_wire: bool) -> Vec<String> {
+        let Args { checks, servers, workers, .. } = *self.args;
+        let mut argv = vec![
+            self.worker.display().to_string(),
+            "verify".into(),
+            "probe".into(),
+            format!("--records={}", self.records.display()),
+            format!("--server={}", index + 1),
+            format!("--checks={}", checks.div_ceil((servers * workers) as u64)),
+            format!("--round={}", self.args.round),
+            format!("--epoch={}", self.clock.epoch),
+        ];
+        argv.push(match on_wire {
+            true => format!("--administrator={}", self.wire),
+            false => format!("--board={}", self.board.display()),
+        });
+        match self.args.layout {
+            Layout::Shared => argv.push(format!("--cache={}", server.cache.display())),
+            Layout::Private => {
+                argv.push(format!("--tls={}", server.tls.display()));
+                argv.push(format!("--lease={}", humantime::format_duration(self.args.lease.get())));
+                argv.extend(self.fleet.node_addresses().iter().map(|it| format!("--node={it}")));
+                argv.extend(server.routes.iter().map(|route| format!("--route={route}")));
+            }
+        }
+        argv
+    }
+}

@@ -1,0 +1,49 @@
+//! A whole run on one machine, from its flags to its verdict.
+
+use std::{fs, path::Path, process::ExitCode, time::Duration};
+
+use anyhow::{Result, ensure};
+use inforce_checker::{CONVALESCENCE, history::Event};
+use tokio::time::sleep;
+
+use crate::verify::{flags::Args, saboteur, stage::Stage};
+
+pub(crate) fn run(args: &Args) -> Result<ExitCode> {
+    ensure!(matches!(args.nodes, 3 | 5), "a cluster has 3 or 5 nodes");
+    ensure!(args.servers >= 2 && args.workers >= 1, "it takes two servers, with a worker each");
+    let dir = match &args.dir {
+        Some(dir) => dir.clone(),
+        None => tempfile::Builder::new().prefix("inforce-verify-").tempdir()?.keep(),
+    };
+    ensure!(!fs::read_dir(&dir).is_ok_and(|mut it| it.next().is_some()), "{dir:?} is not empty");
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    println!("seed {seed}, logs and records in {}", dir.display());
+
+    crate::verify::runtime()?.block_on(perform(args, seed, &dir))?;
+    let verdict = crate::verify::judge::verdict(&dir.join("records"))?;
+    if verdict == ExitCode::SUCCESS && args.dir.is_none() {
+        fs::remove_dir_all(dir)?;
+    }
+    Ok(verdict)
+}
+
+async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
+    let stage = Stage::set(args, dir).await?;
+    let play = async {
+        saboteur::rampage(&stage, seed, args.duration, &args.only).await?;
+        // Long enough for every server to owe answers again.
+        sleep(CONVALESCENCE + Duration::from_secs(1)).await;
+        Ok(())
+    };
+    let watched_play = async {
+        tokio::select! {
+            ending = play => ending,
+            death = stage.unbidden_death() => Err(death),
+        }
+    };
+    let ending = stage.administrator.work(args.load, seed, true, watched_play).await;
+    for error in [ending, stage.clear().await].into_iter().filter_map(Result::err) {
+        stage.scribe.record(&Event::Casualty(stage.clock.now(), format!("{error:#}")));
+    }
+    Ok(stage.scribe.finish()?)
+}

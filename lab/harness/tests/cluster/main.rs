@@ -1,0 +1,5 @@
+//! `inforce-lab` on tiny clusters. `cargo test --workspace` builds the `inforce` that it runs.
+
+mod bench;
+mod harness;
+mod recorders;

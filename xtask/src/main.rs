@@ -1,0 +1,46 @@
+//! The project's own chores. `cargo xtask test` is all that CI runs.
+
+mod deploy;
+mod mutants;
+mod sdks;
+mod shell;
+mod standards;
+mod test;
+mod tidy;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// The project's own chores.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Chore {
+    /// Check formatting, lints and house rules, and run every test
+    Test(test::Args),
+    /// Check only the house rules
+    Tidy,
+    /// Measure what each SDK adds to a check in Rust
+    Overhead,
+    /// Mutation testing: break the product in each listed way, and demand that a test fails
+    #[command(alias = "weaken")]
+    Mutants(mutants::Args),
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run(Chore::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn run(chore: Chore) -> Result<()> {
+    std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+    match chore {
+        Chore::Test(args) => test::run(&args),
+        Chore::Tidy => tidy::run(),
+        Chore::Overhead => sdks::overhead(),
+        Chore::Mutants(args) => mutants::run(&args),
+    }
+}

@@ -1,0 +1,116 @@
+//! House rules that neither rustfmt nor clippy knows.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+
+use crate::shell;
+
+/// A file holds one idea. Most need under half of this.
+const MAX_FILE_LINES: usize = 600;
+
+/// The shared memory, and the edges where other languages call in.
+const MAY_BE_UNSAFE: [&str; 2] = ["crates/index/", "sdks/"];
+
+/// What the protocol must not touch, or it could not be simulated.
+const IMPURE: [&str; 6] = ["Instant", "SystemTime", "std::fs", "std::net", "std::thread", "rand::"];
+
+/// What a worker must not have to carry unless it switches the private cache on.
+const HEAVY: [&str; 4] = ["tokio", "openraft", "hyper", "rustls"];
+
+const NOT_OURS: [&str; 4] = ["target", "node_modules", "build", "demo"];
+
+/// Says what is wrong with a file, given its path from the root and its text.
+type Rule = fn(&str, &str) -> Option<String>;
+
+const RULES: [(&str, Rule); 7] = [
+    (".rs", opens_with_its_purpose),
+    (".rs", is_short),
+    (".rs", keeps_unsafe_in_its_place),
+    (".rs", says_why_a_test_is_ignored),
+    (".rs", keeps_the_protocol_pure),
+    ("Cargo.toml", is_linted_and_on_the_map),
+    (".md", links_to_files_that_exist),
+];
+
+pub(crate) fn run() -> Result<()> {
+    let mut complaints = Vec::from_iter(worker_is_light()?);
+    for file in files(Path::new("."))? {
+        let path = file.strip_prefix(".")?.to_string_lossy();
+        for (_, rule) in RULES.iter().filter(|(suffix, _)| path.ends_with(suffix)) {
+            let complaint = rule(&path, &fs::read_to_string(&file)?);
+            complaints.extend(complaint.map(|complaint| format!("{path}: {complaint}")));
+        }
+    }
+    ensure!(complaints.is_empty(), "house rules are broken:\n{}", complaints.join("\n"));
+    Ok(())
+}
+
+fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if !entry.file_type()?.is_dir() {
+            found.push(entry.path());
+        } else if !name.starts_with('.') && !NOT_OURS.contains(&name.as_str()) {
+            found.extend(files(&entry.path())?);
+        }
+    }
+    Ok(found)
+}
+
+fn opens_with_its_purpose(_: &str, text: &str) -> Option<String> {
+    (!text.starts_with("//! ")).then(|| "open with a `//!` line that says what it is for".into())
+}
+
+fn is_short(_: &str, text: &str) -> Option<String> {
+    let lines = text.lines().count();
+    (lines > MAX_FILE_LINES).then(|| format!("{lines} lines, of at most {MAX_FILE_LINES}"))
+}
+
+fn keeps_unsafe_in_its_place(path: &str, text: &str) -> Option<String> {
+    let lifts_the_ban = text.contains(concat!("unsafe", "_code"));
+    let may = MAY_BE_UNSAFE.iter().any(|place| path.starts_with(place));
+    (lifts_the_ban && !may).then(|| format!("unsafe code belongs in {MAY_BE_UNSAFE:?}"))
+}
+
+fn says_why_a_test_is_ignored(_: &str, text: &str) -> Option<String> {
+    let silent = text.lines().any(|line| line.trim() == "#[ignore]");
+    silent.then(|| "an ignored test must say why, and what runs it".into())
+}
+
+fn keeps_the_protocol_pure(path: &str, text: &str) -> Option<String> {
+    let is_protocol = path.starts_with("crates/protocol/src/") && !path.contains("tests");
+    let impurity = IMPURE.iter().find(|name| is_protocol && text.contains(*name))?;
+    Some(format!("the protocol takes time, chance and I/O from its caller, not from {impurity}"))
+}
+
+fn is_linted_and_on_the_map(path: &str, text: &str) -> Option<String> {
+    let package = path.strip_suffix("/Cargo.toml")?;
+    let name = package.strip_prefix("crates/").or(package.strip_prefix("lab/"))?;
+    let map = fs::read_to_string("ARCHITECTURE.md").unwrap_or_default();
+    if !text.contains("[lints]\nworkspace = true") {
+        return Some("take the workspace's lints".into());
+    }
+    let is_named = [name, package].iter().any(|it| map.contains(&format!("`{it}`")));
+    (!is_named).then(|| "say in ARCHITECTURE.md what it is for".into())
+}
+
+fn links_to_files_that_exist(path: &str, text: &str) -> Option<String> {
+    let prose: String = text.split("```").step_by(2).collect();
+    let targets = prose.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
+    let folder = Path::new(path).parent()?;
+    let broken: Vec<&str> = targets
+        .filter(|to| !to.is_empty() && !to.contains(':') && !folder.join(to).exists())
+        .collect();
+    (!broken.is_empty()).then(|| format!("links to {broken:?}, which do not exist"))
+}
+
+fn worker_is_light() -> Result<Option<String>> {
+    let tree = shell::read("cargo tree --package inforce-worker --edges normal --prefix none")?;
+    let heavy =
+        tree.lines().filter_map(|line| line.split(' ').next()).find(|it| HEAVY.contains(it));
+    Ok(heavy.map(|name| format!("inforce-worker depends on {name} by default")))
+}
