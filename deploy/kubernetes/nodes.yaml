@@ -1,3 +1,4 @@
+# The nodes: a StatefulSet and its services.
 apiVersion: v1
 kind: Service
 metadata:

@@ -1,3 +1,4 @@
+# The agents: a DaemonSet on the machines that run workers.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

@@ -1,4 +1,5 @@
-# For one cluster to a Prometheus. Each `runbook` is a section of docs/runbook.md.
+# Prometheus alert rules, for 1 cluster per Prometheus.
+# Each `runbook` is a section of docs/runbook.md.
 # `critical` means that checks or revocations fail now, or are one fault away from it.
 groups:
   - name: inforce-nodes
@@ -9,7 +10,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No majority of the nodes serves, so every check is refused."
+          summary: "The nodes have lost their quorum, so every check is refused."
           runbook: a-lost-majority
 
       - alert: InforceNoNodeToSpare
@@ -70,7 +71,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "One write in a hundred waits {{ $value | humanizeDuration }} or more."
+          summary: "The slowest 1% of writes wait {{ $value | humanizeDuration }} or more."
           runbook: a-slow-server
 
       - alert: InforceExpiryOverdue
@@ -110,7 +111,7 @@ groups:
         expr: changes(inforce_agent_current[30m]) > 4
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has lost its leases again and again."
+          summary: "{{ $labels.instance }} is flapping: it keeps losing its leases."
           runbook: a-slow-server
 
   - name: inforce-upkeep

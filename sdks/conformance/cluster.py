@@ -17,7 +17,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("INFORCE_BINARY", ROOT / "target/debug/inforce")
 
-# How long to wait for what is bound to happen. No test measures speed by it.
+# Seconds to wait for what is bound to happen. No test measures speed by it.
 TIMEOUT = 60
 
 

@@ -1,4 +1,4 @@
-"""Every test runs once in each language."""
+"""Fixtures that run every conformance test once in each language."""
 
 import uuid
 

@@ -18,7 +18,8 @@ SHAPES = {
     "not ASCII": ("看護師/{:06}", "閲覧", "Göteborg/{:06}"),
     "three names of 256 bytes": ("s{:0255}", "a" * 256, "r{:0255}"),
 }
-PROGRAMS = {"rust": [ROOT / "target/release/examples/floor"], **DRIVERS, "java": [*JAVA, "Driver"]}
+BASELINE = ROOT / "target/release/examples/baseline"
+PROGRAMS = {"rust": [BASELINE], **DRIVERS, "java": [*JAVA, "Driver"]}
 
 
 def nanoseconds(driver, questions):

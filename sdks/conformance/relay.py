@@ -1,4 +1,4 @@
-"""A relay in front of a node, which can lose its replies or put TLS around it."""
+"""A TCP proxy in front of a node, which can drop replies or terminate TLS."""
 
 import select
 import socket

@@ -1,4 +1,4 @@
-"""What a worker can count on, in any language."""
+"""Conformance tests of checks, run against every language's SDK."""
 
 import threading
 import time

@@ -1,4 +1,4 @@
-"""What an administrator's program can count on, in any language."""
+"""Conformance tests of writes, run against every language's SDK."""
 
 import ssl
 import subprocess

@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	// A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-	// more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
-	// short leaves the write in doubt.
-	attemptLength = 3 * time.Second
-	maxBackoff    = 250 * time.Millisecond
+	// One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
+	// nodes adds as much again, so that a huge batch gets through in the end. No attempt gets less,
+	// because an attempt that times out leaves the write's outcome unknown.
+	attemptTimeout = 3 * time.Second
+	maxBackoff     = 250 * time.Millisecond
 )
 
 var (
@@ -38,13 +38,13 @@ type AdminConfig struct {
 	// URLs are the nodes: https, except on loopback.
 	URLs  []string
 	Token string
-	// Timeout is for how long a write is retried. Zero means 30 s.
+	// Timeout is how long a write is retried. Zero means 30 s.
 	Timeout time.Duration
 	// TLS may name other authorities than the system's.
 	TLS *tls.Config
 }
 
-// Admin fails over between nodes, and retries a write under its one id. One serves every goroutine.
+// Admin fails over between nodes, and retries under one idempotency key. Thread-safe.
 type Admin struct {
 	nodes     []string
 	bearer    string
@@ -55,7 +55,7 @@ type Admin struct {
 
 // Request holds changes that apply in order, all at one position or not at all.
 type Request struct {
-	// ID is chosen at random if it is empty. The same one again, within an hour, returns the first
+	// ID is the idempotency key, random if empty. A repeat within 1 hour returns the first
 	// position and applies nothing.
 	ID string
 	// Reason is kept in the audit trail.
@@ -130,7 +130,7 @@ func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
 	first, count, inDoubt := int(a.preferred.Load()), len(a.nodes), false
 	for attempt := 0; ; attempt++ {
 		node := (first + attempt) % count
-		timeout := min(attemptLength*time.Duration(attempt/count+1), max(time.Until(deadline), attemptLength))
+		timeout := min(attemptTimeout*time.Duration(attempt/count+1), max(time.Until(deadline), attemptTimeout))
 		receipt, failure := a.send(ctx, a.nodes[node], body, timeout)
 		if failure == nil {
 			return receipt, nil
@@ -142,7 +142,7 @@ func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
 				continue
 			}
 		}
-		// Only the log's own word on the id settles what an earlier attempt did.
+		// Only id_reused, which comes from the log, settles an earlier attempt's outcome.
 		if inDoubt && failure.Reason != "id_reused" {
 			failure.Kind = ErrUnknown
 		}

@@ -28,10 +28,10 @@ import (
 	"unsafe"
 )
 
-// Workers cannot write to the cache, so they cannot ask to be woken. They look again this often.
+// A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
 const pollInterval = 2 * time.Millisecond
 
-// Cache answers checks. One serves every goroutine, and the garbage collector frees it.
+// Cache answers checks. It is safe for concurrent use, and the garbage collector frees it.
 type Cache struct {
 	handle *C.inforce_cache
 }

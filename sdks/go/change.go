@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 )
 
-// Change is one change that [Admin.Write] can make. Making one that is already so is harmless.
+// Change is one change that [Admin.Write] can make. Every change is idempotent.
 type Change map[string]any
 
 // Grant lets subject do action on resource.

@@ -2,7 +2,7 @@ package inforce
 
 import "errors"
 
-// The ways in which a call gives no answer, for [errors.Is]. None of them is a denial.
+// The SDK's errors, for [errors.Is]. No error is a denial.
 var (
 	// ErrNotCurrent means that the cache cannot prove that it is current. Try again, here or on
 	// another server.
@@ -22,10 +22,10 @@ var (
 type Error struct {
 	// Kind is one of the Err variables.
 	Kind error
-	// Reason is a short name that will not change, such as "no_majority".
+	// Reason is a stable error code, such as "no_majority".
 	Reason  string
 	Message string
-	// ID is the id that a write was sent under.
+	// ID is the write's idempotency key.
 	ID string
 }
 

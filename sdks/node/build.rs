@@ -1,4 +1,4 @@
-//! Links the library as Node wants an addon linked.
+//! Sets the linker flags that a Node addon needs.
 
 fn main() {
     napi_build::setup();

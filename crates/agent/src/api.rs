@@ -1,4 +1,4 @@
-//! What the agent's routes share.
+//! The state that the agent's HTTP routes share, and the check of a client's bearer token.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,11 +16,11 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::Http;
 
-/// Room for the most checks in one request, all with the longest names.
+/// Fits a request with the maximum number of checks, all with the longest names.
 const MAX_BODY_BYTES: usize = 4 << 20;
 const BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
 
-/// Checks that wait for the cache at once. Any more are refused without waiting.
+/// The limit on concurrently waiting checks. Any more are refused without waiting.
 const MAX_WAITING: usize = 1_024;
 
 pub(crate) struct Api {
@@ -30,7 +30,7 @@ pub(crate) struct Api {
     pub(crate) credentials: Credentials,
     pub(crate) bodies: Bodies,
     pub(crate) waiting: Semaphore,
-    /// Checks by what came of them.
+    /// Counts checks by result.
     pub(crate) checks: Family<[(&'static str, &'static str); 1], Counter>,
     pub(crate) search_url: Option<String>,
     token: Option<Secret>,
@@ -58,13 +58,13 @@ impl Api {
         }
     }
 
-    /// Why a worker would refuse, be it an old one or one that has yet to find the region.
+    /// Why a worker would refuse: one with the region open, or one that has yet to open it.
     pub(crate) fn refusal(&self) -> Option<Refusal> {
         self.cache.status().and_then(|_| Cache::open(&self.place).status()).err()
     }
 }
 
-/// A client that has the agent's token, if it was given one.
+/// A client that has the agent's token, if the agent requires one.
 pub(crate) struct Caller;
 
 impl FromRequestParts<Arc<Api>> for Caller {

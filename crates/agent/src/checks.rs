@@ -73,7 +73,7 @@ impl Api {
         Ok(ChecksReply { decisions: allowed.into_iter().map(Verdict::of).collect(), position })
     }
 
-    /// The same, for protocols that have no way to ask for a token or a wait.
+    /// Answers checks for protocols that have no way to ask for a token or a wait.
     pub(crate) async fn decide_now(&self, checks: Vec<Grant>) -> Result<ChecksReply, Problem> {
         self.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await
     }

@@ -1,4 +1,4 @@
-//! A check for a proxy, which asks in headers and reads the answer from the status.
+//! Forward authentication: a proxy sends a check in headers, and reads the answer from the status.
 
 use axum::extract::State;
 use axum::http::header::CACHE_CONTROL;

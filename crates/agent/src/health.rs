@@ -1,4 +1,4 @@
-//! How this server is. These are open to all, so they tell nothing of any grant.
+//! The agent's liveness, readiness and metrics. They need no token, so they reveal no grant.
 
 use axum::extract::State;
 use inforce_api::{Problem, ProblemKind};
@@ -10,7 +10,7 @@ use crate::api::Shared;
 #[utoipa::path(
     get,
     path = "/healthz",
-    responses((status = OK, description = "It is.", body = String))
+    responses((status = OK, description = "The process is alive.", body = String))
 )]
 pub(crate) async fn alive() -> &'static str {
     "ok\n"
@@ -20,7 +20,7 @@ pub(crate) async fn alive() -> &'static str {
 #[utoipa::path(
     get,
     path = "/readyz",
-    responses((status = OK, description = "It does.", body = String), Failures)
+    responses((status = OK, description = "The server answers checks.", body = String), Failures)
 )]
 pub(crate) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     api.refusal().map_or(Ok("ready\n"), |why| Err(Problem::new(ProblemKind::NotCurrent, why)))
@@ -43,12 +43,12 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
     scrape.gauge("current", "1 if workers' checks are answered", refusal.is_none().into());
     scrape.gauges(
         "refusing",
-        "1 for the reason why they are not",
+        "1 for the reason why workers' checks are refused",
         "reason",
         refusal.map(|it| (it.code(), 1)),
     );
     scrape.gauge("position", "The position that workers see", progress.position.0);
-    scrape.gauge("region_bytes", "The size of the shared memory", progress.region_bytes);
+    scrape.gauge("region_bytes", "The size of the region in shared memory", progress.region_bytes);
     scrape.certificate(&api.credentials.certificate());
     scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
     scrape.counter("feed_bytes", "Bytes of log received", progress.feed_bytes);

@@ -20,11 +20,11 @@ use inforce_protocol::{LeaseLength, NodeAddress};
 
 use crate::api::Api;
 
-/// What an agent needs to be told.
+/// An agent's settings.
 pub struct Config {
     /// Holds the certificate that names the server.
     pub dialer: Dialer,
-    /// Some of the nodes. The log names the rest.
+    /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
     /// The longest that this server can delay a write by falling silent.
     pub lease: LeaseLength,
@@ -38,11 +38,11 @@ pub struct Config {
     pub http: Option<Http>,
 }
 
-/// An agent's HTTP port. Beyond this machine it needs both TLS and a token.
+/// An agent's HTTP port. Any address but loopback needs both TLS and a token.
 pub struct Http {
-    /// Where it listens.
+    /// The address to listen on.
     pub endpoint: Endpoint,
-    /// Its certificate.
+    /// The port's TLS certificate.
     pub tls: Option<TlsFiles>,
     /// What a check must carry as its bearer token.
     pub token: Option<Secret>,

@@ -1,4 +1,4 @@
-//! The agent's routes.
+//! The agent's HTTP router.
 
 use std::sync::Arc;
 

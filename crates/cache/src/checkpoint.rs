@@ -1,7 +1,7 @@
-//! A copy of the state on local disk, so that a restart fetches only the log after it.
+//! The checkpoint: a copy of the state on local disk, so that a restart fetches only newer log.
 //!
-//! It is never synced. One checksum covers the head and the state together, so the worst that a
-//! power cut, an old disk or a damaged one can cost is a download. With a checksum for each, a new
+//! The file is never synced. One checksum covers the head and the state together, so a power cut,
+//! an old disk or a damaged one costs at most a download. With a checksum for each, a new
 //! head over an old state would pass, and the revocations between the two would never be fetched.
 
 use std::fs::{self, File};
@@ -23,14 +23,14 @@ const MAGIC: [u8; 8] = *b"infckpt2";
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 
 /// A checkpoint is due once about this much log would have to be replayed after a restart. Each
-/// cache adds up to as much again, so that a fleet does not write all at once.
+/// cache adds up to 100% of jitter, so that a fleet does not write all at once.
 const REPLAY_BYTES: usize = 2 << 20;
 
-/// What a range costs to replay besides its delta, as if in bytes.
+/// The fixed cost of replaying a range, in bytes of delta that would take as long.
 const RANGE_OVERHEAD: usize = 64;
 
-/// After a checkpoint, the next waits this many times as long as that one took.
-const REST_FACTOR: u32 = 4;
+/// The cooldown after a checkpoint, as a multiple of the time that writing it took.
+const COOLDOWN_FACTOR: u32 = 4;
 
 /// The checkpoint in one data directory, which this process owns.
 #[derive(Default)]
@@ -40,14 +40,14 @@ pub(crate) struct Checkpoints {
     /// Set once a checkpoint has proved useless: on a read-only disk it is still there.
     discarded: bool,
     bytes_until_due: usize,
-    /// Ends when the last checkpoint is written and the rest after it is over.
+    /// Ends when the last checkpoint is written and its cooldown is over.
     busy: Option<JoinHandle<()>>,
 }
 
 impl Checkpoints {
-    /// Without a directory there are none. Unless one is loaded, the first is due at once.
+    /// No directory means no checkpoints. Unless one is loaded, the first is due at once.
     ///
-    /// Sharing the directory is a mistake, and fails. A bad disk is no reason to refuse checks.
+    /// Fails if another cache has locked the directory. A bad disk only disables checkpoints.
     pub(crate) fn open(directory: Option<&Path>) -> io::Result<Self> {
         let Some(directory) = directory else { return Ok(Self::default()) };
         match inforce_files::lock_dir(directory) {
@@ -64,11 +64,11 @@ impl Checkpoints {
         }
     }
 
-    /// Loads the checkpoint into a new region, if there is a sound one.
-    pub(crate) async fn load(&mut self, place: Option<&Path>) -> Option<State> {
+    /// Loads the checkpoint into a new region, if the file exists and passes its checksum.
+    pub(crate) async fn load(&mut self, path: Option<&Path>) -> Option<State> {
         let file = self.file.clone().filter(|file| !self.discarded && file.exists())?;
-        let place = place.map(Path::to_owned);
-        let loaded = spawn_blocking(move || read(&file, place.as_deref())).await.ok()?;
+        let path = path.map(Path::to_owned);
+        let loaded = spawn_blocking(move || read(&file, path.as_deref())).await.ok()?;
         let state =
             loaded.inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint")).ok()?;
         self.postpone();
@@ -91,11 +91,11 @@ impl Checkpoints {
             if let Ok(Err(error)) = spawn_blocking(move || write(&file, &head, &pinned)).await {
                 tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
             }
-            tokio::time::sleep(began.elapsed() * REST_FACTOR).await;
+            tokio::time::sleep(began.elapsed() * COOLDOWN_FACTOR).await;
         }));
     }
 
-    /// Gives the checkpoint up, and makes the next one due at once.
+    /// Deletes the checkpoint, and makes the next one due at once.
     pub(crate) fn discard(&mut self) {
         (self.discarded, self.bytes_until_due) = (true, 0);
         self.file.as_ref().and_then(|file| fs::remove_file(file).ok());
@@ -118,7 +118,7 @@ fn write(file: &Path, head: &Head, state: &Pinned) -> io::Result<()> {
     out.into_inner()?.commit_unsynced()
 }
 
-fn read(file: &Path, place: Option<&Path>) -> io::Result<State> {
+fn read(file: &Path, path: Option<&Path>) -> io::Result<State> {
     let mut from = Checksummed(BufReader::new(File::open(file)?), Xxh3::new());
     if read_word(&mut from)? != MAGIC {
         return Err(io::Error::other("it is not a checkpoint, or one in another release's format"));
@@ -127,7 +127,7 @@ fn read(file: &Path, place: Option<&Path>) -> io::Result<State> {
     let mut head = Vec::new();
     Read::take(&mut from, length.min(MAX_HEAD_BYTES)).read_to_end(&mut head)?;
     let head = postcard::from_bytes(&head).map_err(io::Error::other)?;
-    let state = State::load(place, head, &mut from).map_err(io::Error::other)?;
+    let state = State::load(path, head, &mut from).map_err(io::Error::other)?;
     if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
         return Err(io::Error::other("its head is damaged, or is not that of its state"));
     }

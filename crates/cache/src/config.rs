@@ -1,4 +1,4 @@
-//! What a cache needs to be told.
+//! A cache's settings: the nodes, the lease length, and where the region and the checkpoint go.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -7,11 +7,11 @@ use inforce_index::Reader;
 use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
 
-/// What a cache needs to be told.
+/// A cache's settings.
 pub struct Config {
     /// Holds the certificate that names the cache's server.
     pub dialer: Dialer,
-    /// Some of the nodes. The log names the rest.
+    /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
     /// The longest that this cache can delay a write by falling silent.
     pub lease: LeaseLength,

@@ -1,4 +1,4 @@
-//! A link to every node, kept open, that carries nothing but leases.
+//! A cache's persistent links to every node, which carry only lease requests and replies.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,12 +11,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::backoff;
 
-/// A link carries one request at a time, so these queues are all but empty.
+/// A link carries one request at a time, so these queues are almost always empty.
 const QUEUE: usize = 8;
 
-/// How long a cache that has left waits for the nodes to hear of it. Its leases are nearly over by
-/// then in any case.
-const FAREWELL: Duration = Duration::from_millis(500);
+/// How long a cache that has left waits for the nodes to acknowledge that. Its leases have nearly
+/// run out by then anyway.
+const LEAVE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What happens on the link to a node.
 pub(crate) enum Event {
@@ -30,12 +30,12 @@ type Events = mpsc::Sender<(NodeName, Event)>;
 /// The lease links of one incarnation.
 pub(crate) struct LeaseLinks {
     dialer: Dialer,
-    lines: BTreeMap<NodeName, Line>,
+    links: BTreeMap<NodeName, LinkTask>,
     events: (Events, mpsc::Receiver<(NodeName, Event)>),
 }
 
 /// The task that keeps one link open.
-struct Line {
+struct LinkTask {
     node: NodeAddress,
     outgoing: mpsc::Sender<ToGrantor>,
     task: AbortOnDropHandle<()>,
@@ -43,15 +43,15 @@ struct Line {
 
 impl LeaseLinks {
     pub(crate) fn new(dialer: Dialer) -> Self {
-        Self { dialer, lines: BTreeMap::new(), events: mpsc::channel(QUEUE) }
+        Self { dialer, links: BTreeMap::new(), events: mpsc::channel(QUEUE) }
     }
 
     /// Keeps links to exactly these nodes, and returns the names of those that were dropped.
     pub(crate) fn keep(&mut self, nodes: &[NodeAddress]) -> Vec<NodeName> {
-        let unwanted = self.lines.extract_if(.., |_, line| !nodes.contains(&line.node));
+        let unwanted = self.links.extract_if(.., |_, link| !nodes.contains(&link.node));
         let dropped = unwanted.map(|(name, _)| name).collect();
         for node in nodes {
-            if !self.lines.contains_key(&node.name) {
+            if !self.links.contains_key(&node.name) {
                 self.open(node.clone());
             }
         }
@@ -59,18 +59,18 @@ impl LeaseLinks {
     }
 
     pub(crate) fn address_of(&self, node: NodeName) -> Option<&NodeAddress> {
-        self.lines.get(&node).map(|line| &line.node)
+        self.links.get(&node).map(|link| &link.node)
     }
 
     pub(crate) fn redial(&mut self, node: NodeName) {
-        if let Some(line) = self.lines.remove(&node) {
-            self.open(line.node);
+        if let Some(link) = self.links.remove(&node) {
+            self.open(link.node);
         }
     }
 
     /// Sends `message` if it can be done without waiting. The protocol copes with loss.
     pub(crate) fn tell(&self, node: NodeName, message: ToGrantor) {
-        self.lines.get(&node).and_then(|line| line.outgoing.try_send(message).ok());
+        self.links.get(&node).and_then(|link| link.outgoing.try_send(message).ok());
     }
 
     pub(crate) async fn next(&mut self) -> (NodeName, Event) {
@@ -80,15 +80,15 @@ impl LeaseLinks {
     /// Waits briefly for each node to hang up, as it does on hearing that the cache has left.
     pub(crate) async fn close(self) {
         drop(self.events);
-        let tasks = self.lines.into_values().map(|line| line.task);
-        timeout(FAREWELL, futures_util::future::join_all(tasks)).await.ok();
+        let tasks = self.links.into_values().map(|link| link.task);
+        timeout(LEAVE_TIMEOUT, futures_util::future::join_all(tasks)).await.ok();
     }
 
     fn open(&mut self, node: NodeAddress) {
         let (outgoing, queue) = mpsc::channel(QUEUE);
-        let keeper = keep_open(self.dialer.clone(), node.clone(), queue, self.events.0.clone());
-        let task = AbortOnDropHandle::new(tokio::spawn(keeper));
-        self.lines.insert(node.name, Line { node, outgoing, task });
+        let reconnect = keep_open(self.dialer.clone(), node.clone(), queue, self.events.0.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(reconnect));
+        self.links.insert(node.name, LinkTask { node, outgoing, task });
     }
 }
 

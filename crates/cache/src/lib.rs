@@ -1,7 +1,7 @@
 //! Runs one cache on a thread of its own: in an agent for a whole server, or privately in a worker.
 //!
-//! Every decision is the protocol's [`Replica`](inforce_protocol::cache::Replica)'s. This crate
-//! gives it sockets, a clock, a region and a checkpoint, and starts a new incarnation when the
+//! The protocol's [`Replica`](inforce_protocol::cache::Replica) makes every decision. This crate
+//! supplies sockets, a clock, a region and a checkpoint, and starts a new incarnation when the
 //! state has to be loaded again.
 
 mod backoff;

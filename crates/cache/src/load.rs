@@ -1,7 +1,7 @@
 //! Downloading a snapshot. A cache that is loading holds no lease and delays nobody.
 
 mod relay;
-mod supply;
+mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -17,14 +17,14 @@ use tokio::task::spawn_blocking;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use self::relay::Relay;
-use self::supply::Supply;
+use self::stream::SnapshotStream;
 use crate::state::State;
 use crate::{CacheError, Config, backoff};
 
 /// Parts that may wait between the socket and the region.
 const PARTS_AHEAD: usize = 16;
 
-/// While the nodes are out of reach, one failure in this many is logged.
+/// While the nodes are out of reach, 1 failure in this many is logged.
 const LOG_ONE_IN: u32 = 32;
 
 #[derive(Debug, thiserror::Error)]
@@ -44,9 +44,9 @@ pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<S
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
         let attempt = async {
-            let supply = ask(&config.dialer, node, relay.as_ref(), failures).await?;
-            let loaded = load(supply, config).await;
-            // If another server has spoilt this attempt, it must not get to spoil the next.
+            let frames = ask(&config.dialer, node, relay.as_ref(), failures).await?;
+            let loaded = load(frames, config).await;
+            // A peer may have caused a failure, so any retry downloads straight from a node.
             relay = None;
             loaded
         };
@@ -62,7 +62,7 @@ pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<S
     Err(io::Error::new(io::ErrorKind::InvalidInput, "no node's address was given").into())
 }
 
-/// A port that is taken is no reason to go on refusing checks.
+/// If the port is taken, the cache loads without sharing rather than go on refusing checks.
 fn open_relay(config: &Config) -> Option<Relay> {
     let address = config.share?;
     Relay::open(address, config.dialer.credentials().clone())
@@ -75,23 +75,25 @@ async fn ask(
     node: &NodeAddress,
     relay: Option<&Relay>,
     failures: u32,
-) -> Result<Supply, Failure> {
+) -> Result<SnapshotStream, Failure> {
     let dial = |purpose| backoff::dial(dialer, node, purpose, failures);
-    let Some(relay) = relay else { return Supply::direct(dial(Purpose::Feed).await?).await };
+    let Some(relay) = relay else {
+        return SnapshotStream::direct(dial(Purpose::Feed).await?).await;
+    };
     let link = dial(Purpose::Share).await?;
-    let (offer, kept) = relay.begin();
-    Supply::shared(link, dialer, offer, kept).await
+    let (offer, spooler) = relay.begin();
+    SnapshotStream::shared(link, dialer, offer, spooler).await
 }
 
-async fn load(mut supply: Supply, config: &Config) -> Result<State, Failure> {
-    let FromFeeder::Snapshot(head) = supply.next().await? else {
+async fn load(mut frames: SnapshotStream, config: &Config) -> Result<State, Failure> {
+    let FromFeeder::Snapshot(head) = frames.next().await? else {
         return Err(Failure::NoSnapshot);
     };
-    // The share port is open already.
+    // The relay's port is already open, so revoked certificates must be refused from now on.
     config.dialer.credentials().revoke(&head.membership.revoked);
     let (parts, arriving) = mpsc::channel(PARTS_AHEAD);
     let (received, loaded) = tokio::join!(
-        receive_parts(supply, parts),
+        receive_parts(frames, parts),
         load_parts(config.layout.path(), head, arriving)
     );
     // A load that was cut short fails too, but the link's error says why.
@@ -99,9 +101,12 @@ async fn load(mut supply: Supply, config: &Config) -> Result<State, Failure> {
     Ok(loaded?)
 }
 
-async fn receive_parts(mut supply: Supply, parts: mpsc::Sender<Bytes>) -> Result<(), Failure> {
+async fn receive_parts(
+    mut frames: SnapshotStream,
+    parts: mpsc::Sender<Bytes>,
+) -> Result<(), Failure> {
     loop {
-        let FromFeeder::Part(part) = supply.next().await? else {
+        let FromFeeder::Part(part) = frames.next().await? else {
             return Err(Failure::NoSnapshot);
         };
         if part.is_empty() || parts.send(part).await.is_err() {
@@ -111,15 +116,14 @@ async fn receive_parts(mut supply: Supply, parts: mpsc::Sender<Bytes>) -> Result
 }
 
 async fn load_parts(
-    place: Option<&Path>,
+    path: Option<&Path>,
     head: Head,
     mut parts: mpsc::Receiver<Bytes>,
 ) -> Result<State, CacheError> {
     let parts = futures_util::stream::poll_fn(move |context| {
         parts.poll_recv(context).map(|part| part.map(io::Result::Ok))
     });
-    let (place, snapshot) =
-        (place.map(Path::to_owned), SyncIoBridge::new(StreamReader::new(parts)));
-    let loading = spawn_blocking(move || State::load(place.as_deref(), head, snapshot));
+    let (path, snapshot) = (path.map(Path::to_owned), SyncIoBridge::new(StreamReader::new(parts)));
+    let loading = spawn_blocking(move || State::load(path.as_deref(), head, snapshot));
     Ok(loading.await.map_err(|_| CacheError::Panicked)??)
 }

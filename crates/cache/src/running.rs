@@ -1,4 +1,4 @@
-//! The handle on a cache's thread.
+//! Starts and stops a cache's thread, and reports the cache's progress.
 
 use std::io;
 use std::sync::Arc;
@@ -13,11 +13,11 @@ use tokio_util::sync::CancellationToken;
 use crate::Config;
 use crate::supervisor::Supervisor;
 
-/// Threads for bursts, snapshots and checkpoints soon go again: a machine may run many caches.
-const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(200);
+/// Idle threads for bursts, snapshots and checkpoints exit soon: a machine may run many caches.
+const SPARE_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(200);
 
-/// In an agent they also give way to checks and to renewals, which are short and cannot wait. Not so
-/// in another's program, whose allocator may have a lock that they would lose the processor with.
+/// In an agent, spare threads yield the CPU to checks and renewals. A private cache keeps normal
+/// priority: a spare thread holding the host's allocator lock would cause priority inversion.
 const SPARE_THREAD_NICENESS: i32 = 7;
 
 /// Why a cache has stopped. Its workers refuse from then on.
@@ -34,7 +34,7 @@ pub enum CacheError {
     Panicked,
 }
 
-/// How a cache is getting on, for metrics. Whether it answers is for a check to say.
+/// A cache's progress, for metrics. Only a check can tell whether the cache answers.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     /// The position that workers can see.
@@ -49,7 +49,7 @@ pub struct Progress {
     pub region_bytes: u64,
 }
 
-/// A cache at work. Dropping this stops it as [`Self::leave`] does.
+/// A running cache. Dropping the handle stops the cache as [`Self::leave`] does.
 #[derive(Debug)]
 pub struct RunningCache {
     thread: Option<JoinHandle<Result<(), CacheError>>>,
@@ -67,14 +67,14 @@ impl RunningCache {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .thread_name("inforce-spare")
-            .thread_keep_alive(SPARE_THREAD_LINGERS)
+            .thread_keep_alive(SPARE_THREAD_KEEP_ALIVE)
             .on_thread_start(move || _ = rustix::process::nice(niceness))
             .build()?;
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) = watch::channel(Progress::default());
         let supervisor = Supervisor { config, stop: Arc::clone(&stop), progress: publish };
         let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
-            // As a task, since the runtime polls its sockets anew each time that it turns to `block_on`.
+            // Spawned, because the runtime polls every socket each time it returns to `block_on`.
             let ended = runtime.block_on(runtime.spawn(supervisor.run()));
             // A checkpoint or a load that is still under way is of no more use.
             runtime.shutdown_background();
@@ -83,7 +83,7 @@ impl RunningCache {
         Ok(Self { thread: Some(thread), stop, progress, process: std::process::id() })
     }
 
-    /// Follows how the cache is getting on. The channel closes when the cache has stopped.
+    /// Watches the cache's progress. The channel closes when the cache has stopped.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.clone()
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use inforce_index::{WriteError, Writer};
 use inforce_protocol::{Head, Incarnation};
 
-/// A new region that holds a snapshot. Workers cannot find it yet, and it has no deadline.
+/// A new region that holds a snapshot, with no deadline and no path for workers yet.
 pub(crate) struct State {
     pub(crate) incarnation: Incarnation,
     pub(crate) head: Head,
@@ -14,15 +14,15 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// Loads the snapshot that `head` describes. It always goes into a new region under a new
-    /// name, because it may be older than what the last region showed (C6).
+    /// Loads the snapshot that `head` describes. A snapshot always gets a new region and a new
+    /// incarnation, because it may be older than what the last region showed (C6).
     pub(crate) fn load(
-        place: Option<&Path>,
+        path: Option<&Path>,
         head: Head,
         snapshot: impl Read,
     ) -> Result<Self, WriteError> {
         let incarnation = Incarnation(rand::random());
-        let mut writer = match Writer::create(place, head.history.origin(), incarnation) {
+        let mut writer = match Writer::create(path, head.history.origin(), incarnation) {
             Err(WriteError::NoRoom { .. }) => return Err(inforce_index::no_room_for(snapshot)),
             created => created?,
         };

@@ -1,4 +1,4 @@
-//! One incarnation after another, for as long as the process runs.
+//! A cache's supervisor: loads the state, runs an incarnation, and starts the next when one ends.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,8 +20,8 @@ use crate::{CacheError, Config, Layout, Progress, lease_links, load};
 const LOCK_ATTEMPTS: u32 = 100;
 const LOCK_BACKOFF: Duration = Duration::from_millis(20);
 
-/// How often a cache looks whether new workers can still find its region.
-const PLACE_POLL: Duration = Duration::from_secs(1);
+/// How often the supervisor checks that the region's file is still at its path.
+const PATH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What all of a process's incarnations share.
 pub(crate) struct Supervisor {
@@ -54,7 +54,7 @@ impl Supervisor {
                 }
                 (None, Some(path)) if !self.stop.is_cancelled() => {
                     tracing::warn!(?path, "the region was deleted or replaced: making a new one");
-                    // If another agent has put its own there, the two must not take turns.
+                    // Fails if another agent owns the path, so the two never alternate.
                     self.leave_for_predecessor(path).await?;
                 }
                 (None, _) => return Ok(()),
@@ -62,8 +62,8 @@ impl Supervisor {
         }
     }
 
-    /// Lets workers find the region, and cancels `end` once new ones no longer can. A file that has
-    /// lost its last name cannot be given another, so only a new incarnation mends that.
+    /// Lets workers find the region, and cancels `end` once new ones no longer can. An unlinked
+    /// file cannot be linked again, so only a new incarnation can restore the path.
     fn publish(
         &self,
         state: &State,
@@ -71,9 +71,9 @@ impl Supervisor {
     ) -> Result<Option<AbortOnDropHandle<()>>, CacheError> {
         let region = state.writer.reader();
         match &self.config.layout {
-            Layout::Shared(place) => {
+            Layout::Shared(path) => {
                 state.writer.install()?;
-                let watch = watch_place(region, place.clone(), end.clone());
+                let watch = watch_path(region, path.clone(), end.clone());
                 Ok(Some(AbortOnDropHandle::new(tokio::spawn(watch))))
             }
             Layout::Private(attach) => {
@@ -84,7 +84,7 @@ impl Supervisor {
     }
 
     /// A dead agent's workers would go on answering, and writes waiting, until its leases ran out.
-    /// Holding its lock, its successor can zero the deadline and leave in its name (C5, C6).
+    /// The successor takes the region's lock, zeroes the deadline and leaves in its name (C5, C6).
     async fn leave_for_predecessor(&self, path: &Path) -> Result<(), CacheError> {
         let mut closed = inforce_index::close_abandoned(path);
         for _ in 1..LOCK_ATTEMPTS {
@@ -111,8 +111,8 @@ impl Supervisor {
         checkpoints: &mut Checkpoints,
         nodes: &[NodeAddress],
     ) -> Result<State, CacheError> {
-        let place = self.config.layout.path();
-        if let Some(state) = checkpoints.load(place).await {
+        let path = self.config.layout.path();
+        if let Some(state) = checkpoints.load(path).await {
             tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
             return Ok(state);
         }
@@ -123,9 +123,9 @@ impl Supervisor {
     }
 }
 
-async fn watch_place(region: Reader, place: PathBuf, end: CancellationToken) {
-    while region.is_at(&place) {
-        sleep(PLACE_POLL).await;
+async fn watch_path(region: Reader, path: PathBuf, end: CancellationToken) {
+    while region.is_at(&path) {
+        sleep(PATH_POLL_INTERVAL).await;
     }
     end.cancel();
 }

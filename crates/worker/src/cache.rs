@@ -37,7 +37,7 @@ pub struct Demand {
 
 /// Answers checks. One handle serves every thread of a worker, and keeps working after a fork.
 pub struct Cache {
-    place: Option<PathBuf>,
+    path: Option<PathBuf>,
     source: ArcSwapOption<Source>,
 }
 
@@ -49,26 +49,26 @@ struct Source {
 }
 
 impl Cache {
-    /// A handle on the cache that an agent keeps at `place`.
+    /// A handle on the cache that an agent keeps at `path`.
     ///
     /// The agent need not be running yet: checks are refused until it is, and the handle follows
     /// it through restarts by itself.
-    pub fn open(place: impl Into<PathBuf>) -> Self {
-        let place = place.into();
+    pub fn open(path: impl Into<PathBuf>) -> Self {
+        let path = path.into();
         // The worker may change its directory later.
-        let place = std::path::absolute(&place).unwrap_or(place);
-        let cache = Self { place: Some(place), source: ArcSwapOption::empty() };
-        // A failure now is reported by each check until it is mended.
+        let path = std::path::absolute(&path).unwrap_or(path);
+        let cache = Self { path: Some(path), source: ArcSwapOption::empty() };
+        // Each check reports a failure to open, until the cause is gone.
         cache.follow(&None).ok();
         cache
     }
 
     /// A handle that refuses until it is given a region with [`attach`](Self::attach).
     pub fn detached() -> Self {
-        Self { place: None, source: ArcSwapOption::empty() }
+        Self { path: None, source: ArcSwapOption::empty() }
     }
 
-    /// Answers from `reader` from now on. This is how a cache within the process serves it.
+    /// Answers from `reader` from now on. This is how a private cache serves the handle.
     pub fn attach(&self, reader: Reader) {
         self.source.rcu(|old| Some(Source::succeeding(old, reader.clone())));
     }
@@ -84,7 +84,7 @@ impl Cache {
         self.check_with(subject, action, resource, Demand::default())
     }
 
-    /// The same, no older than a token, or waiting for the cache to become current.
+    /// Like [`check`](Self::check), but can demand a token, or wait for the cache to be current.
     pub fn check_with(
         &self,
         subject: &str,
@@ -98,7 +98,7 @@ impl Cache {
         Ok(Decision { allowed: allowed[0], position })
     }
 
-    /// Answers all `questions` at one position, each into its place in `allowed`. After an error,
+    /// Answers all `questions` at one position, each into its slot in `allowed`. After an error,
     /// `allowed` is all false.
     ///
     /// # Panics
@@ -114,13 +114,11 @@ impl Cache {
         answered.map(|token| token.position).inspect_err(|_| allowed.fill(false))
     }
 
-    /// Where the cache stands if it would answer now, and otherwise why it would not.
+    /// The cache's position as a token if a check would be answered now, or else the refusal.
     pub fn status(&self) -> Result<Token, Refusal> {
         self.answer(&[], &mut [], None).map_err(|error| match error {
             CheckError::NotCurrent(refusal) => refusal,
-            CheckError::BadName(_) => {
-                unreachable!("nothing was asked")
-            }
+            CheckError::BadName(_) => unreachable!("nothing was asked"),
         })
     }
 
@@ -143,7 +141,7 @@ impl Cache {
         }
     }
 
-    /// Asks the region in hand. Only if that refuses is it worth looking for a successor.
+    /// Asks the current region, and looks for a successor only after a refusal.
     fn answer(
         &self,
         questions: &[Question],
@@ -160,17 +158,17 @@ impl Cache {
         }
     }
 
-    /// Moves on from `old` if another region has taken its place, and says whether one has.
+    /// Switches to the region that has replaced `old`, if any, and returns whether one has.
     #[cold]
     fn follow(&self, old: &Option<Arc<Source>>) -> Result<bool, Refusal> {
-        let Some(place) = &self.place else {
+        let Some(path) = &self.path else {
             let address = |source: &Option<Arc<Source>>| source.as_ref().map(Arc::as_ptr);
             return Ok(address(&self.source.load()) != address(old));
         };
-        if old.as_ref().is_some_and(|old| old.reader.is_at(place)) {
+        if old.as_ref().is_some_and(|old| old.reader.is_at(path)) {
             return Ok(false);
         }
-        let successor = Source::succeeding(old, Reader::open(place)?);
+        let successor = Source::succeeding(old, Reader::open(path)?);
         // If another thread got there first, its region is at least as good.
         self.source.compare_and_swap(old, Some(successor));
         Ok(true)
@@ -178,7 +176,7 @@ impl Cache {
 }
 
 impl Source {
-    /// Positions of another origin cannot be compared with ours, so K2 starts afresh (H1).
+    /// Positions of another origin are not comparable, so K2 starts afresh (H1).
     fn succeeding(old: &Option<Arc<Self>>, reader: Reader) -> Arc<Self> {
         let same_origin = old.as_ref().filter(|old| old.reader.origin() == reader.origin());
         let answered = same_origin.map(|old| Arc::clone(&old.answered)).unwrap_or_default();

@@ -1,4 +1,4 @@
-//! The ways in which a check gives no answer. None of them is a denial.
+//! A check's errors: refusals and malformed names. No error is a denial.
 
 use inforce_index::{MAX_NAME_BYTES, OpenError, Question, ReadError, Reason};
 use inforce_protocol::Position;
@@ -47,9 +47,9 @@ pub enum Refusal {
     /// The cache has not reached the token, or a position that this handle answered from (K2).
     #[error("the cache is at position {position}, and this check needs {needed}")]
     Behind {
-        /// Where the cache is.
+        /// The cache's position.
         position: Position,
-        /// Where it has to be.
+        /// The position that the check needs.
         needed: Position,
     },
     /// The token comes from another log than the one that the cache follows (H1).
@@ -67,7 +67,7 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// A short name that will not change, for metrics and for other languages.
+    /// A stable error code, for metrics and for other languages.
     pub fn code(&self) -> &'static str {
         match self {
             Self::NoCache => "no_cache",

@@ -1,4 +1,4 @@
-//! A cache inside the worker itself, for places that have no agent.
+//! A private cache: one that runs inside a worker's process, on servers that have no agent.
 
 use std::ops::Deref;
 use std::path::PathBuf;
@@ -15,7 +15,7 @@ use crate::Cache;
 pub struct PrivateConfig {
     /// The directory with a cache's certificate, its key and the authority's certificate.
     pub tls: PathBuf,
-    /// Some of the nodes. The log names the rest.
+    /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
     /// Addresses to use instead of those that the log gives.
     pub routes: Vec<NodeAddress>,
@@ -36,9 +36,9 @@ pub enum PrivateError {
 
 /// A [`Cache`] that a thread of this process keeps current, under leases of its own.
 ///
-/// It costs a copy of the state for each worker, and a paused worker delays writes, so prefer an
+/// Each worker then holds a copy of the state, and a paused worker delays writes, so prefer an
 /// agent. A forked child reads its parent's cache for as long as the parent keeps it current (C7).
-/// Dropping it gives up the leases.
+/// Dropping the cache gives up the leases.
 pub struct PrivateCache {
     cache: Arc<Cache>,
     running: RunningCache,

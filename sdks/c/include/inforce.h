@@ -33,7 +33,7 @@ typedef enum {
 
 /* Filled in when a call fails, unless it is NULL. Both strings end with NUL. */
 typedef struct {
-    char reason[32]; /* A short name that will not change, such as "no_majority". */
+    char reason[32]; /* A stable error code, such as "no_majority". */
     char message[224];
 } inforce_error;
 
@@ -106,7 +106,7 @@ typedef struct {
     char token[64]; /* What a check can demand with `at_least`. It ends with NUL. */
 } inforce_receipt;
 
-/* Sends `request`, the JSON body of POST /v1/changes, to node after node under its one id, and
+/* Sends `request`, the JSON body of POST /v1/changes, to node after node under one id, and
  * blocks until it is in force. Each call makes its own connections. */
 INFORCE_MUST_USE inforce_status inforce_write(const inforce_admin *admin, inforce_text request,
                                               inforce_receipt *receipt, inforce_error *error);

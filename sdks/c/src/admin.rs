@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use inforce_api::client::{self, Client};
 use inforce_api::{Outcome, WriteReply, WriteRequest};
-use inforce_edge::{Kind, shield};
+use inforce_edge::{Kind, catch_panic};
 
 use crate::{Error, OK, Text, items, put, string, terminated};
 
@@ -41,7 +41,7 @@ unsafe extern "C" fn inforce_write(
     receipt: *mut Receipt,
     error: *mut Error,
 ) -> c_int {
-    let outcome = shield(|| Ok(write(admin, &request)))
+    let outcome = catch_panic(|| Ok(write(admin, &request)))
         .unwrap_or_else(|bug| Err(Failed::new(UNKNOWN, bug.reason, bug.message)));
     match outcome {
         Ok(WriteReply { position, token, waited_ms, .. }) => {

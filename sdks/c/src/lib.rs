@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 use std::{ptr, slice};
 
-use inforce_edge::{Cache, Failure, Question, shield};
+use inforce_edge::{Cache, Failure, Question, catch_panic};
 
 const OK: c_int = 0;
 
@@ -50,7 +50,7 @@ impl Error {
 unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
     // SAFETY: the caller gives a C string or null.
     let Some(path) = (unsafe { string(path) }) else { return ptr::null_mut() };
-    let opened = shield(|| Ok(Cache::open(OsStr::from_bytes(path.to_bytes()))));
+    let opened = catch_panic(|| Ok(Cache::open(OsStr::from_bytes(path.to_bytes()))));
     opened.map_or(ptr::null_mut(), |cache| Box::into_raw(Box::new(cache)))
 }
 
@@ -75,7 +75,8 @@ unsafe extern "C" fn inforce_check_many(
         allowed.write_bytes(0, count);
         (items(questions, count), slice::from_raw_parts_mut(allowed, count))
     };
-    let outcome = shield(|| check(cache.expect("a handle, not NULL"), questions, demand, allowed));
+    let outcome =
+        catch_panic(|| check(cache.expect("a handle, not NULL"), questions, demand, allowed));
     // SAFETY: the caller gives room for each of these, or null.
     unsafe {
         put(position, *outcome.as_ref().unwrap_or(&0));

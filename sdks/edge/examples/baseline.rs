@@ -1,4 +1,4 @@
-//! The conformance drivers' `time` command in plain Rust: what their overhead is measured against.
+//! The baseline for each SDK's overhead: the conformance drivers' `time` command in plain Rust.
 
 use std::hint::black_box;
 use std::time::Instant;

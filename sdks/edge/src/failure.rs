@@ -31,9 +31,9 @@ impl Kind {
 pub struct Failure {
     /// What a caller can do about it.
     pub kind: Kind,
-    /// A short name that will not change.
+    /// A stable error code.
     pub reason: &'static str,
-    /// For people.
+    /// A human-readable description.
     pub message: String,
 }
 

@@ -1,7 +1,7 @@
-//! What every language's binding needs between its host and the worker's library.
+//! The FFI layer that every language's binding shares, on top of the worker's library.
 //!
-//! A binding only converts values. Which names are valid, what each failure is called and what
-//! becomes of a panic are settled here, once, and whether a cache may answer is the worker's.
+//! A binding only converts values. This crate validates names, gives each failure its code and
+//! catches panics. The worker's library decides whether a cache may answer.
 
 #[cfg(panic = "abort")]
 compile_error!("a panic must unwind to the edge, or it would take the host process with it");
@@ -20,8 +20,8 @@ pub use crate::name::{MAX_UNITS, Name};
 
 /// Answers `questions` at one position, no older than the token `at_least`, and returns it.
 ///
-/// It waits by blocking the thread, where no host can interrupt it. A language that has its own way
-/// to sleep and be cancelled passes no `wait`, and asks again itself.
+/// Waiting blocks the thread, and the host language cannot interrupt it. A binding that has its own
+/// cancellable sleep passes no `wait`, and polls.
 #[inline]
 pub fn check(
     cache: &Cache,
@@ -40,7 +40,7 @@ pub fn check(
 ///
 /// A check changes nothing but atomics, so a handle is still sound after one was cut short.
 #[inline]
-pub fn shield<T>(call: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+pub fn catch_panic<T>(call: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
     catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(|panic| Err(Failure::panicked(&*panic)))
 }
 
@@ -64,9 +64,10 @@ mod tests {
     fn a_panic_is_a_failure_and_the_handle_goes_on() {
         let cache = Cache::detached();
         let questions = [question(&["ana", "read", "ward/4"])];
-        let ask = |allowed: &mut [bool]| shield(|| check(&cache, &questions, allowed, None, None));
+        let ask =
+            |allowed: &mut [bool]| catch_panic(|| check(&cache, &questions, allowed, None, None));
 
-        let failure = shield::<()>(|| panic!("at {}", ask(&mut []).is_ok())).unwrap_err();
+        let failure = catch_panic::<()>(|| panic!("at {}", ask(&mut []).is_ok())).unwrap_err();
         assert_eq!((failure.kind, failure.message.ends_with("at false")), (Kind::Internal, true));
         assert_eq!(ask(&mut [false]).unwrap_err().reason, "no_cache");
     }

@@ -1,7 +1,7 @@
-//! Names from hosts whose strings are UTF-16.
+//! Converts names from UTF-16 (Java, JavaScript) to UTF-8, and rejects ill-formed ones.
 //!
-//! Those hosts offer UTF-8 too, but not faithfully: Node turns a lone surrogate into U+FFFD, which
-//! could be somebody else's name, and JNI spells everything past U+FFFF in a way of its own.
+//! Both offer UTF-8 too, but not faithfully: Node turns a lone surrogate into U+FFFD, which
+//! could be somebody else's name, and JNI uses modified UTF-8 past U+FFFF.
 
 use arrayvec::ArrayString;
 use inforce_worker::MAX_NAME_BYTES;
@@ -9,7 +9,7 @@ use inforce_worker::MAX_NAME_BYTES;
 /// No name has more UTF-16 units than this.
 pub const MAX_UNITS: usize = MAX_NAME_BYTES;
 
-/// Room for the longest name, on the stack.
+/// A stack buffer that fits the longest name.
 #[derive(Clone, Debug, Default)]
 pub struct Name(ArrayString<MAX_NAME_BYTES>);
 

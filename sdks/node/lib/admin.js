@@ -1,14 +1,14 @@
-// An administrator's client. It fails over between nodes, and retries a write under its one id.
+// An administrator's client. Fails over between nodes, and retries under one idempotency key.
 "use strict";
 
 const { randomUUID } = require("node:crypto");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { BadArgument, WriteError } = require("./errors.js");
 
-// A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-// more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
-// short leaves the write in doubt.
-const ATTEMPT_MS = 3000;
+// One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
+// nodes adds as much again, so that a huge batch gets through in the end. No attempt gets less,
+// because an attempt that times out leaves the write's outcome unknown.
+const ATTEMPT_TIMEOUT_MS = 3000;
 const MAX_BACKOFF_MS = 250;
 const RETRYABLE = new Set(["no_reply", "too_slow", "overloaded", "unavailable"]);
 const LOOPBACK = /^(localhost|\[::1\]|127(\.\d+){3})$/;
@@ -35,14 +35,15 @@ class Admin {
     for (let attempt = 0, inDoubt = false; ; attempt++) {
       const [rounds, node] = [Math.floor(attempt / count), (first + attempt) % count];
       if (rounds > 0) await sleep(Math.random() * MAX_BACKOFF_MS);
-      const left = Math.max(deadline - performance.now(), ATTEMPT_MS);
+      const left = Math.max(deadline - performance.now(), ATTEMPT_TIMEOUT_MS);
       try {
-        return await this.#send(node, body, Math.min(ATTEMPT_MS * (rounds + 1), left), signal);
+        const attemptMs = Math.min(ATTEMPT_TIMEOUT_MS * (rounds + 1), left);
+        return await this.#send(node, body, attemptMs, signal);
       } catch (error) {
         inDoubt ||= error.outcome === "unknown";
         const mayRetry = performance.now() < deadline && !signal?.aborted;
         if (!RETRYABLE.has(error.reason) || !mayRetry) {
-          // Only the log's own word on the id settles what an earlier attempt did.
+          // Only id_reused, which comes from the log, settles an earlier attempt's outcome.
           if (inDoubt && error.reason !== "id_reused") error.outcome = "unknown";
           throw Object.assign(error, { id });
         }

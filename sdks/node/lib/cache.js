@@ -5,7 +5,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const errors = require("./errors.js");
 const native = require("./inforce.node");
 
-// Workers cannot write to the cache, so they cannot ask to be woken. They look again this often.
+// A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
 const POLL_INTERVAL_MS = 2;
 
 class Cache {

@@ -1,4 +1,4 @@
-// The ways in which a call gives no answer. None of them is a denial.
+// The SDK's errors. No error is a denial.
 "use strict";
 
 class InforceError extends Error {

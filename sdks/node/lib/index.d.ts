@@ -39,7 +39,7 @@ export class Cache {
 
 /** Any failure. None is a denial. */
 export class InforceError extends Error {
-  /** A short name that will not change, such as "no_majority". */
+  /** A stable error code, such as "no_majority". */
   readonly reason: string;
 }
 
@@ -64,7 +64,7 @@ export interface Change {
   readonly op: string;
 }
 
-/** The changes that {@link Admin.write} can make. Making one that is already so is harmless. */
+/** The changes that {@link Admin.write} can make. Every change is idempotent. */
 export const change: {
   /** Lets `subject` do `action` on `resource`, until `expiresAt` if given. */
   grant(subject: string, action: string, resource: string, expiresAt?: Date): Change;
@@ -97,7 +97,7 @@ export interface Receipt {
 }
 
 export interface WriteOptions {
-  /** The same id again, within an hour, returns the first position and applies nothing. */
+  /** The idempotency key: a repeat within 1 hour returns the first position and applies nothing. */
   id?: string;
   /** Kept in the audit trail. */
   reason?: string;
@@ -109,9 +109,9 @@ export interface WriteOptions {
   signal?: AbortSignal;
 }
 
-/** Fails over between nodes, and retries a write under its one id. */
+/** Fails over between nodes, and retries a write under one idempotency key. */
 export class Admin {
-  /** A write is retried for `timeoutMs`, 30 s unless told. NODE_EXTRA_CA_CERTS adds authorities. */
+  /** A write is retried for `timeoutMs`, by default 30 s. NODE_EXTRA_CA_CERTS adds authorities. */
   constructor(urls: readonly string[], token: string, options?: { timeoutMs?: number });
   /** Makes the changes at one position, and resolves once they are in force everywhere. */
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;

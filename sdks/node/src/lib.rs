@@ -1,11 +1,11 @@
-//! `inforce.node`. It returns failures as values, and `lib/cache.js` throws them.
+//! `inforce.node`, the native addon. Failures are return values, which `lib/cache.js` throws.
 
 #![expect(unsafe_code, reason = "the edge where Node calls in")]
 
 use std::mem::MaybeUninit;
 use std::slice;
 
-use inforce_edge::{Cache, Failure, MAX_UNITS, Name, pack, question, shield};
+use inforce_edge::{Cache, Failure, MAX_UNITS, Name, catch_panic, pack, question};
 use napi::bindgen_prelude::{Either, External};
 use napi::{JsString, JsValue, sys};
 use napi_derive::napi;
@@ -15,9 +15,9 @@ use napi_derive::napi;
 pub struct Thrown {
     /// The name of its class.
     pub class: &'static str,
-    /// A short name that will not change.
+    /// A stable error code.
     pub reason: &'static str,
-    /// For people.
+    /// A human-readable description.
     pub message: String,
 }
 
@@ -89,5 +89,5 @@ fn read(string: &JsString, name: &mut Name) -> Option<()> {
 fn returning<T>(call: impl FnOnce() -> Result<T, Failure>) -> Either<T, Thrown> {
     let thrown =
         |Failure { kind, reason, message }| Thrown { class: kind.class(), reason, message };
-    shield(call).map_or_else(|failure| Either::B(thrown(failure)), Either::A)
+    catch_panic(call).map_or_else(|failure| Either::B(thrown(failure)), Either::A)
 }

@@ -1,4 +1,4 @@
-"""An administrator's client. It fails over between nodes, and retries a write under its one id."""
+"""An administrator's client. Fails over between nodes, and retries under one idempotency key."""
 
 import asyncio
 import itertools
@@ -19,10 +19,10 @@ from urllib.parse import SplitResult, urlsplit
 from inforce._errors import BadArgument, WriteError
 from inforce.change import Change
 
-# A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-# more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
-# short leaves the write in doubt.
-ATTEMPT = 3.0
+# One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
+# nodes adds as much again, so that a huge batch gets through in the end. No attempt gets less,
+# because an attempt that times out leaves the write's outcome unknown.
+ATTEMPT_TIMEOUT = 3.0
 MAX_BACKOFF = 0.25
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
 
@@ -42,7 +42,7 @@ class Receipt:
 class Admin:
     """A client of the nodes at `urls`. It keeps no connection, so threads and forks can share it.
 
-    `timeout` is the seconds for which a write is retried.
+    `timeout` is how long a write is retried, in seconds.
     """
 
     def __init__(
@@ -73,7 +73,7 @@ class Admin:
     ) -> Receipt:
         """Makes the changes at one position, and returns once they are in force everywhere.
 
-        The same `id` again, within an hour, returns the first position and applies nothing.
+        `id` is the idempotency key: a repeat within 1 hour only returns the first position.
         `refuse` names the mistakes for which the whole write fails, with that `reason`.
         """
         id = uuid.uuid4().hex if id is None else id
@@ -103,7 +103,8 @@ class Admin:
             rounds, offset = divmod(next(attempts), count)
             node = (first + offset) % count
             time.sleep(random.uniform(0, MAX_BACKOFF) if rounds else 0)
-            timeout = min(ATTEMPT * (rounds + 1), max(deadline - time.monotonic(), ATTEMPT))
+            left = max(deadline - time.monotonic(), ATTEMPT_TIMEOUT)
+            timeout = min(ATTEMPT_TIMEOUT * (rounds + 1), left)
             try:
                 return self._send(self._nodes[node], body, timeout)
             except WriteError as error:
@@ -111,7 +112,7 @@ class Admin:
                 if error.reason in RETRYABLE and time.monotonic() < deadline:
                     self._preferred = (node + 1) % count
                     continue
-                # Only the log's own word on the id settles what an earlier attempt did.
+                # Only id_reused, which comes from the log, settles an earlier attempt's outcome.
                 if in_doubt and error.reason != "id_reused":
                     error.outcome = "unknown"
                 raise

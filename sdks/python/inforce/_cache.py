@@ -12,7 +12,7 @@ from inforce._native import Decision, Handle
 Question = tuple[str, str, str]
 T = TypeVar("T")
 
-# Workers cannot write to the cache, so they cannot ask to be woken. They look again this often.
+# A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
 POLL_INTERVAL = 0.002
 
 

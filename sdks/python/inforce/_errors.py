@@ -1,4 +1,4 @@
-"""The ways in which a call gives no answer. None of them is a denial."""
+"""The SDK's errors. No error is a denial."""
 
 from typing import Literal
 
@@ -6,7 +6,7 @@ Outcome = Literal["not_applied", "unknown"]
 
 
 class InforceError(Exception):
-    """Any failure. `reason` is a short name that will not change, such as "no_majority"."""
+    """Any failure. `reason` is a stable error code, such as "no_majority"."""
 
     def __init__(self, message: str, reason: str = "internal") -> None:
         super().__init__(message)

@@ -1,9 +1,9 @@
-//! `inforce._native`. A check is over sooner than the interpreter's lock could be handed on, so it
-//! keeps the lock.
+//! `inforce._native`. The Python extension module. A check takes less time than releasing the GIL
+//! would, so checks keep the GIL.
 
 use std::path::PathBuf;
 
-use inforce_edge::{Cache, Failure, Question, check, shield};
+use inforce_edge::{Cache, Failure, Question, catch_panic, check};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 
@@ -85,7 +85,7 @@ fn token<'a>(text: Option<&'a Text>) -> Result<Option<&'a str>, Failure> {
 }
 
 fn raising<T>(py: Python, call: impl FnOnce() -> Result<T, Failure>) -> PyResult<T> {
-    shield(call).or_else(|Failure { kind, reason, message }| {
+    catch_panic(call).or_else(|Failure { kind, reason, message }| {
         let class = py.import("inforce._errors")?.getattr(kind.class())?;
         Err(PyErr::from_value(class.call1((message, reason))?))
     })

@@ -1,4 +1,4 @@
-//! Passing a snapshot on to other caches while it is still arriving.
+//! Relays a snapshot to other caches while it is still arriving (peer-to-peer distribution).
 //!
 //! The port is open only around a download, and has its own thread, so that no lease waits for it.
 
@@ -16,11 +16,11 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-/// A node sends two caches here. The rest is room for those that were sent by an earlier attempt,
+/// A node directs 2 caches to each relay. The rest is room for caches from an earlier attempt,
 /// and for servers that come without a ticket.
 const LIMITS: Limits = Limits { handshakes: 128, links: 32, links_each: 2 };
 
-/// An open port. Once this is dropped, it stays open for as long as a node may send anyone there.
+/// The relay's port. After a drop, the port stays open while a node may still direct caches to it.
 pub(super) struct Relay {
     port: u16,
     latest: watch::Sender<Option<Offered>>,
@@ -42,7 +42,7 @@ impl Relay {
         Ok(Self { port, latest })
     }
 
-    /// Whoever comes with this offer's ticket is sent what is added to the spooler.
+    /// A cache that presents the offer's ticket receives every frame pushed to the spooler.
     pub(super) fn begin(&self) -> (Offer, Spooler) {
         let (ticket, spooler) = (Ticket(rand::random()), Spooler::default());
         self.latest.send_replace(Some(Offered { ticket, spool: spooler.spool() }));
@@ -60,7 +60,7 @@ pub(super) async fn serve(
     offers: watch::Receiver<Option<Offered>>,
 ) -> io::Result<()> {
     let mut listener = Listener::start(TcpListener::from_std(listener)?, credentials, LIMITS);
-    let mut closing = std::pin::pin!(closing_time(offers.clone()));
+    let mut closing = std::pin::pin!(sharing_ends(offers.clone()));
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
@@ -78,7 +78,7 @@ pub(super) async fn serve(
     Ok(())
 }
 
-async fn closing_time(mut offers: watch::Receiver<Option<Offered>>) {
+async fn sharing_ends(mut offers: watch::Receiver<Option<Offered>>) {
     while offers.changed().await.is_ok() {}
     sleep(SHARED_FOR).await;
 }
@@ -88,7 +88,7 @@ pub(super) async fn pass_on(
     offered: Offered,
 ) -> Result<(), LinkError> {
     let shown = timeout(HANDSHAKE_TIMEOUT, link.receive_frame()).await;
-    // By their hashes, so that the time this takes says nothing about the ticket.
+    // Compares hashes, so that timing reveals nothing about the ticket.
     let has_ticket = shown.map_err(|_| LinkError::TimedOut)??.digest()
         == Frame::encode(&offered.ticket).digest();
     if purpose != Purpose::Share || !has_ticket {

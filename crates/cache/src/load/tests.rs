@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, advance};
 
 use super::relay::{Offered, pass_on, serve};
-use super::supply::{Doubt, Peer};
+use super::stream::{Peer, PeerError};
 
 /// A cache that has a snapshot, and what another needs in order to load from it.
 struct Pair {
@@ -66,8 +66,8 @@ async fn time_given_to_a_source(interval: Duration) -> Duration {
             advance(interval).await;
             pair.spooler.push(&frame);
         };
-        if let (Err(doubt), ()) = tokio::join!(biased; peer.receive(frame.digest()), trickle) {
-            assert!(matches!(doubt, Doubt::Slow), "{doubt}");
+        if let (Err(error), ()) = tokio::join!(biased; peer.receive(frame.digest()), trickle) {
+            assert!(matches!(error, PeerError::Slow), "{error}");
             break;
         }
     }

@@ -1,4 +1,4 @@
-//! One handle, through everything that agents do around it.
+//! A worker's handle while its agent starts, stops, restarts and changes origin.
 
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,7 @@ use inforce_worker::{
     BadName, Cache, CheckError, Demand, OpenError, Position, Question, Reason, Refusal, Token,
 };
 
-use crate::{FOREVER, agent, place, set_grant};
+use crate::{FOREVER, agent, set_grant, temp_path};
 
 type Answer = Result<(bool, u64), CheckError>;
 
@@ -31,35 +31,35 @@ fn behind(position: u64, needed: u64) -> Answer {
 
 #[test]
 fn it_rides_out_an_absent_agent_and_a_restart() {
-    let (place, _directory) = place();
-    let cache = Cache::open(&place);
+    let (path, _directory) = temp_path();
+    let cache = Cache::open(&path);
     assert_eq!(ask(&cache), Err(Refusal::NoCache.into()));
-    let first = agent(&place, 1, 5, true);
+    let first = agent(&path, 1, 5, true);
     assert_eq!(ask(&cache), Ok((true, 5)));
     drop(first);
     assert_eq!(cache.status(), Err(Refusal::Lapsed(Reason::Closed)));
-    let _second = agent(&place, 1, 6, false);
+    let _second = agent(&path, 1, 6, false);
     assert_eq!(ask(&cache), Ok((false, 6)));
 }
 
 #[test]
 fn it_moves_to_a_successor_without_refusing_once() {
-    let (place, _directory) = place();
-    let first = agent(&place, 1, 5, true);
-    let cache = Cache::open(&place);
-    let _second = agent(&place, 1, 6, false);
+    let (path, _directory) = temp_path();
+    let first = agent(&path, 1, 5, true);
+    let cache = Cache::open(&path);
+    let _second = agent(&path, 1, 6, false);
     first.gate().close();
     assert_eq!(ask(&cache), Ok((false, 6)));
 }
 
 #[test]
 fn it_never_answers_from_before_an_earlier_answer() {
-    let (place, _directory) = place();
-    let cache = Cache::open(&place);
-    let first = agent(&place, 1, 9, false);
+    let (path, _directory) = temp_path();
+    let cache = Cache::open(&path);
+    let first = agent(&path, 1, 9, false);
     assert_eq!(ask(&cache), Ok((false, 9)));
     drop(first);
-    let mut second = agent(&place, 1, 8, true);
+    let mut second = agent(&path, 1, 8, true);
     assert_eq!(ask(&cache), behind(8, 9), "K2");
     set_grant(&mut second, 9, false);
     assert_eq!(ask(&cache), Ok((false, 9)));
@@ -67,21 +67,21 @@ fn it_never_answers_from_before_an_earlier_answer() {
 
 #[test]
 fn another_origin_starts_positions_afresh_and_voids_tokens() {
-    let (place, _directory) = place();
-    let cache = Cache::open(&place);
-    let first = agent(&place, 1, 9, false);
+    let (path, _directory) = temp_path();
+    let cache = Cache::open(&path);
+    let first = agent(&path, 1, 9, false);
     assert_eq!(ask(&cache), Ok((false, 9)));
     drop(first);
-    let _restored = agent(&place, 2, 3, true);
+    let _restored = agent(&path, 2, 3, true);
     assert_eq!(ask(&cache), Ok((true, 3)));
     assert_eq!(ask_with(&cache, at_least(1, 2)), Err(Refusal::OtherOrigin.into()), "H1");
 }
 
 #[test]
 fn a_token_refuses_until_its_position_is_applied() {
-    let (place, _directory) = place();
-    let mut writer = agent(&place, 1, 5, true);
-    let cache = Cache::open(&place);
+    let (path, _directory) = temp_path();
+    let mut writer = agent(&path, 1, 5, true);
+    let cache = Cache::open(&path);
     assert_eq!(ask_with(&cache, at_least(1, 5)), Ok((true, 5)));
     assert_eq!(ask_with(&cache, at_least(1, 6)), behind(5, 6));
     set_grant(&mut writer, 6, false);
@@ -90,8 +90,8 @@ fn a_token_refuses_until_its_position_is_applied() {
 
 #[test]
 fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
-    let (place, _directory) = place();
-    let cache = Cache::open(&place);
+    let (path, _directory) = temp_path();
+    let cache = Cache::open(&path);
     let soon = Instant::now() + Duration::from_millis(30);
     let short_wait = Demand { wait_until: Some(soon), ..Demand::default() };
     assert_eq!(ask_with(&cache, short_wait), Err(Refusal::NoCache.into()));
@@ -100,7 +100,7 @@ fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
     let long_wait = Demand { wait_until: Some(soon + Duration::from_secs(60)), ..at_least(1, 6) };
     std::thread::scope(|scope| {
         let waiting = scope.spawn(|| ask_with(&cache, long_wait));
-        let mut writer = agent(&place, 1, 5, true);
+        let mut writer = agent(&path, 1, 5, true);
         std::thread::sleep(Duration::from_millis(20));
         set_grant(&mut writer, 6, false);
         assert_eq!(waiting.join().unwrap(), Ok((false, 6)));
@@ -109,9 +109,9 @@ fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
 
 #[test]
 fn a_refused_page_of_checks_allows_nothing() {
-    let (place, _directory) = place();
-    let _writer = agent(&place, 1, 5, true);
-    let cache = Cache::open(&place);
+    let (path, _directory) = temp_path();
+    let _writer = agent(&path, 1, 5, true);
+    let cache = Cache::open(&path);
     let page =
         ["chart", "other"].map(|resource| Question { subject: "ana", action: "read", resource });
     let mut allowed = [false, true];
@@ -134,10 +134,10 @@ fn a_bad_name_is_neither_denied_nor_worth_retrying() {
 
 #[test]
 fn a_file_that_is_no_cache_is_refused() {
-    let (place, directory) = place();
+    let (path, directory) = temp_path();
     for contents in [&b""[..], b"inforce", &[0xff; 10_000]] {
-        std::fs::write(&place, contents).unwrap();
-        assert_eq!(Cache::open(&place).status(), Err(Refusal::Unreadable(OpenError::NotARegion)));
+        std::fs::write(&path, contents).unwrap();
+        assert_eq!(Cache::open(&path).status(), Err(Refusal::Unreadable(OpenError::NotARegion)));
     }
     assert!(matches!(Cache::open(directory.path()).status(), Err(Refusal::Unreadable(_))));
 }
@@ -160,9 +160,9 @@ fn attached_regions_obey_the_same_rules() {
 
 #[test]
 fn checks_allocate_nothing() {
-    let (place, _directory) = place();
-    let writer = agent(&place, 1, 5, true);
-    let cache = Cache::open(&place);
+    let (path, _directory) = temp_path();
+    let writer = agent(&path, 1, 5, true);
+    let cache = Cache::open(&path);
     // A thread's first check registers the thread.
     assert_eq!(ask(&cache), Ok((true, 5)));
     let counted = allocation_counter::measure(|| {

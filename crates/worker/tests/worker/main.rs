@@ -15,11 +15,11 @@ const FOREVER: Moment = Moment(u64::MAX);
 /// Says which part a copy of this test binary is to play.
 const ROLE: &str = "INFORCE_TEST_ROLE";
 /// Says where that copy finds the cache.
-const PLACE: &str = "INFORCE_TEST_PLACE";
+const CACHE_PATH: &str = "INFORCE_TEST_PLACE";
 
 /// Installs a region at `position` in which Ana may, or may not, read the chart.
-fn agent(place: &Path, origin: u64, position: u64, granted: bool) -> Writer {
-    let mut writer = Writer::create(Some(place), Origin(origin), Incarnation([0; 16])).unwrap();
+fn agent(path: &Path, origin: u64, position: u64, granted: bool) -> Writer {
+    let mut writer = Writer::create(Some(path), Origin(origin), Incarnation([0; 16])).unwrap();
     set_grant(&mut writer, position, granted);
     writer.gate().set_deadline(FOREVER);
     writer.install().unwrap();
@@ -36,20 +36,20 @@ fn set_grant(writer: &mut Writer, position: u64, granted: bool) {
 }
 
 /// A path for a cache, which is free until the directory is dropped.
-fn place() -> (PathBuf, tempfile::TempDir) {
+fn temp_path() -> (PathBuf, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     (directory.path().join("cache"), directory)
 }
 
 /// Runs the calling test again in another process, under `wrapper`, where [`role`] tells it apart.
-fn this_test(wrapper: &[&str], role: &str, place: &Path) -> Command {
+fn this_test(wrapper: &[&str], role: &str, path: &Path) -> Command {
     let mut command = Command::new("env");
     command.args(wrapper).arg(std::env::current_exe().unwrap());
     command.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
-    command.env(ROLE, role).env(PLACE, place);
+    command.env(ROLE, role).env(CACHE_PATH, path);
     command
 }
 
 fn role() -> Option<(String, PathBuf)> {
-    Some((std::env::var(ROLE).ok()?, std::env::var_os(PLACE)?.into()))
+    Some((std::env::var(ROLE).ok()?, std::env::var_os(CACHE_PATH)?.into()))
 }

@@ -10,45 +10,45 @@ use inforce_index::{Delta, Id, Space, WriteError, Writer};
 use inforce_protocol::{Incarnation, Origin, Position};
 use inforce_worker::{Cache, Refusal};
 
-use crate::{agent, place, role, this_test};
+use crate::{agent, role, temp_path, this_test};
 
-/// Runs the calling test in new namespaces. Where the machine forbids that, it says so past the
-/// harness's capture, except in CI, where it fails.
-fn run_in(namespaces: &[&str], place: &Path) {
+/// Runs the calling test in new namespaces. Where the machine forbids that, the test prints a
+/// notice past the harness's capture, or fails in CI.
+fn run_in(namespaces: &[&str], path: &Path) {
     let wrapper = [&["unshare", "--map-root-user", "--fork"], namespaces].concat();
     let allowed = Command::new("env").args(&wrapper).arg("true").output().unwrap().status.success();
     if !allowed && std::env::var_os("CI").is_none() {
         writeln!(std::io::stderr(), "NOT TESTED: this machine refuses {wrapper:?}").ok();
         return;
     }
-    let output = this_test(&wrapper, "inside", place).output().unwrap();
+    let output = this_test(&wrapper, "inside", path).output().unwrap();
     let ran = String::from_utf8_lossy(&output.stdout).contains("1 passed");
     assert!(ran, "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]
 fn a_deadline_from_another_time_namespace_is_not_trusted() {
-    if let Some((_, place)) = role() {
-        return assert_eq!(Cache::open(place).status(), Err(Refusal::ForeignClock), "K3");
+    if let Some((_, path)) = role() {
+        return assert_eq!(Cache::open(path).status(), Err(Refusal::ForeignClock), "K3");
     }
-    let (place, _directory) = place();
-    let _writer = agent(&place, 1, 5, true);
-    assert!(Cache::open(&place).status().is_ok());
-    run_in(&["--time", "--boottime=-1"], &place);
+    let (path, _directory) = temp_path();
+    let _writer = agent(&path, 1, 5, true);
+    assert!(Cache::open(&path).status().is_ok());
+    run_in(&["--time", "--boottime=-1"], &path);
 }
 
 #[test]
 fn a_full_file_system_is_an_error_that_says_how_much_is_needed() {
-    let Some((_, place)) = role() else {
-        let (place, _directory) = place();
-        return run_in(&["--mount"], &place);
+    let Some((_, path)) = role() else {
+        let (path, _directory) = temp_path();
+        return run_in(&["--mount"], &path);
     };
     let mount = |options: &str| {
         let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(place.parent().unwrap());
+        mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(path.parent().unwrap());
         assert!(mount.status().unwrap().success());
     };
-    let create = |place| Writer::create(place, Origin(1), Incarnation([0; 16])).unwrap();
+    let create = |path| Writer::create(path, Origin(1), Incarnation([0; 16])).unwrap();
     let mut large = Delta::default();
     (1..200_000).for_each(|id| large.set_name(Space::Subject, Id(id), Some(&format!("{id:020}"))));
     let (mut source, mut snapshot) = (create(None), Vec::new());
@@ -56,15 +56,15 @@ fn a_full_file_system_is_an_error_that_says_how_much_is_needed() {
     source.pin().write_snapshot(&mut snapshot).unwrap();
 
     mount("size=3m");
-    let mut writer = agent(&place, 1, 5, true);
+    let mut writer = agent(&path, 1, 5, true);
     assert!(matches!(writer.apply(&large.encode(), Position(6)), Err(WriteError::NoRoom { .. })));
-    let decision = Cache::open(&place).check("ana", "read", "chart").unwrap();
+    let decision = Cache::open(&path).check("ana", "read", "chart").unwrap();
     assert_eq!((decision.allowed, decision.position), (true, Position(5)));
 
     mount("size=3m");
-    let loaded = create(Some(&place)).load(&snapshot[..], Position(1));
+    let loaded = create(Some(&path)).load(&snapshot[..], Position(1));
     let Err(WriteError::NoRoom { needed_mb }) = loaded else { panic!("{loaded:?}") };
     assert!(needed_mb * 1_000_000 < 2 * source.bytes(), "{needed_mb} MB is far too much");
     mount(&format!("size={}", needed_mb * 1_000_000));
-    create(Some(&place)).load(&snapshot[..], Position(1)).unwrap();
+    create(Some(&path)).load(&snapshot[..], Position(1)).unwrap();
 }

@@ -16,7 +16,7 @@ use inforce_worker::{Cache, CheckError, Demand, Question, Reason, Refusal};
 use rand::RngExt;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{FOREVER, place, role, this_test};
+use crate::{FOREVER, role, temp_path, this_test};
 
 const COHORTS: u64 = 8;
 const SUBJECTS: u64 = 10 * COHORTS;
@@ -26,7 +26,7 @@ const READERS: usize = 3;
 const KILLS_IN_MID_BATCH: usize = 15;
 /// More batches than a writer leaves replaced records alone for.
 const FROZEN_FOR_BATCHES: u64 = 100;
-/// Nothing here takes this long unless it is broken, and no process outlives it.
+/// Only a broken run takes this long. Every child process exits by then.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The position at which the subject that holds `seat` at `position` came.
@@ -56,9 +56,9 @@ enum Entry {
 }
 
 impl Board {
-    fn beside(place: &Path) -> Self {
+    fn beside(path: &Path) -> Self {
         let mut options = File::options();
-        let file = options.read(true).write(true).create(true).open(place.with_extension("board"));
+        let file = options.read(true).write(true).create(true).open(path.with_extension("board"));
         Self(file.unwrap())
     }
 
@@ -86,9 +86,9 @@ impl Board {
     }
 }
 
-fn write_until_killed(place: &Path) {
-    let (board, start) = (Board::beside(place), Instant::now());
-    let mut writer = Writer::create(Some(place), Origin(1), Incarnation([1; 16])).unwrap();
+fn write_until_killed(path: &Path) {
+    let (board, start) = (Board::beside(path), Instant::now());
+    let mut writer = Writer::create(Some(path), Origin(1), Incarnation([1; 16])).unwrap();
     let mut delta = Delta::default();
     delta.set_name(Space::Action, Id(0), Some("read"));
     (0..RESOURCES)
@@ -140,8 +140,8 @@ fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
     Ok(allowed.into_iter().filter(|&allowed| allowed).count())
 }
 
-fn read_until_stopped(place: &Path) {
-    let (cache, board, start) = (Cache::open(place), Board::beside(place), Instant::now());
+fn read_until_stopped(path: &Path) {
+    let (cache, board, start) = (Cache::open(path), Board::beside(path), Instant::now());
     let mut allowed = 0;
     while board.get(Entry::Stop) == 0 && start.elapsed() < TIMEOUT {
         match ask_and_judge(&cache, &board) {
@@ -159,8 +159,8 @@ fn read_until_stopped(place: &Path) {
 struct Process(Child);
 
 impl Process {
-    fn start(role: &str, place: &Path) -> Self {
-        Self(this_test(&[], role, place).stdout(Stdio::null()).spawn().unwrap())
+    fn start(role: &str, path: &Path) -> Self {
+        Self(this_test(&[], role, path).stdout(Stdio::null()).spawn().unwrap())
     }
 
     fn signal(&self, signal: Signal) {
@@ -178,16 +178,16 @@ impl Drop for Process {
 #[test]
 fn every_answer_is_right_while_writers_die_and_readers_freeze() {
     match role() {
-        Some((role, place)) if role == "writer" => return write_until_killed(&place),
-        Some((_, place)) => return read_until_stopped(&place),
+        Some((role, path)) if role == "writer" => return write_until_killed(&path),
+        Some((_, path)) => return read_until_stopped(&path),
         None => {}
     }
-    let (place, _directory) = place();
-    let (board, cache) = (Board::beside(&place), Cache::open(&place));
-    let readers = [(); READERS].map(|()| Process::start("reader", &place));
+    let (path, _directory) = temp_path();
+    let (board, cache) = (Board::beside(&path), Cache::open(&path));
+    let readers = [(); READERS].map(|()| Process::start("reader", &path));
     let (mut kills_in_mid_batch, start) = (0, Instant::now());
     while kills_in_mid_batch < KILLS_IN_MID_BATCH {
-        let writer = Process::start("writer", &place);
+        let writer = Process::start("writer", &path);
         board.await_batches(20);
         readers[1..].iter().for_each(|reader| reader.signal(Signal::STOP));
         board.await_batches(FROZEN_FOR_BATCHES);
@@ -201,7 +201,7 @@ fn every_answer_is_right_while_writers_die_and_readers_freeze() {
         ask_and_judge(&cache, &board).expect("a dead writer's lease still runs");
         kills_in_mid_batch +=
             usize::from(cache.status().unwrap().position.0 < board.get(Entry::Begun));
-        assert_eq!(close_abandoned(&place).unwrap(), Some(Incarnation([1; 16])));
+        assert_eq!(close_abandoned(&path).unwrap(), Some(Incarnation([1; 16])));
         assert_eq!(cache.status(), Err(Refusal::Lapsed(Reason::Closed)), "C6");
     }
     board.set(Entry::Stop, 1);

@@ -1,4 +1,4 @@
-//! The few JNI calls that we need.
+//! Wrappers for the few JNI calls that the binding makes.
 //!
 //! Every reference given to these methods is one that the JVM passed to the running native method,
 //! of the type that `inforce.Native` declares. That is what the `SAFETY` notes call "ours".
@@ -7,7 +7,7 @@ use std::ffi::CString;
 use std::mem::MaybeUninit;
 use std::slice;
 
-use inforce_edge::{Failure, MAX_UNITS, Name, shield};
+use inforce_edge::{Failure, MAX_UNITS, Name, catch_panic};
 use jni_sys::{
     JNIEnv, JNINativeInterface__1_2, jarray, jbooleanArray, jbyteArray, jint, jlong, jobjectArray,
     jsize, jstring, jvalue,
@@ -69,7 +69,7 @@ impl Env {
 
     /// Runs a native method. After a failure Java sees an exception, and never the number.
     pub(crate) fn throwing(self, call: impl FnOnce() -> Result<jlong, Failure>) -> jlong {
-        shield(call).map_err(|failure| self.throw(&failure)).unwrap_or(0)
+        catch_panic(call).map_err(|failure| self.throw(&failure)).unwrap_or(0)
     }
 
     /// Has `Native.fail` throw. If a step fails, the JVM's own error is thrown instead.

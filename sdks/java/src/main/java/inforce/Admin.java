@@ -26,14 +26,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 
-/** Fails over between nodes, and retries a write under its one id. One serves every thread. */
+/** Fails over between nodes, and retries under one idempotency key. Thread-safe. */
 public final class Admin {
   /**
-   * A write may rightly wait 2 s for a lease to run out. Each round of the nodes allows this much
-   * more, so that a huge batch gets through in the end. No attempt gets less, since one that is cut
-   * short leaves the write in doubt.
+   * One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
+   * nodes adds as much again, so that a huge batch gets through in the end. No attempt gets less,
+   * because an attempt that times out leaves the write's outcome unknown.
    */
-  private static final long ATTEMPT_MS = 3000;
+  private static final long ATTEMPT_TIMEOUT_MS = 3000;
 
   private static final long MAX_BACKOFF_MS = 250;
   private static final Set<String> RETRYABLE =
@@ -81,9 +81,9 @@ public final class Admin {
   }
 
   /**
-   * The same, with a reason for the audit trail unless it is null. The same {@code id} again,
-   * within an hour, returns the first position and applies nothing. The whole write fails if it
-   * makes one of the mistakes in {@code refuse}.
+   * The same, with a reason for the audit trail unless it is null. {@code id} is the idempotency
+   * key: a repeat within 1 hour returns the first position and applies nothing. The whole write
+   * fails if it makes one of the mistakes in {@code refuse}.
    *
    * @throws InterruptedException with the outcome unknown
    */
@@ -105,14 +105,15 @@ public final class Admin {
       int rounds = attempt / nodes.size();
       int node = (first + attempt) % nodes.size();
       Thread.sleep(rounds == 0 ? 0 : ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MS));
-      long timeoutMs = Math.min(ATTEMPT_MS * (rounds + 1), Math.max(deadline - nowMs(), ATTEMPT_MS));
-      Reply reply = send(nodes.get(node), body, timeoutMs);
+      long leftMs = Math.max(deadline - nowMs(), ATTEMPT_TIMEOUT_MS);
+      long attemptMs = Math.min(ATTEMPT_TIMEOUT_MS * (rounds + 1), leftMs);
+      Reply reply = send(nodes.get(node), body, attemptMs);
       if (reply.outcome() == null) {
         return new Receipt(reply.position(), reply.token(), reply.waitedMs());
       }
       inDoubt |= !reply.outcome().equals("not_applied");
       if (!RETRYABLE.contains(reply.type()) || nowMs() >= deadline) {
-        // Only the log's own word on the id settles what an earlier attempt did.
+        // Only id_reused, which comes from the log, settles an earlier attempt's outcome.
         var outcome = inDoubt && !reply.type().equals("id_reused") ? UNKNOWN : NOT_APPLIED;
         throw new WriteException(reply.type(), reply.detail(), outcome, id);
       }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Answers checks, or throws {@link NotCurrentException}. One serves every thread.
+ * Answers checks, or throws {@link NotCurrentException}. Thread-safe.
  *
  * <p>{@code atLeast} is null, or the token of a write that the answer must reflect. There is no
  * {@code close}, which could race with a check: the garbage collector frees the handle.
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 public final class Cache {
   private static final Cleaner CLEANER = Cleaner.create();
 
-  /** Workers cannot write to the cache, so they cannot ask to be woken. They look this often. */
+  /** A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken. */
   private static final long POLL_INTERVAL_MS = 2;
 
   private final long handle;
@@ -40,7 +40,7 @@ public final class Cache {
     return check(subject, action, resource, null);
   }
 
-  /** The same, no older than a token. */
+  /** Like the above, but no older than the token {@code atLeast}. */
   public Decision check(String subject, String action, String resource, String atLeast) {
     try {
       long packed = Native.check(handle, subject, action, resource, atLeast);
@@ -50,7 +50,7 @@ public final class Cache {
     }
   }
 
-  /** The same, but rather than refuse it keeps trying for as long as {@code wait}. */
+  /** Like the above, but retries a refusal for up to {@code wait}. */
   public Decision check(
       String subject, String action, String resource, String atLeast, Duration wait)
       throws InterruptedException {
@@ -62,7 +62,7 @@ public final class Cache {
     return checkMany(questions, null);
   }
 
-  /** The same, no older than a token. */
+  /** Like the above, but no older than the token {@code atLeast}. */
   public List<Decision> checkMany(List<Question> questions, String atLeast) {
     String[] names =
         questions.stream()
@@ -79,7 +79,7 @@ public final class Cache {
     }
   }
 
-  /** The same, but rather than refuse it keeps trying for as long as {@code wait}. */
+  /** Like the above, but retries a refusal for up to {@code wait}. */
   public List<Decision> checkMany(List<Question> questions, String atLeast, Duration wait)
       throws InterruptedException {
     return waiting(wait, () -> checkMany(questions, atLeast));

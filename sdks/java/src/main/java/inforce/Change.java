@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One change that {@link Admin#write} can make. Making one that is already so is harmless. */
+/** One change that {@link Admin#write} can make. Every change is idempotent. */
 public final class Change {
   private final Map<String, Object> fields;
 

@@ -1,6 +1,6 @@
 package inforce;
 
-/** Any way in which a call gives no answer. None of them is a denial. */
+/** The base of the SDK's exceptions. No exception is a denial. */
 public class InforceException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
@@ -11,7 +11,7 @@ public class InforceException extends RuntimeException {
     this.reason = reason;
   }
 
-  /** A short name that will not change, such as {@code no_majority}. */
+  /** A stable error code, such as {@code no_majority}. */
   public String reason() {
     return reason;
   }

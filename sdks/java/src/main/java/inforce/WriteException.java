@@ -6,9 +6,9 @@ public final class WriteException extends InforceException {
 
   /** What became of the write. */
   public enum Outcome {
-    /** It changed nothing, and never will. */
+    /** The write changed nothing, and never will. */
     NOT_APPLIED,
-    /** It may have been applied, or may yet be. Send it again under the same id. */
+    /** The write may have been applied, or may yet be. Send it again under the same id. */
     UNKNOWN
   }
 
@@ -26,7 +26,7 @@ public final class WriteException extends InforceException {
     return outcome;
   }
 
-  /** The id that it was sent under. */
+  /** The write's idempotency key. */
   public String id() {
     return id;
   }

@@ -1,7 +1,7 @@
-//! Where a snapshot's frames come from: a node, or another cache that is held to the node's digests.
+//! Receives a snapshot's frames from a node, or from a peer cache, verified by the node's digests.
 //!
-//! A cache is trusted with nothing but its own server. So no frame of another is used or passed on
-//! unless a node has given its hash, and at the first doubt the node is asked for the rest.
+//! Peers are untrusted: a peer's frame is used or relayed only if it matches a hash from a node.
+//! After a peer's first error, the rest of the snapshot comes from the node.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,29 +14,29 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::Failure;
 
 /// A node sends parts as it writes them, so one that is silent for this long has stalled.
-const STALLED: Duration = Duration::from_secs(5);
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A stall is felt by every cache below it. Those further from the node wait longer, so that only
-/// the nearest turn to the node, and then supply the others.
+/// A stalled peer stalls every cache downstream. Caches further from the node wait longer, so only
+/// the nearest fall back to the node, and those then feed the others.
 const TIMEOUT_PER_HOP: Duration = Duration::from_secs(1);
 
-/// What each frame gives back of that timeout: a source must keep up 4 MB a second.
+/// Each frame earns back this much of the timeout (a token bucket): a peer must sustain 4 MB/s.
 const CREDIT_PER_FRAME: Duration = Duration::from_millis(16);
 
-/// One snapshot on its way.
-pub(super) struct Supply {
+/// The frames of one snapshot, in order.
+pub(super) struct SnapshotStream {
     node: Link,
     peer: Option<Peer>,
-    /// From the node, for the frames that come next.
+    /// The node's hashes of the frames that come next.
     digests: VecDeque<[u8; 32]>,
     received: usize,
-    /// For the caches that load from this one.
-    kept: Option<Spooler>,
+    /// The frames so far, for the caches that load from this one.
+    spooler: Option<Spooler>,
 }
 
-/// Why another cache was given up.
+/// Why this cache fell back from a peer to the node.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Doubt {
+pub(super) enum PeerError {
     #[error(transparent)]
     Link(#[from] LinkError),
     #[error("it is too slow")]
@@ -45,35 +45,35 @@ pub(super) enum Doubt {
     Different,
 }
 
-impl Supply {
-    /// Asks the node for all of it.
+impl SnapshotStream {
+    /// Asks the node for the whole snapshot.
     pub(super) async fn direct(mut node: Link) -> Result<Self, Failure> {
         node.send(&ToFeeder::Load).await?;
-        Ok(Self { node, peer: None, digests: VecDeque::new(), received: 0, kept: None })
+        Ok(Self { node, peer: None, digests: VecDeque::new(), received: 0, spooler: None })
     }
 
-    /// Asks the node for a source, and offers to be one.
+    /// Asks the node for a peer to load from, and offers to relay.
     pub(super) async fn shared(
         mut node: Link,
         dialer: &Dialer,
         offer: Offer,
-        kept: Spooler,
+        spooler: Spooler,
     ) -> Result<Self, Failure> {
         node.send(&offer).await?;
-        let source: Option<Source> = hear(&mut node).await?.decode()?;
+        let source: Option<Source> = receive_frame(&mut node).await?.decode()?;
         let source_name = source.as_ref().map_or("the node", |source| source.name.as_str());
         tracing::info!(source = source_name, "sharing a snapshot");
         let peer = source.map(|source| Peer::new(source, dialer.clone()));
-        Ok(Self { node, peer, digests: VecDeque::new(), received: 0, kept: Some(kept) })
+        Ok(Self { node, peer, digests: VecDeque::new(), received: 0, spooler: Some(spooler) })
     }
 
     pub(super) async fn next(&mut self) -> Result<FromFeeder, Failure> {
         let frame = match self.next_from_peer().await? {
             Some(frame) => frame,
-            None => hear(&mut self.node).await?,
+            None => receive_frame(&mut self.node).await?,
         };
         self.received += 1;
-        self.kept.iter_mut().for_each(|kept| kept.push(&frame));
+        self.spooler.iter_mut().for_each(|spooler| spooler.push(&frame));
         let message = frame.decode()?;
         if let Some(Peer { source: Source { name, .. }, .. }) = &self.peer {
             match &message {
@@ -90,29 +90,29 @@ impl Supply {
     async fn next_from_peer(&mut self) -> Result<Option<Frame>, Failure> {
         let Some(peer) = &mut self.peer else { return Ok(None) };
         if self.digests.is_empty() {
-            self.digests = hear_digests(&mut self.node).await?;
+            self.digests = receive_digests(&mut self.node).await?;
         }
         let digest = self.digests.pop_front().ok_or(Failure::NoSnapshot)?;
         match peer.receive(digest).await {
             Ok(frame) => return Ok(Some(frame)),
-            Err(doubt) => {
+            Err(error) => {
                 let Source { name, address, .. } = &peer.source;
-                tracing::warn!(%name, %address, %doubt, "loading from the node, not this server");
+                tracing::warn!(%name, %address, %error, "loading from the node, not this server");
             }
         }
         self.peer = None;
         self.node.send(&Resume { frames: self.received }).await?;
-        while !hear_digests(&mut self.node).await?.is_empty() {}
+        while !receive_digests(&mut self.node).await?.is_empty() {}
         Ok(None)
     }
 }
 
-async fn hear(node: &mut Link) -> Result<Frame, Failure> {
-    Ok(timeout(STALLED, node.receive_frame()).await.map_err(|_| Failure::NoSnapshot)??)
+async fn receive_frame(node: &mut Link) -> Result<Frame, Failure> {
+    Ok(timeout(NODE_TIMEOUT, node.receive_frame()).await.map_err(|_| Failure::NoSnapshot)??)
 }
 
-async fn hear_digests(node: &mut Link) -> Result<VecDeque<[u8; 32]>, Failure> {
-    Ok(hear(node).await?.decode::<Digests>()?.0.into())
+async fn receive_digests(node: &mut Link) -> Result<VecDeque<[u8; 32]>, Failure> {
+    Ok(receive_frame(node).await?.decode::<Digests>()?.0.into())
 }
 
 /// The cache that this one loads from.
@@ -120,25 +120,25 @@ pub(super) struct Peer {
     source: Source,
     dialer: Dialer,
     link: Option<Link>,
-    /// How much of its timeout this cache has used up.
+    /// How much of the timeout the peer has used up.
     waited: Duration,
-    given_up_at: Instant,
+    deadline: Instant,
 }
 
 impl Peer {
     pub(super) fn new(source: Source, dialer: Dialer) -> Self {
-        let given_up_at = Instant::now() + PASSED_ON_WITHIN;
-        Self { source, dialer, link: None, waited: Duration::ZERO, given_up_at }
+        let deadline = Instant::now() + PASSED_ON_WITHIN;
+        Self { source, dialer, link: None, waited: Duration::ZERO, deadline }
     }
 
     /// The next frame, if it has this digest and comes in time.
-    pub(super) async fn receive(&mut self, digest: [u8; 32]) -> Result<Frame, Doubt> {
+    pub(super) async fn receive(&mut self, digest: [u8; 32]) -> Result<Frame, PeerError> {
         let left = (TIMEOUT_PER_HOP * (self.source.hops + 1)).saturating_sub(self.waited);
         let began = Instant::now();
-        let deadline = self.given_up_at.min(began + left);
-        let frame = timeout_at(deadline, self.receive_any()).await.map_err(|_| Doubt::Slow)??;
+        let until = self.deadline.min(began + left);
+        let frame = timeout_at(until, self.receive_any()).await.map_err(|_| PeerError::Slow)??;
         self.waited = (self.waited + began.elapsed()).saturating_sub(CREDIT_PER_FRAME);
-        if frame.digest() == digest { Ok(frame) } else { Err(Doubt::Different) }
+        if frame.digest() == digest { Ok(frame) } else { Err(PeerError::Different) }
     }
 
     async fn receive_any(&mut self) -> Result<Frame, LinkError> {
