@@ -112,7 +112,7 @@ pub enum Administration {
         #[schema(value_type = String, format = DateTime)]
         expires_at: Timestamp,
     },
-    /// The removal of the trail's volumes that end `before` this time.
+    /// The removal of the trail's segments that end `before` this time.
     Trim {
         #[schema(value_type = String, format = DateTime)]
         before: Timestamp,
@@ -210,7 +210,7 @@ pub struct Verification {
     pub position: Position,
     /// The last entry's hash.
     pub hash: String,
-    /// Each volume that is missing or has been altered. The node fetches those from its peers.
+    /// Each segment that is missing or has been altered. The node fetches those from its peers.
     pub faults: Vec<String>,
     /// A long trail takes many requests: pass this as `after` to go on. The last reply has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -235,7 +235,7 @@ pub struct SegmentQuery {
     pub spine: String,
 }
 
-/// `POST /v1/audit/trim`: retention. Every node deletes the volumes that end before a time.
+/// `POST /v1/audit/trim`: retention. Every node deletes the segments that end before a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TrimRequest {

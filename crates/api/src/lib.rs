@@ -17,7 +17,7 @@ mod name;
 mod page;
 mod problem;
 mod profile;
-mod question;
+mod query;
 mod rights;
 mod roster;
 mod status;
@@ -38,7 +38,7 @@ pub use name::{BadText, Name, Reason, RequestId};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize};
 pub use problem::{Outcome, Problem, ProblemKind};
 pub use profile::{Impact, ImpactRequest, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample};
-pub use question::{
+pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };
 pub use rights::{

@@ -19,7 +19,7 @@ const TOKEN_VARIABLE: &str = "INFORCE_TOKEN";
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reaching the cluster", about = None, long_about = None)]
 pub(crate) struct Connection {
-    /// A folder made by `inforce up`, which supplies the URLs and the token.
+    /// A directory made by `inforce up`, which supplies the URLs and the token.
     #[arg(long, value_name = "DIR")]
     pub(crate) cluster: Option<PathBuf>,
     /// A node's HTTP API. Name several, and the command fails over between them.
@@ -67,7 +67,7 @@ impl Connection {
         };
         let authority = self.ca_file.as_ref().map(read).transpose()?;
         let client = Client::with_authority(urls, &token, authority.as_deref().map(str::as_bytes))?;
-        Ok(client.with_patience(self.timeout))
+        Ok(client.with_timeout(self.timeout))
     }
 
     /// Either may come from a forgotten variable, so neither is allowed to overrule the other.

@@ -8,11 +8,11 @@ mod connection;
 mod download;
 mod failure;
 mod https;
-mod member;
 mod operator;
 mod output;
 mod runtime;
 mod settings;
+mod startup;
 mod times;
 
 use std::path::PathBuf;
@@ -24,7 +24,7 @@ use crate::commands::Command;
 use crate::output::Output;
 
 /// The C library's allocator takes a lock to free what another thread allocated. A spare thread that
-/// lost the processor while holding it kept an agent from renewing its leases.
+/// lost the CPU while holding it kept an agent from renewing its leases.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use inforce_link::{Credentials, Dialer, NodeAddress};
 use inforce_log::OperateError;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const RETRY_BACKOFF: Duration = Duration::from_millis(50);
 
 /// How to reach the nodes' own ports.
 #[derive(clap::Args)]
@@ -38,7 +38,7 @@ impl Operator {
         loop {
             match give(&dialer, &self.peers).await {
                 Err(OperateError::Unreachable { .. }) if started.elapsed() < self.timeout => {
-                    tokio::time::sleep(RETRY_PAUSE).await;
+                    tokio::time::sleep(RETRY_BACKOFF).await;
                 }
                 outcome => return Ok(outcome?),
             }

@@ -4,10 +4,10 @@
 import { token } from "./session.js";
 
 /** A question may queue for 10 s on a node, and a large request takes a while to send. */
-const REPLY_PATIENCE_MS = 20_000;
+const REPLY_TIMEOUT_MS = 20_000;
 
 /** A node sends a line of a stream every 50 ms. */
-const LINE_PATIENCE_MS = 3_000;
+const LINE_TIMEOUT_MS = 3_000;
 
 const RETRYABLE = ["too_slow", "overloaded", "unavailable"];
 
@@ -32,24 +32,24 @@ export function queryString(parameters) {
   return given.length > 0 ? `?${new URLSearchParams(given)}` : "";
 }
 
-export function get(path, query = {}, signal = AbortSignal.timeout(REPLY_PATIENCE_MS)) {
+export function get(path, query = {}, signal = AbortSignal.timeout(REPLY_TIMEOUT_MS)) {
   return json(path + queryString(query), { signal });
 }
 
 export function post(path, body) {
-  return json(path, { ...posting(body), signal: AbortSignal.timeout(REPLY_PATIENCE_MS) });
+  return json(path, { ...posting(body), signal: AbortSignal.timeout(REPLY_TIMEOUT_MS) });
 }
 
 /** Posts `body`, and yields each whole line of the reply as it arrives. */
 export async function* stream(path, body, signal) {
   const silence = watchdog();
   try {
-    silence.allow(REPLY_PATIENCE_MS);
+    silence.allow(REPLY_TIMEOUT_MS);
     const either = AbortSignal.any([signal, silence.signal]);
     const reply = await send(path, { ...posting(body), signal: either });
     const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let rest = ""; ; ) {
-      silence.allow(LINE_PATIENCE_MS);
+      silence.allow(LINE_TIMEOUT_MS);
       const { done, value } = await reader.read();
       if (done) return;
       const lines = (rest + value).split("\n");

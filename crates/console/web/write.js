@@ -12,7 +12,7 @@ const RETRY_PAUSE_MS = 1_000;
 /** Nodes know an id for an hour. A retry after that would apply the changes a second time. */
 const RETRY_FOR_MS = 30 * 60_000;
 
-const PREFLIGHT_PATIENCE_MS = 1_000;
+const PREFLIGHT_TIMEOUT_MS = 1_000;
 
 /**
  * A node gives these before it has read the request's id. A browser may send even a first attempt
@@ -62,7 +62,7 @@ export async function* carryOut(write, signal) {
 /** Fails the write if its right is lost already, while it is still certain that nothing was sent. */
 async function preflight() {
   try {
-    const { rights } = await get("whoami", {}, AbortSignal.timeout(PREFLIGHT_PATIENCE_MS));
+    const { rights } = await get("whoami", {}, AbortSignal.timeout(PREFLIGHT_TIMEOUT_MS));
     if (mayGrant(rights)) return;
     const detail = "you may no longer make changes";
     throw new Problem({ type: "forbidden", title: "Not permitted", detail });

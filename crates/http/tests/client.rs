@@ -79,7 +79,7 @@ async fn a_write_passes_dead_frozen_and_unavailable_nodes_under_one_id() {
 async fn writes_that_queue_for_a_frozen_node_all_move_on() {
     let (_never_served, frozen) = listen(None);
     let client = Client::new([frozen, node(async |_| Ok(()))], "t").unwrap();
-    let client = client.with_patience(Duration::from_secs(10));
+    let client = client.with_timeout(Duration::from_secs(10));
     let write = |client: Client| tokio::spawn(async move { client.write(&request()).await });
     let replies = try_join_all(vec![client; 3_000].into_iter().map(write)).await.unwrap();
     assert!(replies.into_iter().all(|reply| reply.unwrap() == REPLY));

@@ -46,7 +46,7 @@ impl Reader {
         self.region.label.origin
     }
 
-    /// The life of a cache that writes this region.
+    /// The incarnation of the cache that writes this region.
     pub fn incarnation(&self) -> Incarnation {
         self.region.label.incarnation
     }

@@ -18,7 +18,7 @@ use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
 use crate::{Edge, Id, Relation, Space, Verdict, WriteError, decide, snapshot};
 
-/// More than this would push the first out of the processor's nearest cache again.
+/// More than this would push the first out of the CPU's nearest cache again.
 const MAX_PREFETCH: usize = 96;
 
 /// Where a pin found the records that have been replaced since. A busy id gains a version with

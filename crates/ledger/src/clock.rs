@@ -1,4 +1,4 @@
-//! The log's own time, which ages retry ids. It is the same on every node, and never goes back.
+//! The log's own time, which ages idempotency keys. It is the same on every node, and never goes back.
 //!
 //! It follows the stamps that leaders put on entries, but believes no step longer than
 //! [`LONGEST_STEP_MS`]. So a wall clock that jumps a year ahead ages an id by one second, and one

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::batch::Batch;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
+use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
 use crate::names::Names;
 use crate::region::new_region;
 use crate::request::{Condition, Request, Triple};
-use crate::retries::{Attempt, Fate, Key, Retries};
 use crate::reverse::Reverse;
 use crate::{Effects, Objection, Pin, snapshot};
 
@@ -26,7 +26,7 @@ pub struct Ledger {
     names: Names,
     pub(crate) expiries: Expiries,
     clock: LogClock,
-    retries: Retries,
+    idempotency: IdempotencyTable,
     effects: Effects,
 }
 
@@ -72,7 +72,7 @@ impl Ledger {
             names: Names::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
-            retries: Retries::new(),
+            idempotency: IdempotencyTable::new(),
             effects: Effects::default(),
         })
     }
@@ -82,7 +82,7 @@ impl Ledger {
         let mut ledger = Self::new()?;
         (ledger.position, ledger.clock) = snapshot::read_header(&mut from)?;
         snapshot::read_expiries(&mut from, &mut ledger.expiries)?;
-        snapshot::read_attempts(&mut from, &mut ledger.retries)?;
+        snapshot::read_attempts(&mut from, &mut ledger.idempotency)?;
         ledger.index.load(&mut from, ledger.position)?;
         let view = ledger.index.view();
         thread::scope(|scope| {
@@ -114,7 +114,7 @@ impl Ledger {
         request: &Request<'_>,
     ) -> Result<(Outcome, Delta), Error> {
         self.pass(position);
-        let outcome = self.judge(unix_ms, request, Fate::Applied);
+        let outcome = self.judge(unix_ms, request, FirstOutcome::Applied);
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
@@ -133,13 +133,13 @@ impl Ledger {
         objection: Objection,
     ) -> Outcome {
         self.pass(position);
-        self.judge(unix_ms, request, Fate::refused(objection))
+        self.judge(unix_ms, request, FirstOutcome::refused(objection))
     }
 
     /// Where this very request was applied, if its id is still remembered.
     pub fn applied_at(&self, request: &Request<'_>) -> Option<Position> {
-        let first = self.retries.find(Key::of(request.id))?;
-        (first.fate == Fate::Applied && first.fingerprint == request.fingerprint())
+        let first = self.idempotency.find(Key::of(request.id))?;
+        (first.outcome == FirstOutcome::Applied && first.fingerprint == request.fingerprint())
             .then_some(first.position)
     }
 
@@ -170,29 +170,35 @@ impl Ledger {
             reverse: self.reverse.pin(),
             expiries: self.expiries.by_grant().clone(),
             clock: self.clock,
-            attempts: self.retries.attempts().clone(),
+            attempts: self.idempotency.attempts().clone(),
         }
     }
 
-    /// Decides what becomes of the request, and remembers that under its id. It meets `fate` if the
+    /// Decides what becomes of the request, and remembers that under its id. It meets `outcome` if the
     /// id is new and the preconditions hold.
-    fn judge(&mut self, unix_ms: u64, request: &Request<'_>, fate: Fate) -> Outcome {
+    fn judge(&mut self, unix_ms: u64, request: &Request<'_>, outcome: FirstOutcome) -> Outcome {
         self.clock.observe(unix_ms);
         let log_seconds = self.clock.seconds();
-        self.retries.forget_old(log_seconds);
+        self.idempotency.forget_old(log_seconds);
         let (key, fingerprint) = (Key::of(request.id), request.fingerprint());
-        let (fate, otherwise) = match self.retries.find(key) {
+        let (outcome, otherwise) = match self.idempotency.find(key) {
             Some(first) if first.fingerprint != fingerprint => return Outcome::IdConflict,
-            Some(first) => (first.fate, Outcome::Repeated { first: first.position }),
+            Some(first) => (first.outcome, Outcome::Repeated { first: first.position }),
             None => {
                 let failed = first_failure(self.index.view(), &request.preconditions);
-                let (position, fate) =
-                    (self.position, failed.map_or(fate, Fate::PreconditionFailed));
-                self.retries.remember(Attempt { key, fingerprint, position, log_seconds, fate });
-                (fate, Outcome::Applied)
+                let (position, outcome) =
+                    (self.position, failed.map_or(outcome, FirstOutcome::PreconditionFailed));
+                self.idempotency.remember(Attempt {
+                    key,
+                    fingerprint,
+                    position,
+                    log_seconds,
+                    outcome,
+                });
+                (outcome, Outcome::Applied)
             }
         };
-        fate.rejection().unwrap_or(otherwise)
+        outcome.rejection().unwrap_or(otherwise)
     }
 
     fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {

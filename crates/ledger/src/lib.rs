@@ -11,14 +11,14 @@ mod clock;
 mod edition;
 mod effects;
 mod expiries;
+mod idempotency;
 mod ledger;
 mod lockouts;
 mod names;
 mod pin;
-mod questions;
+mod queries;
 mod region;
 mod request;
-mod retries;
 mod reverse;
 mod snapshot;
 mod subjects;
@@ -35,6 +35,6 @@ pub use request::{BadRequest, Condition, Op, Request, Triple};
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 
-/// At full size nearly every lookup misses the processor's caches, so long runs of them are taken
+/// At full size nearly every lookup misses the CPU's caches, so long runs of them are taken
 /// this many at a time, and wait for memory together.
 const STRIDE: usize = 32;

@@ -7,7 +7,7 @@ use inforce_protocol::Position;
 
 use crate::clock::LogClock;
 use crate::expiries::ExpiryByGrant;
-use crate::retries::Attempts;
+use crate::idempotency::Attempts;
 use crate::{STRIDE, snapshot};
 
 /// The state at one position. While it lives, the ledger cannot reuse the memory that it frees.

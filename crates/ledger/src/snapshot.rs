@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::LogClock;
 use crate::expiries::{Expiries, ExpiryByGrant};
-use crate::retries::{Attempts, Retries};
+use crate::idempotency::{Attempts, IdempotencyTable};
 
 const TAG: &[u8; 8] = b"ledger\0\x02";
 const ITEMS_PER_FRAME: usize = 4_096;
@@ -47,8 +47,11 @@ pub(crate) fn write_attempts(to: &mut impl Write, attempts: &Attempts) -> io::Re
     write_list(to, attempts.iter())
 }
 
-pub(crate) fn read_attempts(from: &mut impl Read, retries: &mut Retries) -> io::Result<()> {
-    read_list(from, |attempt| retries.remember(attempt))
+pub(crate) fn read_attempts(
+    from: &mut impl Read,
+    idempotency: &mut IdempotencyTable,
+) -> io::Result<()> {
+    read_list(from, |attempt| idempotency.remember(attempt))
 }
 
 fn write_list(to: &mut impl Write, mut items: impl Iterator<Item: Serialize>) -> io::Result<()> {

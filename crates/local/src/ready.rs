@@ -65,7 +65,7 @@ impl Fleet {
     }
 
     fn impatient_client(&self) -> Client {
-        self.client().with_patience(STATUS_PATIENCE)
+        self.client().with_timeout(STATUS_PATIENCE)
     }
 }
 

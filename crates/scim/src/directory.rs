@@ -12,7 +12,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::Access;
-use crate::closings::{Closings, Door};
+use crate::removals::{Entitlement, LastRemovals};
 use crate::schema::{ACTIVE, EMAILS, EXTERNAL_ID, items};
 use crate::{Error, Id, Kind, Object, Operation, Revision, Turn};
 
@@ -28,7 +28,7 @@ pub struct Directory {
     members: OrdSet<(Id, Id)>,
     /// A member, then a group.
     groups: OrdSet<(Id, Id)>,
-    closings: Closings,
+    removals: LastRemovals,
     /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
     #[serde(skip)]
     by_subject: OrdSet<(u64, Id)>,
@@ -236,7 +236,7 @@ impl Directory {
     ) -> Result<(), Error> {
         if active {
             for name in [before, now].into_iter().filter(|name| access.is_deactivated(name)) {
-                self.closings.may_open(Door::Login(name), turn)?;
+                self.removals.may_restore(Entitlement::Login(name), turn)?;
             }
         }
         if before != now {
@@ -251,7 +251,7 @@ impl Directory {
         turn: Turn,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        self.closings.close(Door::Login(user), turn);
+        self.removals.record(Entitlement::Login(user), turn);
         access.deactivate(user)
     }
 
@@ -265,9 +265,9 @@ impl Directory {
         turn: Turn,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        let (mut wanted, earlier) = (BTreeMap::new(), self.closings.clone());
+        let (mut wanted, earlier) = (BTreeMap::new(), self.removals.clone());
         if revision.clears_members {
-            self.closings.close(Door::Group(group), turn);
+            self.removals.record(Entitlement::Group(group), turn);
             wanted.extend(paired(&self.members, group).map(|member| (member, false)));
         }
         wanted.extend(revision.members.iter().copied());
@@ -277,13 +277,13 @@ impl Directory {
             let was_in = self.has_member(group, member);
             match (was_in, is_in) {
                 (false, true) => {
-                    earlier.may_open(Door::Group(group), turn)?;
-                    earlier.may_open(Door::Membership(group, member), turn)?;
+                    earlier.may_restore(Entitlement::Group(group), turn)?;
+                    earlier.may_restore(Entitlement::Membership(group, member), turn)?;
                     access.enroll(record.subject.clone(), now.clone())?;
                 }
                 (true, true) => continue,
                 (_, false) => {
-                    self.closings.close(Door::Membership(group, member), turn);
+                    self.removals.record(Entitlement::Membership(group, member), turn);
                     leaving.push(record);
                 }
             }

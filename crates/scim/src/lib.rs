@@ -5,7 +5,6 @@
 //! ordinary changes that follow from it. The directory reads no clock and does no I/O.
 
 mod access;
-mod closings;
 mod directory;
 pub mod discovery;
 mod edit;
@@ -14,16 +13,17 @@ mod id;
 mod operation;
 mod path;
 mod query;
+mod removals;
 mod revision;
 mod schema;
 mod view;
 
-pub use closings::Turn;
 pub use directory::{Directory, Provisioned, Resource};
 pub use error::Error;
 pub use id::{Id, Kind};
 pub use operation::Operation;
 pub use query::Query;
+pub use removals::Turn;
 pub use revision::Revision;
 pub use view::{Projection, View};
 

@@ -82,7 +82,7 @@ impl Admin {
         let client = Client::with_authority(urls, &token, pem.map(CStr::to_bytes))?;
         Ok(match self.timeout_ms {
             0 => client,
-            timeout => client.with_patience(Duration::from_millis(timeout.into())),
+            timeout => client.with_timeout(Duration::from_millis(timeout.into())),
         })
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     Segments, TrimRequest, Verification, VerifyQuery, WatchQuery, WriteReply,
 };
 
-/// A live stream says something every second, unless it is reading old volumes.
+/// A live stream says something every second, unless it is reading old segments.
 const STREAM_SILENCE: Duration = Duration::from_secs(10);
 
 impl Client {
@@ -42,13 +42,13 @@ impl Client {
         }
     }
 
-    /// The trail's sealed volumes.
+    /// The trail's sealed segments.
     pub async fn audit_segments(&self) -> Result<Segments, Error> {
         self.get("/v1/audit/volumes", &()).await
     }
 
     /// Starts to download one of them from [`only(node)`](Self::only). It asks exactly once, since
-    /// a volume may be lost for good.
+    /// a segment may be lost for good.
     pub async fn audit_segment_once(&self, node: usize, spine: String) -> Result<Export, Error> {
         self.download_once(node, "/v1/audit/volume", &SegmentQuery { spine }).await
     }

@@ -14,7 +14,7 @@ pub enum Error {
     /// The request may have been sent, but no reply came back whole.
     #[error("the node did not answer")]
     NoReply(#[source] reqwest::Error),
-    /// The client's patience ran out while it waited for a reply.
+    /// The client's timeout expired while it waited for a reply.
     #[error("no node answered in time")]
     TimedOut,
 }

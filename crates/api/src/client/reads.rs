@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::{Client, Error, send, within};
 use crate::{POSITION_HEADER, Problem, ProblemKind, Status};
 
-/// A file that is arriving: the grants, a backup or an audit volume, as of one position.
+/// A file that is arriving: the grants, a backup or an audit segment, as of one position.
 pub struct Export {
     /// The position.
     pub position: Position,
@@ -47,7 +47,7 @@ impl Client {
         query: &(impl Serialize + Sync),
     ) -> Result<Export, Error> {
         let request = self.request(node, Method::GET, path).query(query);
-        let body = within(Instant::now() + self.patience, send(request)).await?;
+        let body = within(Instant::now() + self.timeout, send(request)).await?;
         Ok(Export { position: position_of(&body)?, body })
     }
 

@@ -10,9 +10,9 @@ use inforce_link::{Credentials, Dialer, NodeAddress};
 use inforce_protocol::LeaseLength;
 
 use crate::https::Https;
-use crate::member::{become_member, wait_for_port};
 use crate::output::Output;
 use crate::runtime::interrupted;
+use crate::startup::{become_member, wait_for_port};
 use crate::times::lease_length;
 
 /// Run one server's cache, which all its workers share
@@ -26,7 +26,7 @@ pub(crate) struct Args {
     /// The server's credentials, which name it.
     #[arg(long, value_name = "DIR")]
     tls: PathBuf,
-    /// The folder for its checkpoint, which no other agent may use.
+    /// The directory for its checkpoint, which no other agent may use.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where workers find the cache. It should be in shared memory.

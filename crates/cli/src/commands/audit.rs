@@ -12,8 +12,8 @@ use inforce_api::{
 };
 
 use self::show::CHANGES_SHOWN;
-use super::ask::explain;
 use super::change::Names;
+use super::query::explain;
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::times::past;
@@ -106,7 +106,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Some(Command::Verify(args)) => verify::run(args, output).await,
         Some(Command::Trim { before, reason, connection }) => {
             let reply = connection.client()?.trim_audit(&TrimRequest { before, reason }).await?;
-            output.show(&reply, format!("deleted the volumes that end before {before:.0}"))
+            output.show(&reply, format!("deleted the segments that end before {before:.0}"))
         }
     }
 }

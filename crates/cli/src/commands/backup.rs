@@ -1,7 +1,7 @@
 //! `inforce backup`: the state and the audit trail, copied from a running cluster.
 
 mod fetch;
-mod folder;
+mod saved;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,79 +14,79 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use self::fetch::{Missing, fetch_all};
-use self::folder::{Folder, Survey};
+use self::saved::{SavedSegments, Scan};
 use crate::connection::Connection;
 use crate::download::save;
 use crate::output::{Output, count};
 
-/// The folder, beside a backup, for the audit trail's sealed volumes. They never change and can
+/// The directory, beside a backup, for the audit trail's sealed segments. They never change and can
 /// come to terabytes, so all the backups in one place share them.
-pub(super) const VOLUMES: &str = "audit-volumes";
+pub(super) const SEGMENTS_DIR: &str = "audit-volumes";
 
 /// Write the state of a running cluster to a file
 ///
 /// It holds every change acknowledged before the command began, the administrators and their
-/// tokens' hashes, and the end of the audit trail. The rest of the trail goes into the folder
+/// tokens' hashes, and the end of the audit trail. The rest of the trail goes into the directory
 /// `audit-volumes` beside it, which later backups add to. Keep the two together, and guard both
 /// like the cluster itself.
 ///
-/// If a volume cannot be had, the file and the other volumes are kept, and the exit code is 1.
+/// If a segment cannot be had, the file and the other segments are kept, and the exit code is 1.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce backup monday.backup --cluster demo")]
 pub(crate) struct Args {
-    /// It appears only once it is complete and verified, which is before the volumes are saved.
+    /// It appears only once it is complete and verified, which is before the segments are saved.
     file: PathBuf,
-    /// Spend this long looking for damage in the volumes that earlier backups saved, going on from
-    /// where the last one stopped. New volumes, and files that have changed, are always checked.
+    /// Spend this long looking for damage in the segments that earlier backups saved, going on from
+    /// where the last one stopped. New segments, and files that have changed, are always checked.
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     check_for: Duration,
     #[command(flatten)]
     connection: Connection,
 }
 
-/// What became of the trail's sealed volumes.
+/// What became of the trail's sealed segments.
 struct Saved {
     listed: usize,
-    survey: Survey,
+    scan: Scan,
     missing: Vec<Missing>,
 }
 
 pub(crate) async fn run(Args { file, check_for, connection }: Args, output: Output) -> Result<()> {
-    let (client, folder) = (connection.client()?, Folder(file.with_file_name(VOLUMES)));
+    let (client, dir) = (connection.client()?, SavedSegments(file.with_file_name(SEGMENTS_DIR)));
     let download = client.backup().await?;
     let position = download.position;
     // First, since no trouble with the trail may cost the state: it has the latest revocations.
     save(download, &file, |draft| open(draft).map(drop)).await?;
     let wrote = format!("wrote {} as of position {position}", file.display());
 
-    let saved = save_volumes(&client, &folder, check_for).await.with_context(|| {
-        format!("{wrote}, but could not finish saving the audit trail in {}", folder.0.display())
+    let saved = save_segments(&client, &dir, check_for).await.with_context(|| {
+        format!("{wrote}, but could not finish saving the audit trail in {}", dir.0.display())
     })?;
     let json = json!({
         "file": file,
         "position": position,
         "audit_volumes": saved.present(),
-        "checked": saved.survey.checked,
-        "damaged": saved.survey.damaged,
+        "checked": saved.scan.checked,
+        "damaged": saved.scan.damaged,
         "missing": saved.missing,
     });
-    output.show(&json, wrote + &saved.describe(&folder))?;
-    let (file, lost) = (file.display(), count(saved.missing.len(), "audit volume"));
+    output.show(&json, wrote + &saved.describe(&dir))?;
+    let (file, lost) = (file.display(), count(saved.missing.len(), "audit segment"));
     ensure!(saved.missing.is_empty(), "{file} can be restored, but its trail lacks {lost}");
     Ok(())
 }
 
-async fn save_volumes(client: &Client, folder: &Folder, check_for: Duration) -> Result<Saved> {
-    let spines = client.audit_segments().await?.spines;
-    let spines: Option<Vec<_>> = spines.iter().map(|text| SegmentMeta::decode(text)).collect();
-    let spines = spines.context("the list of volumes is in another release's format")?;
-    let (listed, surveyed) = (spines.len(), folder.clone());
+async fn save_segments(client: &Client, dir: &SavedSegments, check_for: Duration) -> Result<Saved> {
+    let metas = client.audit_segments().await?.spines;
+    let metas: Option<Vec<_>> = metas.iter().map(|text| SegmentMeta::decode(text)).collect();
+    let metas = metas.context("the list of segments is in another release's format")?;
+    let (listed, scanned) = (metas.len(), dir.clone());
     // Another backup could set aside, or sweep away, what this one counts as saved.
-    let _lock = (listed > 0).then(|| SegmentStore::open(&folder.0)).transpose()?;
-    let survey = spawn_blocking(move || surveyed.survey(&spines, check_for)).await?;
-    let missing = fetch_all(client, folder, &survey.wanted).await?;
-    folder.close(&survey)?;
-    Ok(Saved { listed, survey, missing })
+    let _lock = (listed > 0).then(|| SegmentStore::open(&dir.0)).transpose()?;
+    let scan = spawn_blocking(move || scanned.scan(&metas, check_for)).await?;
+    let missing = fetch_all(client, dir, &scan.wanted).await?;
+    dir.close(&scan)?;
+    Ok(Saved { listed, scan, missing })
 }
 
 impl Saved {
@@ -95,20 +95,20 @@ impl Saved {
     }
 
     /// The rest of the sentence that says what was written, and a line for each fault.
-    fn describe(&self, folder: &Folder) -> String {
+    fn describe(&self, dir: &SavedSegments) -> String {
         if self.listed == 0 {
             return String::new();
         }
-        let (volumes, checked) = (count(self.present(), "audit volume"), self.survey.checked);
-        let mut text = format!(", with {volumes} in {}", folder.0.display());
+        let (segments, checked) = (count(self.present(), "audit segment"), self.scan.checked);
+        let mut text = format!(", with {segments} in {}", dir.0.display());
         if checked > 0 {
-            text += &format!("\nchecked {} that had been saved before", count(checked, "volume"));
+            text += &format!("\nchecked {} that had been saved before", count(checked, "segment"));
         }
-        for volume in &self.survey.damaged {
-            text += &format!("\n{volume} was damaged or unreadable, and has been set aside");
+        for segment in &self.scan.damaged {
+            text += &format!("\n{segment} was damaged or unreadable, and has been set aside");
         }
-        for Missing { volume, reasons } in &self.missing {
-            text += &format!("\n{volume} is missing:\n  {}", reasons.join("\n  "));
+        for Missing { segment, reasons } in &self.missing {
+            text += &format!("\n{segment} is missing:\n  {}", reasons.join("\n  "));
         }
         text
     }

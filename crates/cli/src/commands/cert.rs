@@ -18,7 +18,7 @@ use crate::runtime::block_on;
 
 /// Issue, renew and revoke certificates
 ///
-/// Your own authority works as well. Give each member a folder with ca.pem, cert.pem and key.pem,
+/// Your own authority works as well. Give each member a directory with ca.pem, cert.pem and key.pem,
 /// and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
 /// NAME.cache.inforce or NAME.operator.inforce, and must allow client authentication; a node's, and
 /// that of an agent that shares, server authentication too. Running members notice changed files
@@ -28,7 +28,7 @@ pub(crate) enum Command {
     /// Make a new certificate authority
     #[command(after_help = "Example:\n  inforce cert init --ca ca")]
     Init {
-        /// The folder for its certificate and key. Keep it off the members' machines.
+        /// The directory for its certificate and key. Keep it off the members' machines.
         #[arg(long, value_name = "DIR")]
         ca: PathBuf,
     },
@@ -41,7 +41,7 @@ pub(crate) enum Command {
         role: Role,
         /// Its name: lowercase letters, digits and inner hyphens.
         name: String,
-        /// The folder to fill, which the member takes as --tls.
+        /// The directory to fill, which the member takes as --tls.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         #[command(flatten)]
@@ -50,7 +50,7 @@ pub(crate) enum Command {
     /// Replace members' keys and certificates; running members need no restart
     #[command(after_help = "Example:\n  inforce cert renew tls/* --ca ca")]
     Renew {
-        /// The members' folders.
+        /// The members' directories.
         #[arg(value_name = "TLS", required = true)]
         members: Vec<PathBuf>,
         #[command(flatten)]
@@ -65,10 +65,10 @@ pub(crate) enum Command {
   inforce cert revoke tls/web-17/cert.pem --reason stolen --ca ca --cluster demo
   inforce cert revoke tls/node-3/cert.pem --ca ca --publish tls/node-1 tls/node-2")]
     Revoke(Box<Revoke>),
-    /// Say whose credentials a folder holds, and until when
+    /// Say whose credentials a directory holds, and until when
     #[command(after_help = "Example:\n  inforce cert show tls/node-1")]
     Show {
-        /// The member's folder.
+        /// The member's directory.
         tls: PathBuf,
     },
 }
@@ -86,7 +86,7 @@ pub(crate) enum Role {
 
 #[derive(clap::Args)]
 pub(crate) struct Issuer {
-    /// The authority's folder.
+    /// The authority's directory.
     #[arg(long, value_name = "DIR")]
     ca: PathBuf,
     /// How long the certificate lasts.
@@ -99,10 +99,10 @@ pub(crate) struct Issuer {
 pub(crate) struct Revoke {
     /// The certificate.
     certificate: PathBuf,
-    /// The authority's folder, to add the certificate to its revocation list.
+    /// The authority's directory, to add the certificate to its revocation list.
     #[arg(long, value_name = "DIR")]
     ca: Option<PathBuf>,
-    /// Members' folders to put that list in.
+    /// Members' directories to put that list in.
     #[arg(long, value_name = "TLS", num_args = 1.., requires = "ca")]
     publish: Vec<PathBuf>,
     /// Why, for the audit trail.
@@ -112,7 +112,7 @@ pub(crate) struct Revoke {
     connection: Connection,
 }
 
-/// What a member's folder holds.
+/// What a member's directory holds.
 #[derive(Serialize)]
 pub(super) struct Summary {
     pub(super) identity: String,

@@ -17,9 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::https::Https;
-use crate::member::{become_member, wait_for_port};
 use crate::output::Output;
 use crate::runtime::interrupted;
+use crate::startup::{become_member, wait_for_port};
 
 /// Run one log node
 ///
@@ -34,7 +34,7 @@ pub(crate) struct Args {
     /// The node's credentials, which name it.
     #[arg(long, value_name = "DIR")]
     tls: PathBuf,
-    /// The folder for its log, snapshots and audit trail.
+    /// The directory for its log, snapshots and audit trail.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where other nodes and the caches reach it.
@@ -120,7 +120,7 @@ const NICENESS: i32 = -10;
 const MAX_THREADS: usize = 4;
 
 /// A stopping leader spares the writers an election, unless that takes as long as one.
-const HAND_OVER_PATIENCE: Duration = Duration::from_millis(500);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 async fn serve(args: Args) -> Result<()> {
     let Args { tls, data, listen, peers, routes, snapshot_every, http, https, admission, .. } =
@@ -153,7 +153,7 @@ async fn serve(args: Args) -> Result<()> {
         error = node.stopped() => return Err(error.into()),
     }
     if node.log().status().leader == Some(node.name()) {
-        _ = timeout(HAND_OVER_PATIENCE, node.log().hand_over_leadership(node.name())).await;
+        _ = timeout(HAND_OVER_TIMEOUT, node.log().hand_over_leadership(node.name())).await;
     }
     Ok(())
 }

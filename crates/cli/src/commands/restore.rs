@@ -8,7 +8,7 @@ use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
 
-use super::backup::{VOLUMES, open};
+use super::backup::{SEGMENTS_DIR, open};
 use crate::failure::BadInput;
 use crate::operator::Operator;
 use crate::output::{Output, count};
@@ -18,7 +18,7 @@ use crate::output::{Output, count};
 /// Every change made after the backup is lost, revocations included: people who have lost access
 /// since then get it back, until you revoke it again.
 ///
-/// Stop every node of the old cluster for good. Start the new nodes with empty folders, and run
+/// Stop every node of the old cluster for good. Start the new nodes with empty directories, and run
 /// this in place of `inforce init`. Agents that are still running refuse checks, and then load the
 /// restored state by themselves if one of their --node addresses is a new node's.
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ use crate::output::{Output, count};
   inforce restore monday.backup --old-nodes-are-stopped --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
-    /// A file that `inforce backup` wrote, with its folder `audit-volumes` beside it.
+    /// A file that `inforce backup` wrote, with its directory `audit-volumes` beside it.
     file: PathBuf,
     /// Confirm that no node of the old cluster runs, or will again. Servers that could still reach
     /// them would go on answering from the old state.
@@ -50,38 +50,36 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     }
     // The old nodes' last leases must have run out before the new cluster acknowledges anything.
     tokio::time::sleep(MAX_LEASE).await;
-    let folder = args.file.with_file_name(VOLUMES);
+    let dir = args.file.with_file_name(SEGMENTS_DIR);
     let restoring = args.operator.command(async |dialer, nodes| {
         inforce_log::restore(dialer, nodes, &backup).await?;
-        Ok(restore_volumes(dialer, nodes, &folder, position).await)
+        Ok(restore_segments(dialer, nodes, &dir, position).await)
     });
-    let by_hand = "Copy them into the folder `audit` of any one node.";
+    let by_hand = "Copy them into the directory `audit` of any one node.";
     let missing = restoring.await?.with_context(|| {
-        format!("The cluster is restored, but not its audit volumes. {by_hand} {warning}")
+        format!("The cluster is restored, but not its audit segments. {by_hand} {warning}")
     })?;
     let mut text = format!("The cluster is restored.\n{warning} Make those revocations again now.");
     if missing > 0 {
-        let (volumes, folder) = (count(missing, "volume"), folder.display());
-        text += &format!(
-            "\nThe audit trail lacks {volumes}, absent from {folder} or damaged. {by_hand}"
-        );
+        let (segments, dir) = (count(missing, "segment"), dir.display());
+        text +=
+            &format!("\nThe audit trail lacks {segments}, absent from {dir} or damaged. {by_hand}");
     }
     let json = json!({"position": position, "time": time, "warning": warning, "audit_volumes_missing": missing});
     output.show(&json, text)
 }
 
-/// Gives every node the volumes, and says how many none of them has. One node is enough, since
+/// Gives every node the segments, and says how many none of them has. One node is enough, since
 /// the others fetch from it.
-async fn restore_volumes(
+async fn restore_segments(
     dialer: &Dialer,
     nodes: &[NodeAddress],
-    folder: &Path,
+    dir: &Path,
     position: Position,
 ) -> Result<usize> {
     let mut outcome = Err(anyhow!("no node was named"));
     for node in nodes {
-        let restocked =
-            inforce_node::restock(dialer, node, &SegmentStore::at(folder), position).await;
+        let restocked = inforce_node::restock(dialer, node, &SegmentStore::at(dir), position).await;
         outcome = outcome.or(restocked.map_err(Into::into));
     }
     outcome

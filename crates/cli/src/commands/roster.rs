@@ -19,7 +19,7 @@ use crate::output::Output;
 pub(crate) enum Command {
     /// Add a node, or change a member's address
     ///
-    /// Start it first, with a certificate of its own, an empty folder, and members as --peer. It
+    /// Start it first, with a certificate of its own, an empty directory, and members as --peer. It
     /// counts once it has caught up and the caches hold its leases. A member must already answer at
     /// its new address.
     #[command(after_help = "Example:\n  inforce roster add node-4=10.0.0.4:7400 --cluster demo")]

@@ -38,7 +38,7 @@ const HOSPITAL: &str = "the demo hospital";
   inforce up --demo
   inforce up --dir ward --nodes 5 --servers 20 --lease 2s --import grants.csv")]
 pub(crate) struct Args {
-    /// The folder for data, certificates and logs.
+    /// The directory for data, certificates and logs.
     #[arg(long, default_value = "demo")]
     dir: PathBuf,
     /// Log nodes: 3 or 5 [default: 3, or as before]
@@ -58,7 +58,7 @@ pub(crate) struct Args {
     demo: bool,
 }
 
-/// What `up` was last asked for in a folder.
+/// What `up` was last asked for in a directory.
 #[derive(Serialize, Deserialize)]
 struct Shape {
     nodes: u16,

@@ -35,7 +35,7 @@ async fn a_worker_rides_out_its_agents_absence_and_restarts() {
     let mut worker = cluster.worker(0);
     assert_eq!(worker.check(&ana).await, Refused);
     server.start().unwrap();
-    assert_eq!(worker.check_patiently(&ana).await, Deny);
+    assert_eq!(worker.check_waiting(&ana).await, Deny);
 
     for ending in ["stopped", "killed", "wiped"] {
         cluster.write([ana.clone().grant()]).await;
@@ -50,14 +50,14 @@ async fn a_worker_rides_out_its_agents_absence_and_restarts() {
         cluster.write([ana.clone().revoke()]).await;
         assert_eq!(worker.check(&ana).await, Refused, "{ending}");
         server.start().unwrap();
-        assert_eq!(worker.check_patiently(&ana).await, Deny, "{ending}");
+        assert_eq!(worker.check_waiting(&ana).await, Deny, "{ending}");
     }
 }
 
 #[tokio::test]
-async fn an_agent_that_keeps_crashing_is_fenced_out_until_it_stops() {
+async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
     const LEASE: Duration = Duration::from_secs(1);
-    const LIFE: Duration = Duration::from_secs(2);
+    const UPTIME: Duration = Duration::from_secs(2);
     let cluster = Cluster::start_with(|config| {
         (config.servers, config.server.lease) = (3, LEASE.try_into().unwrap());
     })
@@ -68,14 +68,14 @@ async fn an_agent_that_keeps_crashing_is_fenced_out_until_it_stops() {
             server.kill();
             sleep(LEASE).await;
             server.start().unwrap();
-            sleep(LIFE).await;
+            sleep(UPTIME).await;
             match crash {
                 0 => assert_eq!(worker.check(&ana).await, Deny, "one crash is forgiven"),
                 1 => {}
                 _ => assert_eq!(worker.check(&ana).await, Refused, "after crash {crash}"),
             }
         }
-        sleep(Duration::from_secs(5) - LIFE).await;
+        sleep(Duration::from_secs(5) - UPTIME).await;
         assert_eq!(worker.check(&ana).await, Deny, "five seconds after its last start");
     };
     cluster.under_load(crashes).await;
@@ -83,7 +83,7 @@ async fn an_agent_that_keeps_crashing_is_fenced_out_until_it_stops() {
 
 /// No node finds it silent for a lease, and each good spell clears its debt.
 #[tokio::test]
-async fn an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops() {
+async fn an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops() {
     const PAUSE: Duration = Duration::from_millis(750);
     const SPELL: Duration = Duration::from_millis(2_200);
     let cluster = Cluster::start_with(|config| {
@@ -113,8 +113,8 @@ async fn an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops() {
 async fn a_second_agent_does_not_disturb_the_first() {
     let cluster =
         Cluster::start_with(|config| (config.servers, config.server.http) = (1, false)).await;
-    let twin = cluster.server(0).argv()[1..].join(" ");
-    cluster.inforce(&twin).run().await.ended(1, "error");
+    let second = cluster.server(0).argv()[1..].join(" ");
+    cluster.inforce(&second).run().await.ended(1, "error");
     cluster.write([reader("ana").grant()]).await;
     assert_eq!(cluster.worker(0).check(&reader("ana")).await, Allow);
 }
@@ -126,13 +126,13 @@ async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
     for (deaf, mute) in [(Flow::Cut, Flow::Cut), (Flow::Cut, Flow::Open), (Flow::Open, Flow::Cut)] {
         cluster.write([ana.clone().grant()]).await;
-        assert_eq!(worker.check_patiently(&ana).await, Allow);
+        assert_eq!(worker.check_waiting(&ana).await, Allow);
         cluster.network().set_to("server-1", deaf);
         cluster.network().set_from("server-1", mute);
         cluster.write([ana.clone().revoke()]).await;
         assert_eq!(worker.check(&ana).await, Refused, "to it {deaf:?}, from it {mute:?}");
         cluster.network().heal();
-        assert_eq!(worker.check_patiently(&ana).await, Deny);
+        assert_eq!(worker.check_waiting(&ana).await, Deny);
     }
 }
 
@@ -141,10 +141,7 @@ async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     let cluster = Cluster::start(0).await;
     let (server, ana) = (cluster.plan_server(&cluster.config().server).unwrap(), reader("ana"));
     let [mut paused, mut other] = [(); 2].map(|()| Worker::private(&cluster, &server));
-    assert_eq!(
-        (paused.check_patiently(&ana).await, other.check_patiently(&ana).await),
-        (Deny, Deny)
-    );
+    assert_eq!((paused.check_waiting(&ana).await, other.check_waiting(&ana).await), (Deny, Deny));
     assert_eq!(cluster.write([ana.clone().grant()]).await.caches, 2);
     assert_eq!((paused.check(&ana).await, other.check(&ana).await), (Allow, Allow));
 
@@ -153,7 +150,7 @@ async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     assert_eq!(other.check(&ana).await, Deny);
     paused.signal(Signal::CONT);
     assert_ne!(paused.check(&ana).await, Allow);
-    assert_eq!(paused.check_patiently(&ana).await, Deny);
+    assert_eq!(paused.check_waiting(&ana).await, Deny);
 
     other.finish().await;
     assert_eq!(cluster.write([ana.grant()]).await.caches, 1);

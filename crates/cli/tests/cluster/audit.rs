@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, PATIENCE, eventually, reader};
+use crate::harness::{Cluster, TIMEOUT, eventually, reader};
 
 impl Cluster {
     async fn compacting() -> Self {
@@ -30,8 +30,8 @@ impl Cluster {
         }
     }
 
-    /// Writes enough to seal a volume, and then for the log to be compacted past it.
-    async fn seal_a_volume(&self) {
+    /// Writes enough to seal a segment, and then for the log to be compacted past it.
+    async fn seal_a_segment(&self) {
         self.write((0..9_000).map(|subject| reader(format!("{subject:01000}")).revoke())).await;
         for subject in 0..60 {
             self.write([reader(subject).revoke()]).await;
@@ -39,7 +39,7 @@ impl Cluster {
     }
 
     /// A node's whole trail, newest first, once it says when the last entry was in force.
-    async fn last_sighted(&self, node: usize) -> Vec<AuditEntry> {
+    async fn last_stamped(&self, node: usize) -> Vec<AuditEntry> {
         let (client, all) = (self.client.only(node), AuditQuery::default());
         let trail = async || client.audit(&all).await.unwrap().entries;
         eventually("the last entry has both times", async || {
@@ -80,7 +80,7 @@ async fn an_entry_says_who_when_why_and_what_really_changed() {
     let reply = offboard().run().await.json();
     offboard().run().await.succeeded();
 
-    cluster.last_sighted(0).await;
+    cluster.last_stamped(0).await;
     let [entry] = cluster.audit("--actor maria").await.try_into().unwrap();
     assert_eq!(
         [&entry["position"], &entry["id"], &entry["reason"]],
@@ -116,10 +116,10 @@ async fn a_lone_revocation_keeps_the_time_when_it_came_into_force() {
     let cluster = Cluster::start(1).await;
     let committed = async || cluster.client.only(0).status().await.unwrap().committed;
     let revoked = cluster.write([reader("ana").revoke()]).await.position;
-    eventually("the log has a sighting", async || committed().await > revoked).await;
+    eventually("the log has an in-force stamp", async || committed().await > revoked).await;
     let logged_by = moment().await;
 
-    // Time enough for several more, if a sighting called for another.
+    // Time enough for several more, if an in-force stamp called for another.
     sleep(Duration::from_secs(1)).await;
     let idle = committed().await;
     sleep(Duration::from_secs(1)).await;
@@ -128,12 +128,12 @@ async fn a_lone_revocation_keeps_the_time_when_it_came_into_force() {
     // No node may need its memory, and neither reads nor the next request may move the time.
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.start().unwrap());
-    let entry = cluster.last_sighted(0).await.remove(0);
+    let entry = cluster.last_stamped(0).await.remove(0);
     assert_eq!(entry.position, revoked);
     assert!((entry.time..logged_by).contains(&entry.in_force_by.unwrap()), "{entry:?}");
     cluster.write([reader("bo").revoke()]).await;
     for node in 0..3 {
-        assert_eq!(cluster.last_sighted(node).await[1], entry);
+        assert_eq!(cluster.last_stamped(node).await[1], entry);
     }
     assert!(cluster.verified().await);
 }
@@ -170,7 +170,7 @@ async fn the_trail_tells_who_could_open_a_chart_at_any_time_and_why() {
     eventually("the grant expires", async || !cluster.audit("--actor inforce").await.is_empty())
         .await;
     answers.push((moment().await, "no grant"));
-    cluster.seal_a_volume().await;
+    cluster.seal_a_segment().await;
     for (at, answer) in answers {
         cluster
             .inforce(&format!("audit explain ana read chart/1 --at {at}"))
@@ -184,15 +184,15 @@ async fn the_trail_tells_who_could_open_a_chart_at_any_time_and_why() {
 async fn the_trail_outlives_compaction_and_the_loss_of_every_disk_in_turn() {
     let cluster = Cluster::compacting().await;
     cluster.run_all(&["grant ana read ward/4 --reason first"]).await;
-    cluster.seal_a_volume().await;
+    cluster.seal_a_segment().await;
     let anchor = cluster.inforce("audit verify --json").run().await.json()["anchor"].take();
     for (index, node) in cluster.nodes().iter().enumerate() {
         node.kill();
         node.wipe().unwrap();
-        cluster.seal_a_volume().await;
+        cluster.seal_a_segment().await;
         node.start().unwrap();
         cluster.wait_for_node(index).await.unwrap();
-        eventually("the node has fetched its volumes", async || cluster.verified().await).await;
+        eventually("the node has fetched its segments", async || cluster.verified().await).await;
     }
     let [first] = cluster.audit("--subject ana").await.try_into().unwrap();
     assert_eq!(first["reason"], "first");
@@ -206,47 +206,48 @@ async fn the_trail_outlives_compaction_and_the_loss_of_every_disk_in_turn() {
 }
 
 #[tokio::test]
-async fn an_altered_volume_is_reported_kept_as_evidence_and_replaced() {
+async fn an_altered_segment_is_reported_kept_as_evidence_and_replaced() {
     let cluster = Cluster::compacting().await;
-    cluster.seal_a_volume().await;
+    cluster.seal_a_segment().await;
     assert!(cluster.verified().await);
     let node = &cluster.nodes()[1];
-    let volume = files(node, "volume").pop().unwrap();
-    let whole = fs::read(&volume).unwrap();
+    let segment = files(node, "volume").pop().unwrap();
+    let whole = fs::read(&segment).unwrap();
     // One byte of the filter, and then one of the records.
     for place in [20, whole.len() - 20] {
         let mut altered = whole.clone();
         altered[place] ^= 1;
-        fs::write(&volume, &altered).unwrap();
+        fs::write(&segment, &altered).unwrap();
         cluster.inforce("audit verify").run().await.ended(1, "altered");
-        eventually("the volume is back", async || cluster.verified().await).await;
-        assert!(fs::read(&volume).unwrap() == whole);
-        assert!(fs::read(volume.with_extension("altered")).unwrap() == altered);
+        eventually("the segment is back", async || cluster.verified().await).await;
+        assert!(fs::read(&segment).unwrap() == whole);
+        assert!(fs::read(segment.with_extension("altered")).unwrap() == altered);
     }
 }
 
 /// Were it found only when somebody asks for it, the good copies might be gone by then.
 #[tokio::test]
-async fn a_volume_that_was_damaged_while_its_node_was_down_is_replaced_unasked() {
+async fn a_segment_that_was_damaged_while_its_node_was_down_is_replaced_unasked() {
     let cluster = Cluster::compacting().await;
-    cluster.seal_a_volume().await;
+    cluster.seal_a_segment().await;
     assert!(cluster.verified().await);
     let node = &cluster.nodes()[1];
     node.kill();
-    let volume = files(node, "volume").pop().unwrap();
-    let whole = fs::read(&volume).unwrap();
-    fs::write(&volume, &whole[..whole.len() / 2]).unwrap();
+    let segment = files(node, "volume").pop().unwrap();
+    let whole = fs::read(&segment).unwrap();
+    fs::write(&segment, &whole[..whole.len() / 2]).unwrap();
     node.start().unwrap();
-    eventually("the volume is whole", async || fs::read(&volume).is_ok_and(|it| it == whole)).await;
+    eventually("the segment is whole", async || fs::read(&segment).is_ok_and(|it| it == whole))
+        .await;
 }
 
 #[tokio::test]
-async fn trimming_deletes_old_volumes_and_then_no_question_about_them_is_guessed_at() {
+async fn trimming_deletes_old_segments_and_then_no_question_about_them_is_guessed_at() {
     let flags = ["--snapshot-every", "10", "--audit-min-retention", "0s"].map(String::from).into();
     let cluster = Cluster::start_with(|config| config.node_args = flags).await;
     let long_ago = moment().await;
     cluster.run_all(&["grant ana read ward/4"]).await;
-    cluster.seal_a_volume().await;
+    cluster.seal_a_segment().await;
     let before = moment().await;
     cluster.inforce("audit trim --before 2999-01-01T00:00:00Z").run().await.ended(2, "future");
     let before_the_refusal = format!("audit trim --before {before}");
@@ -267,7 +268,7 @@ async fn trimming_deletes_old_volumes_and_then_no_question_about_them_is_guessed
 async fn a_watch_sees_each_change_once_and_in_order_while_nodes_die_and_freeze() {
     let cluster = Cluster::compacting().await;
     let mut written = vec![cluster.write([reader("first").grant()]).await.position];
-    cluster.seal_a_volume().await;
+    cluster.seal_a_segment().await;
     let history = AuditQuery {
         oldest_first: true,
         after: Some(written[0]),
@@ -289,7 +290,7 @@ async fn a_watch_sees_each_change_once_and_in_order_while_nodes_die_and_freeze()
             written.push(cluster.write([reader(subject).grant()]).await.position);
         }
         while seen.len() < written.len() {
-            let line = timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+            let line = timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
             seen.push(Position(
                 serde_json::from_str::<Value>(&line).unwrap()["position"].as_u64().unwrap(),
             ));
@@ -319,9 +320,9 @@ async fn a_watch_shows_only_what_applied_and_ends_with_its_watchers_dismissal() 
     assert_eq!(watch.next().await.unwrap().position, second.position);
 
     cluster.run_all(&["admin appoint eve --change", "admin dismiss eve"]).await;
-    for deed in ["appoint", "dismiss"] {
+    for action in ["appoint", "dismiss"] {
         let shown = json!(watch.next().await.unwrap().administration);
-        assert_eq!(shown["rights"][deed]["name"], "eve");
+        assert_eq!(shown["rights"][action]["name"], "eve");
     }
 
     cluster.run_all(&["admin dismiss auditor", "grant secret read ward/4"]).await;

@@ -48,7 +48,7 @@ async fn caches_of_the_old_history_refuse_and_then_load_the_restored_one() {
     for round in 0..20 {
         cluster.write([reader(round).grant()]).await;
     }
-    assert_eq!(workers[4].check_patiently(&cy).await, Allow);
+    assert_eq!(workers[4].check_waiting(&cy).await, Allow);
     cluster.server(3).stop().await;
 
     nodes.iter().for_each(|node| node.kill());
@@ -120,28 +120,28 @@ async fn a_backup_taken_under_load_is_restored_into_other_nodes_once_the_old_one
     assert!(lasting.all(|row| restored.contains(row)));
 
     cluster.write([reader("ana").grant()]).await;
-    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
 }
 
-/// Makes a change that is large enough to seal a volume.
-async fn seal_a_volume(cluster: &Cluster) {
+/// Makes a change that is large enough to seal a segment.
+async fn seal_a_segment(cluster: &Cluster) {
     cluster.write((0..10_000).map(|subject| reader(format!("{subject:01000}")).grant())).await;
 }
 
 #[tokio::test]
-async fn a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_volumes() {
+async fn a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_segments() {
     let cluster = Cluster::start(0).await;
-    let volumes = || {
+    let segments = || {
         let files = fs::read_dir(cluster.dir().join("audit-volumes")).unwrap();
         files.map(|file| file.unwrap().ino()).collect::<BTreeSet<_>>()
     };
-    seal_a_volume(&cluster).await;
-    cluster.inforce("backup monday").run().await.ended(0, "audit volume");
-    let on_monday = volumes();
-    seal_a_volume(&cluster).await;
+    seal_a_segment(&cluster).await;
+    cluster.inforce("backup monday").run().await.ended(0, "audit segment");
+    let on_monday = segments();
+    seal_a_segment(&cluster).await;
     let before = cluster.client.verify_audit(None).await.unwrap();
     cluster.inforce("backup tuesday").run().await.succeeded();
-    assert!(volumes().is_superset(&on_monday) && volumes().len() > on_monday.len());
+    assert!(segments().is_superset(&on_monday) && segments().len() > on_monday.len());
 
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
@@ -154,83 +154,83 @@ async fn a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_onl
 }
 
 #[tokio::test]
-async fn audit_volumes_that_are_put_on_one_restored_node_complete_the_trail() {
+async fn audit_segments_that_are_put_on_one_restored_node_complete_the_trail() {
     let cluster = Cluster::start(0).await;
     let nodes = cluster.nodes();
-    seal_a_volume(&cluster).await;
+    seal_a_segment(&cluster).await;
     assert!(has_whole_trail(&cluster, 0).await);
     cluster.inforce("backup monday").run().await.succeeded();
 
     nodes.iter().for_each(|node| node.kill());
-    let volumes = cluster.dir().join("volumes");
-    fs::rename(nodes[0].data.join("audit"), &volumes).unwrap();
+    let segments = cluster.dir().join("volumes");
+    fs::rename(nodes[0].data.join("audit"), &segments).unwrap();
     fs::remove_dir_all(cluster.dir().join("audit-volumes")).unwrap();
     nodes.iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.ended(0, "trail lacks");
     cluster.wait_for_node(2).await.unwrap();
-    assert!(!has_whole_trail(&cluster, 2).await, "the file alone lacks the sealed volumes");
+    assert!(!has_whole_trail(&cluster, 2).await, "the file alone lacks the sealed segments");
 
-    for volume in fs::read_dir(volumes).unwrap().map(Result::unwrap) {
-        fs::rename(volume.path(), nodes[1].data.join("audit").join(volume.file_name())).unwrap();
+    for segment in fs::read_dir(segments).unwrap().map(Result::unwrap) {
+        fs::rename(segment.path(), nodes[1].data.join("audit").join(segment.file_name())).unwrap();
     }
     eventually("another node has the whole trail", async || has_whole_trail(&cluster, 2).await)
         .await;
 }
 
-/// Seals three volumes on every node, and returns their places in a backup's folder.
-async fn seal_volumes(cluster: &Cluster) -> Vec<PathBuf> {
+/// Seals three segments on every node, and returns their places in a backup's directory.
+async fn seal_segments(cluster: &Cluster) -> Vec<PathBuf> {
     for _ in 0..3 {
-        seal_a_volume(cluster).await;
+        seal_a_segment(cluster).await;
     }
     for node in 0..3 {
         assert!(has_whole_trail(cluster, node).await);
     }
-    let spines = cluster.client.audit_segments().await.unwrap().spines;
-    let names = spines.iter().map(|text| SegmentMeta::decode(text).unwrap().file_name());
+    let metas = cluster.client.audit_segments().await.unwrap().spines;
+    let names = metas.iter().map(|text| SegmentMeta::decode(text).unwrap().file_name());
     names.map(|name| cluster.dir().join("audit-volumes").join(name)).collect()
 }
 
-fn name(volume: &Path) -> &str {
-    volume.file_name().unwrap().to_str().unwrap()
+fn name(segment: &Path) -> &str {
+    segment.file_name().unwrap().to_str().unwrap()
 }
 
 /// The nodes are frozen meanwhile, or one might fetch it again from another.
-fn lose_on_every_node(cluster: &Cluster, volume: &Path) {
+fn lose_on_every_node(cluster: &Cluster, segment: &Path) {
     let nodes = cluster.nodes();
     nodes.iter().for_each(|node| node.freeze());
     for node in nodes {
-        fs::remove_file(node.data.join("audit").join(name(volume))).unwrap();
+        fs::remove_file(node.data.join("audit").join(name(segment))).unwrap();
     }
     nodes.iter().for_each(|node| node.thaw());
 }
 
 /// Flips a bit as a failing disk would, with no change to the file's size or time.
-fn rot(volume: &Path) {
-    let (bytes, file) = (fs::read(volume).unwrap(), File::options().write(true).open(volume));
+fn rot(segment: &Path) {
+    let (bytes, file) = (fs::read(segment).unwrap(), File::options().write(true).open(segment));
     let (file, middle) = (file.unwrap(), bytes.len() / 2);
     let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(&[bytes[middle] ^ 1], middle as u64).unwrap();
     file.set_modified(modified).unwrap();
 }
 
-fn contents(volumes: &[PathBuf]) -> Vec<blake3::Hash> {
-    volumes.iter().map(|volume| blake3::hash(&fs::read(volume).unwrap())).collect()
+fn contents(segments: &[PathBuf]) -> Vec<blake3::Hash> {
+    segments.iter().map(|segment| blake3::hash(&fs::read(segment).unwrap())).collect()
 }
 
 #[tokio::test]
-async fn a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else() {
+async fn a_segment_that_the_cluster_has_lost_costs_a_backup_nothing_else() {
     let cluster = Cluster::start(0).await;
-    let volumes = seal_volumes(&cluster).await;
+    let segments = seal_segments(&cluster).await;
     cluster.write([reader("ana").grant()]).await;
-    lose_on_every_node(&cluster, &volumes[1]);
+    lose_on_every_node(&cluster, &segments[1]);
     cluster.nodes()[0].kill();
 
     // Longer than a command may take here, since a loss must not be waited out.
     let ran = cluster.inforce("backup monday --timeout 10m --json").run().await;
-    ran.ended(1, "lacks 1 audit volume");
+    ran.ended(1, "lacks 1 audit segment");
     let report: Value = serde_json::from_str(&ran.stdout).unwrap();
-    assert_eq!(report["missing"][0]["volume"], name(&volumes[1]));
-    assert!(volumes.iter().all(|volume| volume.exists() == (*volume != volumes[1])));
+    assert_eq!(report["missing"][0]["volume"], name(&segments[1]));
+    assert!(segments.iter().all(|segment| segment.exists() == (*segment != segments[1])));
 
     cluster.nodes()[1..].iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
@@ -240,46 +240,46 @@ async fn a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else() {
 }
 
 #[tokio::test]
-async fn a_saved_volume_that_is_damaged_is_fetched_again_or_else_reported_each_time() {
+async fn a_saved_segment_that_is_damaged_is_fetched_again_or_else_reported_each_time() {
     let cluster = Cluster::start(0).await;
-    let volumes = seal_volumes(&cluster).await;
+    let segments = seal_segments(&cluster).await;
     cluster.inforce("backup monday").run().await.succeeded();
-    let whole = contents(&volumes);
+    let whole = contents(&segments);
 
-    fs::write(&volumes[0], "").unwrap();
-    rot(&volumes[1]);
-    lose_on_every_node(&cluster, &volumes[2]);
+    fs::write(&segments[0], "").unwrap();
+    rot(&segments[1]);
+    lose_on_every_node(&cluster, &segments[2]);
     let said = cluster.inforce("backup tuesday").run().await.succeeded();
-    assert_eq!(contents(&volumes), whole);
-    assert!(said.contains(name(&volumes[1])) && volumes[1].with_extension("altered").exists());
+    assert_eq!(contents(&segments), whole);
+    assert!(said.contains(name(&segments[1])) && segments[1].with_extension("altered").exists());
 
-    rot(&volumes[2]);
-    cluster.inforce("backup wednesday").run().await.ended(1, name(&volumes[2]));
-    cluster.inforce("backup thursday --check-for 0s").run().await.ended(1, name(&volumes[2]));
+    rot(&segments[2]);
+    cluster.inforce("backup wednesday").run().await.ended(1, name(&segments[2]));
+    cluster.inforce("backup thursday --check-for 0s").run().await.ended(1, name(&segments[2]));
 }
 
 #[tokio::test]
-async fn backups_with_no_time_to_spare_check_a_changed_volume_at_once_and_the_others_in_turn() {
+async fn backups_with_no_time_to_spare_check_a_changed_segment_at_once_and_the_others_in_turn() {
     let cluster = Cluster::start(0).await;
-    let volumes = seal_volumes(&cluster).await;
+    let segments = seal_segments(&cluster).await;
     let backup = async || cluster.inforce("backup hourly --check-for 0s").run().await.succeeded();
     backup().await;
     backup().await;
-    let whole = contents(&volumes);
+    let whole = contents(&segments);
 
-    volumes.iter().for_each(|volume| rot(volume));
-    for mended in 1..=volumes.len() {
+    segments.iter().for_each(|segment| rot(segment));
+    for mended in 1..=segments.len() {
         backup().await;
-        let now = contents(&volumes);
+        let now = contents(&segments);
         assert_eq!(now.iter().filter(|it| whole.contains(it)).count(), mended);
     }
 
-    volumes.iter().for_each(|volume| fs::write(volume, "").unwrap());
+    segments.iter().for_each(|segment| fs::write(segment, "").unwrap());
     backup().await;
-    assert_eq!(contents(&volumes), whole);
+    assert_eq!(contents(&segments), whole);
 }
 
-/// Returns the URL of a proxy for the node at `url`, which spoils the start of every volume.
+/// Returns the URL of a proxy for the node at `url`, which spoils the start of every segment.
 async fn spoiling_proxy(url: &str) -> String {
     let node = url.strip_prefix("http://").unwrap().to_owned();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -304,19 +304,19 @@ async fn spoiling_proxy(url: &str) -> String {
 }
 
 #[tokio::test]
-async fn a_volume_that_arrives_damaged_is_not_kept_and_another_node_is_asked() {
+async fn a_segment_that_arrives_damaged_is_not_kept_and_another_node_is_asked() {
     let cluster = Cluster::start(0).await;
-    let volumes = seal_volumes(&cluster).await;
+    let segments = seal_segments(&cluster).await;
     let through = async |others: &str| {
         let proxy = spoiling_proxy(&cluster.nodes()[0].url).await;
         let backup = inforce(&format!("backup monday --url {proxy}{others}"));
         backup.env("INFORCE_TOKEN", cluster.token()).within(cluster.dir()).run().await
     };
     through("").await.ended(1, "damaged");
-    assert!(!volumes.iter().any(|volume| volume.exists()));
+    assert!(!segments.iter().any(|segment| segment.exists()));
 
     through(&format!(",{}", cluster.nodes()[1].url)).await.succeeded();
-    let shelf = cluster.nodes()[1].data.join("audit");
-    let originals: Vec<_> = volumes.iter().map(|volume| shelf.join(name(volume))).collect();
-    assert_eq!(contents(&volumes), contents(&originals));
+    let store = cluster.nodes()[1].data.join("audit");
+    let originals: Vec<_> = segments.iter().map(|segment| store.join(name(segment))).collect();
+    assert_eq!(contents(&segments), contents(&originals));
 }

@@ -99,7 +99,7 @@ async fn a_revoked_server_is_shut_out_until_it_is_renewed_and_nobody_restarts() 
     assert_eq!((revoked.check(&ana).await, other.check(&ana).await), (Refused, Allow));
 
     cluster.inforce("cert renew tls/server-1 --ca ca").run().await.ended(0, "valid until");
-    assert_eq!(revoked.check_patiently(&ana).await, Allow);
+    assert_eq!(revoked.check_waiting(&ana).await, Allow);
 }
 
 #[tokio::test]
@@ -114,7 +114,7 @@ async fn a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_sna
     let idle = cluster.nodes().iter().map(|node| thief.dial(&node.address, Purpose::Lease));
     let idle = join_all(idle).await;
     cluster.inforce("cert revoke tls/server-1/cert.pem").run().await.ended(0, "in force");
-    assert_eq!((revoked.check(&ana).await, other.check_patiently(&ana).await), (Refused, Deny));
+    assert_eq!((revoked.check(&ana).await, other.check_waiting(&ana).await), (Refused, Deny));
     for link in idle {
         let ended = link.unwrap().receive_within::<u8>(Duration::from_secs(10)).await;
         assert!(matches!(ended, Err(LinkError::Closed)), "{ended:?}");
@@ -143,7 +143,7 @@ async fn a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_sna
         assert!(matches!(thief.dial(&node.address, Purpose::Feed).await, Err(LinkError::Revoked)));
     }
     cluster.inforce("cert renew tls/server-1 --ca ca").run().await.succeeded();
-    assert_eq!(revoked.check_patiently(&ana).await, Allow);
+    assert_eq!(revoked.check_waiting(&ana).await, Allow);
 }
 
 #[tokio::test]
@@ -154,7 +154,7 @@ async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
     node.kill();
     cluster.inforce("cert revoke tls/node-3/cert.pem").run().await.ended(0, "in force");
     cluster.write([ana.clone().grant()]).await;
-    assert_eq!(worker.check_patiently(&ana).await, Allow);
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
 
     let impostor = TcpListener::bind(&node.address.address).await.unwrap();
     let acceptor = Acceptor::new(stolen);
@@ -210,7 +210,7 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
     tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
 
     cluster.write([reader("ana").grant()]).await;
-    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
 }
 
 #[tokio::test]
@@ -247,9 +247,9 @@ async fn an_operators_own_authority_works_and_shuts_out_the_former_one() {
     cluster.nodes().iter().for_each(|node| node.start().unwrap());
     cluster.server(0).start().unwrap();
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
-    assert_eq!(worker.check_patiently(&ana).await, Deny);
+    assert_eq!(worker.check_waiting(&ana).await, Deny);
     cluster.write([ana.clone().grant()]).await;
-    assert_eq!(worker.check_patiently(&ana).await, Allow);
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
 
     let former = cluster.operator_tls();
     std::fs::copy(cluster.dir().join("root.pem"), former.join("ca.pem")).unwrap();

@@ -23,10 +23,11 @@ async fn a_second_agent_with_the_same_data_directory_refuses_to_start() {
     let cluster =
         Cluster::start_with(|config| (config.servers, config.server.http) = (1, false)).await;
     let server = cluster.server(0);
-    let twin = server.argv()[1..].join(" ").replace(server.cache.to_str().unwrap(), "other-cache");
-    cluster.inforce(&twin).run().await.ended(1, IN_USE);
+    let second =
+        server.argv()[1..].join(" ").replace(server.cache.to_str().unwrap(), "other-cache");
+    cluster.inforce(&second).run().await.ended(1, IN_USE);
     cluster.write([reader("ana").grant()]).await;
-    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
 }
 
 #[tokio::test]
@@ -35,8 +36,8 @@ async fn a_second_node_with_the_same_data_directory_touches_nothing_in_it() {
     let node = &cluster.nodes()[0];
     let being_written = node.data.join("audit/draft-a1b2c3");
     fs::write(&being_written, "").unwrap();
-    let twin = cluster.inforce("node --listen 127.0.0.1:0 --http 127.0.0.1:0 --token-file token");
-    twin.arg("--tls").arg(&node.tls).arg("--data").arg(&node.data).run().await.ended(1, IN_USE);
+    let second = cluster.inforce("node --listen 127.0.0.1:0 --http 127.0.0.1:0 --token-file token");
+    second.arg("--tls").arg(&node.tls).arg("--data").arg(&node.data).run().await.ended(1, IN_USE);
     assert!(being_written.exists());
 }
 
@@ -66,12 +67,12 @@ async fn a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile() {
     let cluster = Cluster::start(1).await;
     let (server, mut old, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
     cluster.write([ana.clone().grant()]).await;
-    assert_eq!(old.check_patiently(&ana).await, Allow);
+    assert_eq!(old.check_waiting(&ana).await, Allow);
 
     fs::remove_file(&server.cache).unwrap();
     let ready = http(Method::GET, format!("{}/readyz", server.url.as_ref().unwrap())).send();
     assert!(ready.await.unwrap().status() == 503 || server.cache.exists());
-    assert_eq!(cluster.worker(0).check_patiently(&ana).await, Allow);
+    assert_eq!(cluster.worker(0).check_waiting(&ana).await, Allow);
     cluster.write([ana.clone().revoke()]).await;
-    assert_eq!(old.check_patiently(&ana).await, Deny);
+    assert_eq!(old.check_waiting(&ana).await, Deny);
 }

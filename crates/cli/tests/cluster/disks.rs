@@ -24,8 +24,8 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
@@ -135,7 +135,7 @@ async fn a_failed_sync_stops_its_node_and_acknowledges_nothing() {
 
     syncs::set_failing(failing, true);
     let request = WriteRequest::new(vec![reader("ana").revoke()]);
-    assert!(cluster.client.clone().with_patience(3 * LEASE).write(&request).await.is_err());
+    assert!(cluster.client.clone().with_timeout(3 * LEASE).write(&request).await.is_err());
     eventually("the node stops", async || !failing.is_running()).await;
     assert!(failing.last_words().contains("Input/output error"), "{}", failing.last_words());
     assert!(working.is_running());
@@ -182,7 +182,7 @@ async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there
         let limit = Rlimit { current: Some(ROOM), maximum: Some(ROOM) };
         prlimit(Pid::from_raw(full.pid().unwrap().cast_signed()), Resource::Fsize, limit).unwrap();
         let request = WriteRequest::new(vec![reader(1).revoke()]);
-        assert!(cluster.client.clone().with_patience(3 * LEASE).write(&request).await.is_err());
+        assert!(cluster.client.clone().with_timeout(3 * LEASE).write(&request).await.is_err());
         eventually("the node stops", async || !full.is_running()).await;
         assert_eq!(full.exit_status().unwrap().code(), Some(1));
         assert!(full.last_words().contains("make room"), "{}", full.last_words());

@@ -60,7 +60,7 @@ async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue(
         futures_util::future::join_all(overdue).await.iter().any(|&it| it > seconds)
     };
     eventually("it is overdue", async || anywhere(2.0).await).await;
-    assert_eq!(worker.check_patiently(&locum).await, Allow);
+    assert_eq!(worker.check_waiting(&locum).await, Allow);
 
     cluster.network().heal();
     eventually("it expires", async || worker.check(&locum).await == Deny).await;

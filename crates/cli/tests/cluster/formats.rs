@@ -11,7 +11,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::Answer::Allow;
-use crate::harness::{Cluster, PATIENCE, eventually, reader};
+use crate::harness::{Cluster, TIMEOUT, eventually, reader};
 
 /// Changes the version that follows `mark` at the start of a file.
 fn make_newer(file: &Path, mark: &str) {
@@ -31,7 +31,7 @@ async fn a_node_stops_at_another_releases_disk_and_leaves_it_for_that_release() 
     fs::write(&format, &sealed).unwrap();
 
     node.start().unwrap();
-    assert_eq!(node.ended_by(Instant::now() + PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(node.ended_by(Instant::now() + TIMEOUT).await.unwrap().code(), Some(1));
     assert!(
         node.last_words().contains(r#"its format is "inforce log 99", and this version reads"#)
     );
@@ -62,7 +62,7 @@ async fn a_worker_refuses_another_releases_region_and_an_agent_replaces_it_and_i
     let check = cluster.inforce("check ana read ward/4 --cache").arg(&server.cache);
     check.run().await.ended(75, "has format 99, and this library reads format");
     server.start().unwrap();
-    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
     assert!(fs::read_to_string(server.log()).unwrap().contains("another release's format"));
 }
 
@@ -77,7 +77,7 @@ async fn with_json_every_line_of_a_members_log_is_an_object_even_its_last_words(
     node.stop().await;
     fs::remove_file(node.tls.join("key.pem")).unwrap();
     node.start().unwrap();
-    assert_eq!(node.ended_by(Instant::now() + PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(node.ended_by(Instant::now() + TIMEOUT).await.unwrap().code(), Some(1));
     server.stop().await;
 
     let lines = |log: &Path| -> Vec<Value> {

@@ -25,7 +25,7 @@ pub(crate) use self::worker::{Answer, Worker};
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_inforce");
 
 /// How long to wait for what is bound to happen. No test measures speed by it.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Long enough that a busy test machine does not make a healthy server refuse.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ pub(crate) async fn turn() -> SemaphorePermit<'static> {
     TURNS.acquire().await.unwrap()
 }
 
-/// A running cluster. If the test fails, its folder is kept and the ends of its logs are printed.
+/// A running cluster. If the test fails, its directory is kept and the ends of its logs are printed.
 pub(crate) struct Cluster {
     fleet: Fleet,
     pub(crate) client: Client,
@@ -57,7 +57,7 @@ impl Cluster {
 
     pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
-        let mut config = Config { patience: PATIENCE, ..Config::new(BINARY, dir.path()) };
+        let mut config = Config { patience: TIMEOUT, ..Config::new(BINARY, dir.path()) };
         config.server.lease = LEASE.try_into().unwrap();
         shape(&mut config);
         let fleet = Fleet::start(config).await.unwrap();
@@ -70,7 +70,7 @@ impl Cluster {
         self.client.write(&WriteRequest::new(changes.into_iter().collect())).await.unwrap()
     }
 
-    /// A command, split at spaces, that runs in this cluster's folder and talks to it.
+    /// A command, split at spaces, that runs in this cluster's directory and talks to it.
     pub(crate) fn inforce(&self, line: &str) -> Inforce {
         inforce(line).env("INFORCE_CLUSTER", self.dir()).within(self.dir())
     }
@@ -108,7 +108,7 @@ impl Drop for Cluster {
             self.dir.disable_cleanup(true);
             self.nodes().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.last_words()));
             self.servers().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.last_words()));
-            eprintln!("the cluster's folder is kept: {}", self.dir().display());
+            eprintln!("the cluster's directory is kept: {}", self.dir().display());
         }
     }
 }
@@ -122,7 +122,7 @@ pub(crate) fn reader(subject: impl ToString) -> Grant {
 pub(crate) fn http(method: Method, url: String) -> RequestBuilder {
     #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE);
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT);
     client.build().unwrap().request(method, url)
 }
 
@@ -134,7 +134,7 @@ pub(crate) async fn reply(request: RequestBuilder) -> (u16, Value) {
 
 /// Waits until `condition` holds.
 pub(crate) async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !condition().await {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;

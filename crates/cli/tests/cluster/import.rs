@@ -62,10 +62,10 @@ async fn a_resumed_import_does_not_grant_again_what_was_revoked_meanwhile() {
     eventually("the import has begun", async || worker.check(&reader(0)).await == Allow).await;
     import.kill().await.unwrap();
     cluster.write([reader(0).revoke()]).await;
-    assert_eq!(worker.check_patiently(&reader(ROWS - 1)).await, Deny, "it was not interrupted");
+    assert_eq!(worker.check_waiting(&reader(ROWS - 1)).await, Deny, "it was not interrupted");
 
     cluster.inforce("import in.csv --resume").run().await.ended(0, "600000 grants in force");
-    assert_eq!(worker.check_patiently(&reader(0)).await, Deny);
+    assert_eq!(worker.check_waiting(&reader(0)).await, Deny);
     assert_eq!(cluster.export().await.len(), ROWS - 1);
     cluster.inforce("import in.csv --resume").run().await.ended(2, "unfinished");
 }

@@ -77,7 +77,7 @@ async fn an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refu
     server.start().unwrap();
     cluster.write([reader("ana").grant()]).await;
     let mut worker = Worker::shared(&cache);
-    assert_eq!(worker.check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
 
     // The state outgrows the running agent. The names alone take 20 MB.
     cluster.write((0..100_000).map(|row| bulky(row).grant())).await;

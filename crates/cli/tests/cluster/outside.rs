@@ -9,7 +9,7 @@ use tokio::process::Command;
 use crate::harness::Answer::Allow;
 use crate::harness::{Cluster, reader};
 
-/// Runs a program in the cluster's folder, and returns what it printed if it succeeds.
+/// Runs a program in the cluster's directory, and returns what it printed if it succeeds.
 async fn passes(cluster: &Cluster, command: &mut Command) -> String {
     command.current_dir(cluster.dir()).env("NO_PROXY", "*").env("no_proxy", "*");
     let output = command.kill_on_drop(true).output().await.unwrap();

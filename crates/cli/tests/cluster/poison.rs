@@ -109,7 +109,7 @@ async fn an_entry_that_crashes_every_node_is_named_skipped_and_audited() {
     cluster.wait_for_servers(&cluster.servers()).await.unwrap();
     let mut worker = cluster.worker(0);
     for (subject, answer) in [("ana", Answer::Deny), ("bo", Answer::Allow), ("cy", Answer::Allow)] {
-        assert_eq!(worker.check_patiently(&reader(subject)).await, answer);
+        assert_eq!(worker.check_waiting(&reader(subject)).await, answer);
     }
     for index in 0..3 {
         cluster.wait_for_node(index).await.unwrap();

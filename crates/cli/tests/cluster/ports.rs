@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, PATIENCE, eventually, http, inforce, reader, reply};
+use crate::harness::{Cluster, TIMEOUT, eventually, http, inforce, reader, reply};
 
 /// Starts `member` again, with its HTTP port at `endpoint` and these further flags.
 async fn move_port(member: &Process, endpoint: &str, flags: &[&str]) {
@@ -116,7 +116,7 @@ async fn many_checks_are_answered_at_one_position_and_can_wait_for_a_token() {
 #[tokio::test(flavor = "multi_thread")]
 async fn twenty_thousand_single_writes_at_once_all_land() {
     let cluster = Cluster::start(1).await;
-    let client = cluster.client().with_patience(PATIENCE);
+    let client = cluster.client().with_timeout(TIMEOUT);
     let writes = (0..20_000).map(|subject| {
         let (client, request) = (client.clone(), WriteRequest::new(vec![reader(subject).grant()]));
         tokio::spawn(async move { client.write(&request).await.unwrap() })

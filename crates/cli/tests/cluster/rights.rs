@@ -335,8 +335,8 @@ async fn one_administrators_flood_is_turned_away_and_nobody_elses_requests_are()
 }
 
 fn files_holding(secret: &str, path: &Path) -> Vec<String> {
-    if let Ok(folder) = fs::read_dir(path) {
-        return folder.flatten().flat_map(|file| files_holding(secret, &file.path())).collect();
+    if let Ok(dir) = fs::read_dir(path) {
+        return dir.flatten().flat_map(|file| files_holding(secret, &file.path())).collect();
     }
     let holds = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(secret);
     holds.then(|| path.display().to_string()).into_iter().collect()

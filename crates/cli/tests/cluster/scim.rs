@@ -41,7 +41,7 @@ impl Provider {
     }
 
     /// Tries again after a 503, as a provider does.
-    async fn patch_patiently(&self, path: &str, operation: Value) {
+    async fn patch_retrying(&self, path: &str, operation: Value) {
         eventually("the patch is in force", async || {
             let (status, reply) = self.send(Method::PATCH, path, patch(operation.clone())).await;
             assert!([200, 503].contains(&status), "{reply}");
@@ -119,7 +119,7 @@ async fn a_deactivation_returns_only_once_no_server_allows() {
     provider.patch(&user, json!({"op": "Replace", "path": "active", "value": "False"})).await;
     assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Refused, Deny));
     cluster.server(1).thaw();
-    assert_eq!(frozen.check_patiently(&ana).await, Deny);
+    assert_eq!(frozen.check_waiting(&ana).await, Deny);
     provider.patch(&user, active(true)).await;
     assert_eq!(healthy.check(&ana).await, Allow);
 }
@@ -217,7 +217,7 @@ async fn an_activation_that_is_held_up_on_its_way_to_the_log_does_not_undo_a_dea
 /// The connection stays open, as a proxy might keep it after the provider has given up.
 #[tokio::test]
 async fn an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactivation() {
-    const PROVIDERS_PATIENCE: Duration = Duration::from_secs(1);
+    const PROVIDERS_TIMEOUT: Duration = Duration::from_secs(1);
     let cluster = Cluster::start(1).await;
     let (mut worker, body) = (cluster.worker(0), patch(active(true)).to_string());
     // Each node in turn, so that one of them leads when it is frozen.
@@ -225,20 +225,20 @@ async fn an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactiv
         let (frozen, other) = (cluster.provider_at(index), cluster.provider_at(index + 1));
         let (user, _) = frozen.create("Users", json!({"userName": index.to_string()})).await;
         cluster.write([reader(index).grant()]).await;
-        assert_eq!(worker.check_patiently(&reader(index)).await, Allow);
+        assert_eq!(worker.check_waiting(&reader(index)).await, Allow);
 
         node.freeze();
         let mut stream = frozen.begin_patch(&user, body.len(), "").await;
         stream.write_all(body.as_bytes()).await.unwrap();
-        tokio::time::sleep(PROVIDERS_PATIENCE).await;
-        other.patch_patiently(&user, active(false)).await;
+        tokio::time::sleep(PROVIDERS_TIMEOUT).await;
+        other.patch_retrying(&user, active(false)).await;
         node.thaw();
 
         let reply = rest_of(stream).await;
         assert!(reply.starts_with("HTTP/1.1 503"), "{reply}");
         cluster.wait_for_node(index).await.unwrap();
         cluster.write([]).await;
-        assert_eq!(worker.check_patiently(&reader(index)).await, Deny);
+        assert_eq!(worker.check_waiting(&reader(index)).await, Deny);
     }
 }
 
@@ -256,13 +256,13 @@ async fn every_acknowledged_word_of_a_provider_holds_while_each_node_in_turn_is_
         for turn in 0..9 {
             let (is_active, answer) = [(false, Deny), (true, Allow)][turn % 2];
             let provider = cluster.provider_at(index + 1 + turn % 2);
-            provider.patch_patiently(&user, active(is_active)).await;
-            assert_eq!(worker.check_patiently(&ana).await, answer);
+            provider.patch_retrying(&user, active(is_active)).await;
+            assert_eq!(worker.check_waiting(&ana).await, answer);
         }
         node.start().unwrap();
         cluster.wait_for_node(index).await.unwrap();
         assert_eq!(cluster.provider_at(index).get(&user).await.1["active"], false);
-        assert_eq!(worker.check_patiently(&ana).await, Deny);
+        assert_eq!(worker.check_waiting(&ana).await, Deny);
     }
 }
 

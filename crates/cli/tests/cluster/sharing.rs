@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, PATIENCE, reader};
+use crate::harness::{Cluster, TIMEOUT, reader};
 
 /// Enough for a snapshot of several parts.
 const READERS: usize = 30_000;
@@ -74,7 +74,7 @@ impl Stage {
         let source = self.cluster.servers().into_iter().find(|it| it.name == name.as_str());
         let acceptor = Acceptor::new(Credentials::load(&source.unwrap().tls).unwrap());
         self.cluster.server(0).start().unwrap();
-        let (socket, _) = timeout(PATIENCE, self.listener.accept()).await.unwrap().unwrap();
+        let (socket, _) = timeout(TIMEOUT, self.listener.accept()).await.unwrap().unwrap();
         let (_, _, mut link) = acceptor.accept(socket).await.unwrap();
         assert_eq!(link.receive::<Ticket>().await.unwrap(), TICKET);
         // An agent may hang up on a liar.
@@ -84,7 +84,7 @@ impl Stage {
 
     /// Waits until the agent answers, and returns its log.
     async fn loaded(&self) -> String {
-        assert_eq!(self.cluster.worker(0).check_patiently(&reader(READERS - 1)).await, Allow);
+        assert_eq!(self.cluster.worker(0).check_waiting(&reader(READERS - 1)).await, Allow);
         std::fs::read_to_string(self.cluster.server(0).log()).unwrap()
     }
 }
@@ -127,7 +127,7 @@ async fn a_server_cannot_slip_another_a_grant_that_was_revoked() {
     stage.cluster.write([reader(7).revoke()]).await;
     forged[0] = stage.begin_wave().await.swap_remove(0);
     let _link = stage.supply_the_agent(&forged).await;
-    assert_eq!(stage.cluster.worker(0).check_patiently(&reader(7)).await, Deny);
+    assert_eq!(stage.cluster.worker(0).check_waiting(&reader(7)).await, Deny);
     assert!(stage.loaded().await.contains("something else than the node's snapshot"));
 }
 

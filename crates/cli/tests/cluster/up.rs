@@ -121,8 +121,8 @@ async fn anyone_can_restart_an_emptied_member_from_its_argv() {
     let url = up.cluster.nodes[0].url.as_ref().unwrap();
     command(&format!("grant bo read ward/4 --url {url}")).await.succeeded();
     let mut worker = Worker::shared(up.cache());
-    assert_eq!(worker.check_patiently(&reader("ana")).await, Allow);
-    assert_eq!(worker.check_patiently(&reader("bo")).await, Allow);
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
+    assert_eq!(worker.check_waiting(&reader("bo")).await, Allow);
     drop(successors);
     up.end(Signal::TERM).await;
 }
@@ -138,7 +138,7 @@ async fn the_members_need_nothing_from_it_once_it_is_gone() {
     let members = cluster.nodes.iter().chain(&cluster.servers);
     let members: Vec<_> = members.map(|it| Process::new(it.argv.clone(), &it.log)).collect();
     members.iter().for_each(|member| member.start().unwrap());
-    let answer = Worker::shared(&cache).check_patiently(&reader("ana")).await;
+    let answer = Worker::shared(&cache).check_waiting(&reader("ana")).await;
     let logs: Vec<String> = members.into_iter().map(|member| member.last_words()).collect();
     fs::remove_dir_all(cache.parent().unwrap()).unwrap();
     assert_eq!(answer, Allow, "{}", logs.join("\n"));
@@ -157,5 +157,5 @@ async fn a_member_started_while_its_predecessor_is_still_dying_waits_for_it() {
 
     let grant = cluster.inforce("grant ana read ward/4 --url").arg(&node.url);
     grant.run().await.succeeded();
-    assert_eq!(cluster.worker(0).check_patiently(&reader("ana")).await, Allow);
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
 }

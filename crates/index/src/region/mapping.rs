@@ -64,7 +64,7 @@ impl Mapping {
         Some(unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast::<Word>().add(at), count) })
     }
 
-    /// Asks the processor to fetch the word at `at`, so that several cache misses can overlap.
+    /// Asks the CPU to fetch the word at `at`, so that several cache misses can overlap.
     #[inline]
     pub(crate) fn prefetch(&self, at: usize) {
         let _pointer = self.map.as_ptr().wrapping_add(at.wrapping_mul(WORD_BYTES));

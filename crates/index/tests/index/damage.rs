@@ -28,7 +28,7 @@ impl Victim {
         (0..50).for_each(|_| apply(&mut writer, &history.step()));
         let questions = (0..60).map(|_| {
             let question = history.question();
-            let allowed = history.twin.allows(question.each_ref().map(String::as_str));
+            let allowed = history.model.allows(question.each_ref().map(String::as_str));
             (question, allowed)
         });
         let questions = questions.collect();

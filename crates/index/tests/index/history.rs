@@ -5,10 +5,10 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::twin::Twin;
+use crate::reference::Model;
 
 pub(crate) struct History {
-    pub(crate) twin: Twin,
+    pub(crate) model: Model,
     pub(crate) random: SmallRng,
     /// How many names each space draws from. Few make edges meet; many make tables grow.
     names: [u32; 3],
@@ -21,10 +21,10 @@ impl History {
         println!("seed {seed}");
         let mut random = SmallRng::seed_from_u64(seed);
         let names = [40, 12, 80].map(|most| random.random_range(2..most));
-        Self { twin: Twin::default(), random, names, delta: Delta::default() }
+        Self { model: Model::default(), random, names, delta: Delta::default() }
     }
 
-    /// The next position's delta, which the twin has then applied.
+    /// The next position's delta, which the reference model has then applied.
     pub(crate) fn step(&mut self) -> Delta {
         for _ in 0..self.random.random_range(0..6) {
             match self.random.random_range(0..100) {
@@ -54,8 +54,8 @@ impl History {
 
     fn id(&mut self, space: Space) -> Id {
         let name = self.name(space);
-        self.twin.id(space, &name).unwrap_or_else(|| {
-            let is_free = |id: &Id| !self.twin.names.contains_key(&(space, *id));
+        self.model.id(space, &name).unwrap_or_else(|| {
+            let is_free = |id: &Id| !self.model.names.contains_key(&(space, *id));
             let id = (0..).map(Id).find(is_free).unwrap();
             self.record(|delta| delta.set_name(space, id, Some(&name)));
             id
@@ -80,19 +80,19 @@ impl History {
     }
 
     fn remove_an_edge(&mut self) {
-        if let Some(&edge) = self.twin.edges.iter().choose(&mut self.random) {
+        if let Some(&edge) = self.model.edges.iter().choose(&mut self.random) {
             self.record(|delta| delta.set_edge(edge, false));
         }
     }
 
     fn forget_a_name(&mut self) {
-        let Some(&(space, id)) = self.twin.names.keys().choose(&mut self.random) else { return };
+        let Some(&(space, id)) = self.model.names.keys().choose(&mut self.random) else { return };
         let mentions = |edge: &Edge| match edge.relation {
             Relation::Grants => [edge.from, edge.action, edge.to][space as usize] == id,
             Relation::Suspended => space == Space::Subject && edge.from == id,
             other => space == other.space() && [edge.from, edge.to].contains(&id),
         };
-        let edges: Vec<_> = self.twin.edges.iter().copied().filter(mentions).collect();
+        let edges: Vec<_> = self.model.edges.iter().copied().filter(mentions).collect();
         self.record(|delta| {
             edges.into_iter().for_each(|edge| delta.set_edge(edge, false));
             delta.set_name(space, id, None);
@@ -102,7 +102,7 @@ impl History {
     fn record(&mut self, change: impl FnOnce(&mut Delta)) {
         let mut delta = Delta::default();
         change(&mut delta);
-        self.twin.apply(&delta);
+        self.model.apply(&delta);
         self.delta.merge(delta);
     }
 }

@@ -1,4 +1,4 @@
-//! A region's life: its deadline, its one writer, and its succession.
+//! A region's lifecycle: its deadline, its one writer, and its succession.
 
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;

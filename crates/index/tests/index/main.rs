@@ -7,7 +7,7 @@ mod history;
 mod lifecycle;
 mod memory;
 mod model;
-mod twin;
+mod reference;
 mod walks;
 
 use std::path::Path;

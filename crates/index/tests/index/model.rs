@@ -1,4 +1,4 @@
-//! The index against its twin, on random histories.
+//! The index against its reference model, on random histories.
 
 use std::collections::BTreeSet;
 
@@ -8,13 +8,13 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::history::History;
-use crate::twin::Twin;
+use crate::reference::Model;
 use crate::{ana_reads_chart, apply, check, open_writer, snapshot};
 
 const SEEDS: u64 = 40;
 
 #[test]
-fn checks_agree_with_the_twin() {
+fn checks_agree_with_the_reference_model() {
     let mut answers = [0; 2];
     for seed in 0..SEEDS {
         let (mut history, mut writer) = (History::new(seed), open_writer(None));
@@ -23,12 +23,12 @@ fn checks_agree_with_the_twin() {
             for _ in 0..5 {
                 let question = history.question();
                 let question = question.each_ref().map(String::as_str);
-                let allowed = history.twin.allows(question);
+                let allowed = history.model.allows(question);
                 assert_eq!(check(&writer.reader(), question), Ok(allowed), "{question:?}");
                 answers[usize::from(allowed)] += 1;
             }
         }
-        assert_eq!(Twin::of(writer.view()), history.twin);
+        assert_eq!(Model::of(writer.view()), history.model);
     }
     assert!(answers.iter().all(|&count| count > 5_000), "too one-sided: {answers:?}");
 }
@@ -40,34 +40,38 @@ fn a_view_explains_its_verdicts() {
         for _ in 1..200 {
             apply(&mut writer, &history.step());
             let question = history.question();
-            assert_explained(writer.view(), &history.twin, question.each_ref().map(String::as_str));
+            assert_explained(
+                writer.view(),
+                &history.model,
+                question.each_ref().map(String::as_str),
+            );
         }
-        assert_eq!(Twin::of(writer.view()), history.twin);
+        assert_eq!(Model::of(writer.view()), history.model);
     }
 }
 
-fn assert_explained(view: View, twin: &Twin, question: [&str; 3]) {
+fn assert_explained(view: View, model: &Model, question: [&str; 3]) {
     let ids = Space::ALL.map(|space| view.id(space, question[space as usize]));
-    assert_eq!(ids, Space::ALL.map(|space| twin.id(space, question[space as usize])));
+    assert_eq!(ids, Space::ALL.map(|space| model.id(space, question[space as usize])));
     let [Some(subject), Some(action), Some(resource)] = ids else { return };
     let assert_leads = |relation, from, to| {
         let path = view.path(relation, from, to).unwrap();
         assert_eq!((path[0], path[path.len() - 1]), (from, to));
         assert!(path.windows(2).all(|hop| view.contains(Edge::link(relation, hop[0], hop[1]))));
         let reached = view.reach(relation, from);
-        assert_eq!(BTreeSet::from_iter(reached), twin.closure(relation, from));
+        assert_eq!(BTreeSet::from_iter(reached), model.closure(relation, from));
     };
     let verdict = view.decide(subject, action, resource);
-    assert_eq!(matches!(verdict, Verdict::Granted(_)), twin.allows(question));
+    assert_eq!(matches!(verdict, Verdict::Granted(_)), model.allows(question));
     match verdict {
         Verdict::Granted(grant) => {
-            assert!(twin.edges.contains(&grant));
+            assert!(model.edges.contains(&grant));
             assert_leads(Relation::Groups, subject, grant.from);
             assert_leads(Relation::Roles, action, grant.action);
             assert_leads(Relation::Parents, resource, grant.to);
         }
         Verdict::Suspended(group) => {
-            assert!(twin.edges.contains(&Edge::suspension(group)));
+            assert!(model.edges.contains(&Edge::suspension(group)));
             assert_leads(Relation::Groups, subject, group);
         }
         Verdict::NotGranted => {}
@@ -86,7 +90,7 @@ fn a_merged_delta_leads_to_its_end_from_anywhere_in_its_range() {
             let mut writer = open_writer(None);
             deltas[..standing].iter().for_each(|delta| apply(&mut writer, delta));
             apply(&mut writer, &merged);
-            assert_holds(&writer, &history.twin);
+            assert_holds(&writer, &history.model);
         }
     }
 }
@@ -98,14 +102,14 @@ fn encodings_end_to_end_mean_the_same_as_their_deltas_merged() {
         for position in 1..5 {
             let joined: Vec<u8> = (0..40).flat_map(|_| history.step().encode()).collect();
             writer.apply(&joined, inforce_protocol::Position(position)).unwrap();
-            assert_holds(&writer, &history.twin);
+            assert_holds(&writer, &history.model);
         }
     }
 }
 
-fn assert_holds(writer: &Writer, twin: &Twin) {
-    assert_eq!(&Twin::of(writer.view()), twin);
-    for (&(space, id), name) in &twin.names {
+fn assert_holds(writer: &Writer, model: &Model) {
+    assert_eq!(&Model::of(writer.view()), model);
+    for (&(space, id), name) in &model.names {
         assert_eq!(writer.view().id(space, name), Some(id));
     }
 }
@@ -118,14 +122,14 @@ fn a_pin_holds_still_while_the_writer_goes_on() {
         for step in 0..600 {
             apply(&mut writer, &history.step());
             if step % 70 == 0 {
-                pins.push_back((writer.pin(), history.twin.clone()));
+                pins.push_back((writer.pin(), history.model.clone()));
             }
             if pins.len() > 3 {
-                let (pinned, twin) = pins.pop_front().unwrap();
-                assert_eq!(Twin::of(pinned.view()), twin);
+                let (pinned, model) = pins.pop_front().unwrap();
+                assert_eq!(Model::of(pinned.view()), model);
                 let found =
                     |(&(space, id), name): (_, &String)| pinned.view().id(space, name) == Some(id);
-                assert!(twin.names.iter().all(found));
+                assert!(model.names.iter().all(found));
             }
         }
     }
@@ -146,7 +150,7 @@ fn a_loaded_snapshot_carries_on_like_its_source() {
         }
         for position in 100..200 {
             if position % 50 == 0 {
-                assert_holds(&copy, &history.twin);
+                assert_holds(&copy, &history.model);
             }
             apply(&mut copy, &history.step());
         }
@@ -164,26 +168,26 @@ fn a_huge_set_agrees_with_a_plain_one() {
             let action = Id(random.random_range(0..=limit / 100_000 * 99_999) % limit);
             Edge::grant(Id(3), action, Id(random.random_range(0..limit)))
         };
-        let (mut writer, mut twin) = (open_writer(None), Twin::default());
+        let (mut writer, mut model) = (open_writer(None), Model::default());
         for round in 0..60 {
             let mut delta = Delta::default();
             let size = 1 << random.random_range(0..17);
             let (start, stride) = (any_grant(&mut random), random.random_range(1..4));
-            let doomed = twin.edges.range(start..).step_by(stride).take(size);
+            let doomed = model.edges.range(start..).step_by(stride).take(size);
             match round % 4 {
-                _ if round == 40 => twin.edges.iter().for_each(|&it| delta.set_edge(it, false)),
+                _ if round == 40 => model.edges.iter().for_each(|&it| delta.set_edge(it, false)),
                 0 => (0..size).for_each(|_| delta.set_edge(any_grant(&mut random), true)),
                 _ => doomed.for_each(|&edge| delta.set_edge(edge, false)),
             }
-            twin.apply(&delta);
+            model.apply(&delta);
             apply(&mut writer, &delta);
             if round % 20 == 9 {
                 let bytes = snapshot(&writer.pin());
                 writer = open_writer(None);
                 writer.load(&bytes[..], Position(1)).unwrap();
             }
-            assert!(writer.view().all_edges(Relation::Grants).eq(twin.edges.iter().copied()));
-            assert!(writer.view().edges_from(start).eq(twin.edges.range(start..).copied()));
+            assert!(writer.view().all_edges(Relation::Grants).eq(model.edges.iter().copied()));
+            assert!(writer.view().edges_from(start).eq(model.edges.range(start..).copied()));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Random histories over a few names, so that cycles, repeats and reused ids are everywhere.
 //!
-//! One history drives the twin, two ledgers and a cache. Checks, lists, explanations and exports
-//! must all agree with the twin, and so with each other.
+//! One history drives the reference model, two ledgers and a cache. Checks, lists, explanations and exports
+//! must all agree with the reference model, and so with each other.
 
 use std::collections::BTreeSet;
 
@@ -13,8 +13,8 @@ use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin, Request};
 use rand::prelude::*;
 
+use crate::reference::{Links, Model, above};
 use crate::replica::Replica;
-use crate::twin::{Links, Twin, above};
 
 const SEEDS: u64 = 150;
 const ROUNDS: usize = 25;
@@ -23,7 +23,7 @@ const ROUNDS: usize = 25;
 const NAMES: [&str; 6] = ["a", "ab", "b", "3.b", "ward/4", "é"];
 
 #[test]
-fn every_answer_agrees_with_the_twin() {
+fn every_answer_agrees_with_the_reference_model() {
     let (mut allowed, mut denied) = (0, 0);
     for seed in 0..SEEDS {
         println!("seed {seed}");
@@ -32,9 +32,9 @@ fn every_answer_agrees_with_the_twin() {
             history.advance();
             // The pin must go on showing its own position while the ledger moves on.
             let pin = history.ledger.pin();
-            let expected: BTreeSet<_> = checks().filter(|c| history.twin.allows(c)).collect();
+            let expected: BTreeSet<_> = checks().filter(|c| history.model.allows(c)).collect();
             assert_checks(&history, &pin);
-            assert_names_and_export(&history.twin, &pin);
+            assert_names_and_export(&history.model, &pin);
             history.advance();
             assert_lists(&pin, &expected, &mut history.random);
             allowed += expected.len();
@@ -48,7 +48,7 @@ struct History {
     random: StdRng,
     now: i64,
     sent: Vec<WriteRequest>,
-    twin: Twin,
+    model: Model,
     ledger: Ledger,
     /// Keeps being replaced by its own snapshot, and must still choose the same ids.
     restored: Ledger,
@@ -62,7 +62,7 @@ impl History {
             random: StdRng::seed_from_u64(seed),
             now: 1_000,
             sent: Vec::new(),
-            twin: Twin::default(),
+            model: Model::default(),
             cache: Replica::of(&ledger.pin()),
             ledger,
             restored: Ledger::new().unwrap(),
@@ -90,11 +90,11 @@ impl History {
         self.now += self.random.random_range(0..4);
         let (at, now) = (self.ledger.position().next(), self.now as u64);
         let [delta, again] = if self.random.random_ratio(1, 8) {
-            self.twin.expire(self.now);
+            self.model.expire(self.now);
             [&mut self.ledger, &mut self.restored].map(|ledger| ledger.expire(at, now).unwrap())
         } else {
             let request = self.request();
-            let expected = self.twin.apply(at, self.now, &request);
+            let expected = self.model.apply(at, self.now, &request);
             let logged = Request::new(&request, "admin").encode();
             [&mut self.ledger, &mut self.restored].map(|ledger| {
                 let request = Request::decode(&logged).unwrap();
@@ -104,7 +104,7 @@ impl History {
             })
         };
         assert_eq!(delta.encode(), again.encode(), "a restored node chose other ids");
-        let next_expiry = self.twin.grants.values().flatten().min().map(|&time| time as u64);
+        let next_expiry = self.model.grants.values().flatten().min().map(|&time| time as u64);
         assert_eq!([self.ledger.next_expiry(), self.restored.next_expiry()], [next_expiry; 2]);
         delta
     }
@@ -134,7 +134,7 @@ impl History {
         let expiring = Timestamp::from_millisecond(self.now + self.random.random_range(-2..30));
         let expires_at = expiring.ok().filter(|_| self.random.random());
         let Grant { subject, action, resource } = self.often_held();
-        let parent = self.twin.parents.iter().choose(&mut self.random).cloned();
+        let parent = self.model.parents.iter().choose(&mut self.random).cloned();
         let (child, parent) = parent.unwrap_or((one.clone(), other.clone()));
         match self.random.random_range(0..40) {
             0..4 => Change::Grant { subject, action, resource, expires_at },
@@ -155,7 +155,7 @@ impl History {
     }
 
     fn often_held(&mut self) -> Grant {
-        let held = self.twin.grants.keys().choose(&mut self.random).cloned();
+        let held = self.model.grants.keys().choose(&mut self.random).cloned();
         let any = Grant { subject: self.name(), action: self.name(), resource: self.name() };
         held.filter(|_| self.random.random_ratio(2, 3)).unwrap_or(any)
     }
@@ -174,38 +174,38 @@ fn checks() -> impl Iterator<Item = Grant> {
     pairs.flat_map(|(subject, action)| NAMES.map(|at| Grant::new(subject, action, at).unwrap()))
 }
 
-fn assert_checks(History { twin, cache, .. }: &History, pin: &Pin) {
+fn assert_checks(History { model, cache, .. }: &History, pin: &Pin) {
     for check in checks() {
-        let allowed = twin.allows(&check);
+        let allowed = model.allows(&check);
         assert_eq!(cache.allows(&check), allowed, "{check:?}");
         let explanation = pin.explain(&check);
         assert_eq!(explanation.decision, Verdict::of(allowed), "{check:?}");
         assert_eq!(matches!(explanation.because, Because::Granted { .. }), allowed);
-        assert_reason(twin, &check, explanation.because);
+        assert_reason(model, &check, explanation.because);
     }
 }
 
-fn assert_reason(twin: &Twin, check: &Grant, because: Because) {
+fn assert_reason(model: &Model, check: &Grant, because: Because) {
     match because {
         Because::Granted { grant, groups, roles, parents } => {
-            assert_chain(&twin.groups, &check.subject, &groups, &grant.subject);
-            assert_chain(&twin.roles, &check.action, &roles, &grant.action);
-            assert_chain(&twin.parents, &check.resource, &parents, &grant.resource);
+            assert_chain(&model.groups, &check.subject, &groups, &grant.subject);
+            assert_chain(&model.roles, &check.action, &roles, &grant.action);
+            assert_chain(&model.parents, &check.resource, &parents, &grant.resource);
             let HeldGrant { subject, action, resource, expires_at } = grant;
             let expiry = expires_at.map(Timestamp::as_millisecond);
-            assert_eq!(twin.grants.get(&Grant { subject, action, resource }), Some(&expiry));
+            assert_eq!(model.grants.get(&Grant { subject, action, resource }), Some(&expiry));
         }
         Because::Suspended { suspended, groups } => {
-            assert!(twin.suspended.contains(&suspended));
-            assert_chain(&twin.groups, &check.subject, &groups, &suspended);
+            assert!(model.suspended.contains(&suspended));
+            assert_chain(&model.groups, &check.subject, &groups, &suspended);
         }
         Because::NotGranted { groups, roles, parents } => {
-            assert!(above(&twin.groups, &check.subject).is_disjoint(&twin.suspended));
+            assert!(above(&model.groups, &check.subject).is_disjoint(&model.suspended));
             let with =
                 |names: Vec<Name>, own: &Name| names.into_iter().chain([own.clone()]).collect();
-            assert_eq!(above(&twin.groups, &check.subject), with(groups, &check.subject));
-            assert_eq!(above(&twin.roles, &check.action), with(roles, &check.action));
-            assert_eq!(above(&twin.parents, &check.resource), with(parents, &check.resource));
+            assert_eq!(above(&model.groups, &check.subject), with(groups, &check.subject));
+            assert_eq!(above(&model.roles, &check.action), with(roles, &check.action));
+            assert_eq!(above(&model.parents, &check.resource), with(parents, &check.resource));
         }
     }
 }
@@ -248,7 +248,7 @@ fn all_pages(page: impl Fn(Option<Cursor>) -> AccessPage) -> Vec<Grant> {
         .collect()
 }
 
-fn assert_names_and_export(twin: &Twin, pin: &Pin) {
+fn assert_names_and_export(model: &Model, pin: &Pin) {
     use NameKind::{Action, Group, Resource, Role, Subject};
     let kinds = [Subject, Group, Action, Role, Resource];
     for (kind, prefix) in kinds.into_iter().flat_map(|kind| [(kind, ""), (kind, "a")]) {
@@ -257,11 +257,11 @@ fn assert_names_and_export(twin: &Twin, pin: &Pin) {
         let pages =
             std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
         let listed: Vec<_> = pages.flat_map(|page| page.names).collect();
-        let expected = twin.names(kind).into_iter().filter(|name| name.starts_with(prefix));
+        let expected = model.names(kind).into_iter().filter(|name| name.starts_with(prefix));
         assert!(listed.iter().eq(expected), "{kind:?} {prefix:?}: {listed:?}");
     }
     let mut exported = Vec::new();
     pin.each_grant(|s, a, r| Grant::new(s, a, r).map(|grant| exported.push(grant))).unwrap();
     exported.sort();
-    assert!(exported.iter().eq(twin.grants.keys()), "{exported:?}");
+    assert!(exported.iter().eq(model.grants.keys()), "{exported:?}");
 }

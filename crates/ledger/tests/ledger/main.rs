@@ -1,8 +1,8 @@
-//! The ledger from outside: against its slow twin on random histories, and case by case.
+//! The ledger from outside: against its slow reference model on random histories, and case by case.
 
 mod cases;
 mod histories;
 mod lockouts;
+mod reference;
 mod replica;
 mod scopes;
-mod twin;

@@ -4,7 +4,7 @@ use inforce_scim::{Error, Id, Kind, Operation, Revision};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-use crate::hospital::{Hospital, reader};
+use crate::harness::{Hospital, reader};
 
 const USER: &str = "urn:ietf:params:scim:schemas:core:2.0:User";
 const ENTERPRISE: &str = "urn:ietf:params:scim:schemas:extension:enterprise:2.0:User";

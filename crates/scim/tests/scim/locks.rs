@@ -8,7 +8,7 @@ use inforce_scim::{Error, Id, Kind, Operation};
 use proptest::prelude::*;
 use serde_json::json;
 
-use crate::hospital::{Hospital, reader};
+use crate::harness::{Hospital, reader};
 
 #[test]
 fn an_administrators_everyday_changes_leave_a_deactivation_in_place() {

@@ -1,6 +1,6 @@
 //! The directory and a real ledger, without a cluster.
 
+mod delayed;
 mod dialects;
-mod held_up;
-mod hospital;
+mod harness;
 mod locks;

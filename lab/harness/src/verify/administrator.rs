@@ -196,7 +196,7 @@ impl Administrator {
     }
 
     fn any_node(&self) -> Client {
-        self.client.lock().only(rand::random::<u16>().into()).with_patience(ATTEMPT_PATIENCE)
+        self.client.lock().only(rand::random::<u16>().into()).with_timeout(ATTEMPT_PATIENCE)
     }
 }
 

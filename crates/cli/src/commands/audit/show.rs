@@ -115,8 +115,8 @@ fn change(change: &Change) -> String {
     }
 }
 
-fn administration(deed: &Administration) -> String {
-    match deed {
+fn administration(action: &Administration) -> String {
+    match action {
         Administration::Rights(RightsChange::Appoint { name, rights }) => {
             format!("{}: {}", phrase("appoint", [name]), spell(rights))
         }

@@ -1,4 +1,4 @@
-//! Downloading audit volumes from whichever node has them, and going on past those that none has.
+//! Downloading audit segments from whichever node has them, and going on past those that none has.
 
 use std::io;
 
@@ -8,31 +8,32 @@ use inforce_audit::SegmentMeta;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use super::folder::Folder;
+use super::saved::SavedSegments;
 use crate::download::copy;
 
-/// A volume that no node would give.
+/// A segment that no node would give.
 #[derive(Serialize)]
 pub(super) struct Missing {
-    pub(super) volume: String,
+    #[serde(rename = "volume")]
+    pub(super) segment: String,
     /// What went wrong with each node.
     pub(super) reasons: Vec<String>,
 }
 
-/// Saves every one of the `wanted` volumes that can be had, and returns the others. It stops only
-/// if the folder cannot be written or the cluster no longer answers.
+/// Saves every one of the `wanted` segments that can be had, and returns the others. It stops only
+/// if the directory cannot be written or the cluster no longer answers.
 pub(super) async fn fetch_all(
     client: &Client,
-    folder: &Folder,
+    dir: &SavedSegments,
     wanted: &[SegmentMeta],
 ) -> Result<Vec<Missing>> {
-    let (mut fetcher, mut missing) = (Fetcher { client, folder, node: 0 }, Vec::new());
-    for spine in wanted {
-        if fetcher.ask_each_node(spine).await?.is_some() {
+    let (mut fetcher, mut missing) = (Fetcher { client, dir, node: 0 }, Vec::new());
+    for meta in wanted {
+        if fetcher.ask_each_node(meta).await?.is_some() {
             // An election looks just like a loss. Any read waits one out, whereas retrying the
-            // download would spend the whole timeout on each volume that is really lost.
+            // download would spend the whole timeout on each segment that is really lost.
             client.whoami().await?;
-            missing.extend(fetcher.ask_each_node(spine).await?);
+            missing.extend(fetcher.ask_each_node(meta).await?);
         }
     }
     Ok(missing)
@@ -40,38 +41,38 @@ pub(super) async fn fetch_all(
 
 struct Fetcher<'a> {
     client: &'a Client,
-    folder: &'a Folder,
-    /// The node that gave the last volume is asked first for the next.
+    dir: &'a SavedSegments,
+    /// The node that gave the last segment is asked first for the next.
     node: usize,
 }
 
 impl Fetcher<'_> {
-    async fn ask_each_node(&mut self, spine: &SegmentMeta) -> Result<Option<Missing>> {
+    async fn ask_each_node(&mut self, meta: &SegmentMeta) -> Result<Option<Missing>> {
         let (urls, mut reasons) = (self.client.urls(), Vec::new());
         for _ in urls {
-            let failure = match self.download(spine).await {
-                Ok(file) => match self.keep(*spine, file).await {
+            let failure = match self.download(meta).await {
+                Ok(file) => match self.keep(*meta, file).await {
                     Ok(()) => return Ok(None),
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => error.into(),
-                    Err(error) => return Err(error).context("cannot write a volume"),
+                    Err(error) => return Err(error).context("cannot write a segment"),
                 },
                 Err(error) => error,
             };
             reasons.push(format!("{}: {failure:#}", urls[self.node]));
             self.node = (self.node + 1) % urls.len();
         }
-        Ok(Some(Missing { volume: spine.file_name(), reasons }))
+        Ok(Some(Missing { segment: meta.file_name(), reasons }))
     }
 
-    async fn download(&self, spine: &SegmentMeta) -> Result<Vec<u8>> {
-        let mut download = self.client.audit_segment_once(self.node, spine.encode()).await?;
+    async fn download(&self, meta: &SegmentMeta) -> Result<Vec<u8>> {
+        let mut download = self.client.audit_segment_once(self.node, meta.encode()).await?;
         let mut file = Vec::new();
         copy(&mut download, &mut file).await?;
         Ok(file)
     }
 
-    async fn keep(&self, spine: SegmentMeta, file: Vec<u8>) -> io::Result<()> {
-        let folder = self.folder.clone();
-        spawn_blocking(move || folder.keep(&spine, &file)).await?
+    async fn keep(&self, meta: SegmentMeta, file: Vec<u8>) -> io::Result<()> {
+        let dir = self.dir.clone();
+        spawn_blocking(move || dir.keep(&meta, &file)).await?
     }
 }

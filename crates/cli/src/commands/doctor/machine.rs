@@ -33,12 +33,12 @@ pub(super) fn clock() -> Verdict {
 
 pub(super) fn shared_memory(cache: Option<&Path>) -> Verdict {
     let cache = std::path::absolute(cache.unwrap_or(Path::new("/dev/shm/cache")))?;
-    let folder = cache.ancestors().skip(1).find(|folder| folder.exists()).context("no folder")?;
-    let space = rustix::fs::statvfs(folder)?;
+    let dir = cache.ancestors().skip(1).find(|dir| dir.exists()).context("no directory")?;
+    let space = rustix::fs::statvfs(dir)?;
     let free_mb = space.f_bavail * space.f_frsize / 1_000_000;
     let region_mb = cache.metadata().map_or(0, |region| region.blocks() * 512 / 1_000_000);
-    let free = format!("{free_mb} MB free in {}", folder.display());
-    Ok(if rustix::fs::statfs(folder)?.f_type != TMPFS_MAGIC {
+    let free = format!("{free_mb} MB free in {}", dir.display());
+    Ok(if rustix::fs::statfs(dir)?.f_type != TMPFS_MAGIC {
         (Grade::Warning, format!("{free}, but on a disk: put the cache under /dev/shm"))
     } else if free_mb < AMPLE_SHARED_MB.max(region_mb) {
         (Grade::Warning, format!("only {free}: leave room for the region to double"))

@@ -1,6 +1,6 @@
 //! How far the import of one file into one cluster has come.
 //!
-//! It is kept in the user's state folder, since the file's own may be read-only. It may lag by the
+//! It is kept in the user's state directory, since the file's own may be read-only. It may lag by the
 //! batches in flight: those are sent again under the ids that they had, and so apply once.
 
 use std::io::Write;
@@ -26,7 +26,7 @@ pub(super) struct Bookmark {
 
 impl Bookmark {
     pub(super) fn open(file: blake3::Hash, cluster: Origin, resume: bool) -> Result<Self> {
-        let path = state_folder().join(format!("import-{:.32}-{:016x}", file.to_hex(), cluster.0));
+        let path = state_dir().join(format!("import-{:.32}-{:016x}", file.to_hex(), cluster.0));
         if resume {
             let saved = fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
             let missing =
@@ -63,14 +63,14 @@ impl Bookmark {
     }
 
     fn save(&self) -> io::Result<()> {
-        inforce_files::create_dir(&state_folder())?;
+        inforce_files::create_dir(&state_dir())?;
         let mut file = AtomicFile::create(&self.path)?;
         file.write_all(&serde_json::to_vec(self)?)?;
         file.commit_unsynced()
     }
 }
 
-fn state_folder() -> PathBuf {
+fn state_dir() -> PathBuf {
     let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let home = || env::home_dir().map(|home| home.join(".local/state"));
     state.or_else(home).unwrap_or_else(env::temp_dir).join("inforce")

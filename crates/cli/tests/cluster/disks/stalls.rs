@@ -13,12 +13,12 @@ use crate::harness::{Cluster, eventually, reader, reply};
 async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
     let cluster = Cluster::start(1).await;
     syncs::watch(&cluster).await;
-    // The whole volume, and then the audit trail's alone.
-    for folder in ["", "audit"] {
+    // The whole segment, and then the audit trail's alone.
+    for dir in ["", "audit"] {
         let hung = cluster.leader().await.unwrap();
         let index = cluster.nodes().iter().position(|node| node.name == hung.name).unwrap();
         let other = cluster.client.only((index + 1) % 3);
-        syncs::set_hanging(&hung, Some(&hung.data.join(folder)));
+        syncs::set_hanging(&hung, Some(&hung.data.join(dir)));
         eventually("another node leads, and shows the stall", async || {
             let status = other.status().await.unwrap();
             status.leader.is_some_and(|leader| leader.as_str() != hung.name)
@@ -28,7 +28,7 @@ async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
         let (code, problem) = reply(cluster.http(index, Method::GET, "/readyz")).await;
         assert!(code == 503 && problem.to_string().contains("has stalled"), "{problem}");
         eventually("it logs the stall", async || hung.last_words().contains("has stalled")).await;
-        cluster.write([reader(format!("user-{folder}")).grant()]).await;
+        cluster.write([reader(format!("user-{dir}")).grant()]).await;
 
         syncs::set_hanging(&hung, None);
         cluster.wait_for_node(index).await.unwrap();

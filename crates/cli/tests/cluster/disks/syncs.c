@@ -1,7 +1,7 @@
 // Preloaded into a node, to see which of its bytes a power cut would spare, and to fail its syncs.
 //
 // After each sync, $SYNCS/INODE holds the length that the file had before it. While $SYNCS/fail
-// exists, every sync fails. While $SYNCS/hang exists, the syncs of files under the folder that it
+// exists, every sync fails. While $SYNCS/hang exists, the syncs of files under the directory that it
 // links to hang. While $SYNCS/slow exists, every sync takes 800 ms.
 
 #include <errno.h>
@@ -20,11 +20,11 @@
 #define SLOW_SYNC_MICROSECONDS 800000
 
 static int hangs(int fd) {
-    char link[4096], folder[4096] = {0}, file[4096] = {0};
+    char link[4096], dir[4096] = {0}, file[4096] = {0};
     snprintf(link, sizeof link, "%s/hang", getenv("SYNCS"));
-    if (readlink(link, folder, sizeof folder - 1) < 0) return 0;
+    if (readlink(link, dir, sizeof dir - 1) < 0) return 0;
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    return readlink(link, file, sizeof file - 1) > 0 && strncmp(file, folder, strlen(folder)) == 0;
+    return readlink(link, file, sizeof file - 1) > 0 && strncmp(file, dir, strlen(dir)) == 0;
 }
 
 static int sync_and_note(long call, int fd) {

@@ -34,11 +34,11 @@ pub(super) fn set_failing(node: &Node, failing: bool) {
     if failing { fs::write(flag, "") } else { fs::remove_file(flag) }.unwrap();
 }
 
-/// Makes the syncs under `folder` hang, or with none lets them go on.
-pub(super) fn set_hanging(node: &Node, folder: Option<&Path>) {
+/// Makes the syncs under `directory` hang, or with none lets them go on.
+pub(super) fn set_hanging(node: &Node, dir: Option<&Path>) {
     let flag = notes(node).join("hang");
-    match folder {
-        Some(folder) => symlink(folder.canonicalize().unwrap(), flag).unwrap(),
+    match dir {
+        Some(dir) => symlink(dir.canonicalize().unwrap(), flag).unwrap(),
         None => fs::remove_file(flag).unwrap(),
     }
 }

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 
-use super::{BINARY, PATIENCE};
+use super::{BINARY, TIMEOUT};
 
 /// A command that has not run yet.
 pub(crate) struct Inforce(Command);
@@ -41,7 +41,7 @@ impl Inforce {
         self
     }
 
-    /// Makes `dir` both its working folder and its home.
+    /// Makes `dir` both its working directory and its home.
     pub(crate) fn within(mut self, dir: &Path) -> Self {
         self.0.current_dir(dir).env("HOME", dir);
         self
@@ -67,7 +67,7 @@ impl Inforce {
 
 impl Ran {
     pub(crate) async fn wait(child: Child) -> Self {
-        let output = tokio::time::timeout(PATIENCE, child.wait_with_output()).await;
+        let output = tokio::time::timeout(TIMEOUT, child.wait_with_output()).await;
         let output = output.expect("the command ends").unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
         Self {

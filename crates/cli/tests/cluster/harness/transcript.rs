@@ -35,7 +35,7 @@ impl<'a> Transcript<'a> {
         Self(steps)
     }
 
-    /// Runs them all in one shell, in the folder `dir`.
+    /// Runs them all in one shell, in the directory `dir`.
     pub(crate) async fn replay(&self, dir: &Path) {
         let commands = self.0.iter().map(|step| format!("{}\nprintf {SEPARATOR}\n", step.command));
         let script = format!("exec 2>&1\n{}", commands.collect::<String>());

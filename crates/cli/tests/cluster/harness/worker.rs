@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout};
 
-use super::{Inforce, LEASE, PATIENCE, inforce};
+use super::{Inforce, LEASE, TIMEOUT, inforce};
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -52,9 +52,9 @@ impl Worker {
     }
 
     /// One check that waits for the cache to become current.
-    pub(crate) async fn check_patiently(&mut self, grant: &Grant) -> Answer {
+    pub(crate) async fn check_waiting(&mut self, grant: &Grant) -> Answer {
         let mut question = json!(grant);
-        question["wait_ms"] = json!(PATIENCE.as_millis() / 2);
+        question["wait_ms"] = json!(TIMEOUT.as_millis() / 2);
         self.decide(question).await
     }
 
@@ -65,7 +65,7 @@ impl Worker {
     /// Sends any line, and returns the line that answers it.
     pub(crate) async fn ask(&mut self, line: &str) -> Value {
         self.questions.write_all(format!("{line}\n").as_bytes()).await.unwrap();
-        let answer = tokio::time::timeout(PATIENCE, self.answers.next_line()).await;
+        let answer = tokio::time::timeout(TIMEOUT, self.answers.next_line()).await;
         serde_json::from_str(&answer.unwrap().unwrap().expect("the worker lives")).unwrap()
     }
 

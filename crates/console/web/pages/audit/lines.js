@@ -48,15 +48,15 @@ function changed(it, { subject, action, resource, time }) {
   return sentences[it.op]();
 }
 
-function administered(deed, { text, resource, time }) {
-  const { rights, issue_token: issued, trim, roster, backup } = deed;
-  if (deed.skip) {
-    const lost = deed.skip.maybe_acknowledged ? ", and may have been acknowledged" : "";
+function administered(action, { text, resource, time }) {
+  const { rights, issue_token: issued, trim, roster, backup } = action;
+  if (action.skip) {
+    const lost = action.skip.maybe_acknowledged ? ", and may have been acknowledged" : "";
     return [`Skip this entry, which crashed the nodes${lost}`];
   }
   if (backup) return ["Back up the cluster"];
-  if (deed.revoke_certificate) {
-    return ["Revoke a certificate of ", text(deed.revoke_certificate.holder)];
+  if (action.revoke_certificate) {
+    return ["Revoke a certificate of ", text(action.revoke_certificate.holder)];
   }
   if (roster) {
     const added = roster.add ? [["add ", text(roster.add.name)]] : [];

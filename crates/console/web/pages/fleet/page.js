@@ -12,7 +12,7 @@ import { waitChart } from "./waits.js";
 import { serverWall } from "./wall.js";
 
 const POLL_MS = 1_000;
-const PATIENCE_MS = 3_000;
+const TIMEOUT_MS = 3_000;
 
 export function fleet(_, left) {
   const liveness = h("span", { role: "status" });
@@ -29,7 +29,7 @@ export function fleet(_, left) {
 }
 
 function look() {
-  const ask = (path) => get(path, {}, AbortSignal.timeout(PATIENCE_MS));
+  const ask = (path) => get(path, {}, AbortSignal.timeout(TIMEOUT_MS));
   return Promise.all([ask("status"), ask("waits")]);
 }
 

@@ -32,7 +32,7 @@ pub(crate) trait Service: Send + Sync {
 
 impl Service for Client {
     fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>> {
-        let client = self.clone().with_patience(PATIENCE);
+        let client = self.clone().with_timeout(PATIENCE);
         Box::pin(async move { Ok(client.write(&draft.request).await?.position) })
     }
 

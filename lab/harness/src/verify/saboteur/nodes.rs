@@ -210,7 +210,7 @@ impl<'a> NodeLane<'a> {
 
     fn client(&self) -> Result<Client> {
         let urls = self.roster.iter().map(|node| &node.url);
-        Ok(Client::new(urls, self.lane.stage.fleet.token())?.with_patience(Duration::from_secs(2)))
+        Ok(Client::new(urls, self.lane.stage.fleet.token())?.with_timeout(Duration::from_secs(2)))
     }
 }
 

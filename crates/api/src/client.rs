@@ -6,7 +6,7 @@
 
 mod audit;
 mod error;
-mod questions;
+mod queries;
 mod reads;
 mod rights;
 mod roster;
@@ -31,9 +31,9 @@ use self::transport::to_nodes;
 pub use self::transport::{secure_url, trusting};
 use crate::{Outcome, WriteReply, WriteRequest};
 
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 /// A client of one cluster. Clones share its connections.
 #[derive(Clone)]
@@ -45,7 +45,7 @@ pub struct Client {
     /// The last turn at which a node was found silent. Requests that are still queued for it would
     /// each find that out on a connection of their own, a hundred at a time, so they follow this.
     silent: watch::Sender<Option<usize>>,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Client {
@@ -67,13 +67,13 @@ impl Client {
         }
         let http = to_nodes(trusting(&nodes, pem)?, token)?;
         let (preferred, silent) = Default::default();
-        Ok(Self { http: http.build()?, nodes, preferred, silent, patience: DEFAULT_PATIENCE })
+        Ok(Self { http: http.build()?, nodes, preferred, silent, timeout: DEFAULT_TIMEOUT })
     }
 
-    /// Gives up on a call after `patience`, retries included, instead of after 30 s.
+    /// Gives up on a call after `timeout`, retries included, instead of after 30 s.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// The nodes, in the order that they were given.
@@ -100,7 +100,7 @@ impl Client {
         node: usize,
         request: &WriteRequest,
     ) -> Result<WriteReply, Error> {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.timeout;
         within(deadline, self.post_to(node, "/v1/changes", json(request))).await
     }
 
@@ -123,13 +123,13 @@ impl Client {
         Ok(send(request.header(CONTENT_TYPE, "application/json").body(body)).await?.json().await?)
     }
 
-    /// Tries node after node until one gives a final answer, or patience runs out.
+    /// Tries node after node until one gives a final answer, or the timeout expires.
     async fn retry<T, F>(&self, attempt: impl Fn(usize) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let deadline = Instant::now() + self.patience;
-        let (mut pause, mut in_doubt, mut failures) = (FIRST_PAUSE, false, 0);
+        let deadline = Instant::now() + self.timeout;
+        let (mut backoff, mut in_doubt, mut failures) = (MIN_BACKOFF, false, 0);
         loop {
             let node = self.preferred();
             let error = match within(deadline, self.unless_silent(node, attempt(node))).await {
@@ -137,14 +137,14 @@ impl Client {
                 Err(error) => error,
             };
             in_doubt |= error.outcome() == Outcome::Unknown;
-            if !error.is_retryable() || Instant::now() + pause >= deadline {
+            if !error.is_retryable() || Instant::now() + backoff >= deadline {
                 return Err(if in_doubt { error.after_doubt() } else { error });
             }
             self.pass_over(node);
             failures += 1;
             if failures >= self.nodes.len() {
-                sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-                pause = LONGEST_PAUSE.min(pause * 2);
+                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                backoff = MAX_BACKOFF.min(backoff * 2);
             }
         }
     }

@@ -10,7 +10,7 @@ use inforce_protocol::Position;
 pub(crate) type Links = BTreeSet<(Name, Name)>;
 
 #[derive(Default)]
-pub(crate) struct Twin {
+pub(crate) struct Model {
     /// With the Unix time in milliseconds at which each expires.
     pub(crate) grants: BTreeMap<Grant, Option<i64>>,
     pub(crate) suspended: BTreeSet<Name>,
@@ -21,7 +21,7 @@ pub(crate) struct Twin {
     seen: BTreeMap<String, (WriteRequest, Outcome)>,
 }
 
-impl Twin {
+impl Model {
     pub(crate) fn apply(&mut self, at: Position, now: i64, request: &WriteRequest) -> Outcome {
         if let Some((first, again)) = self.seen.get(request.id.as_str()) {
             let same =

@@ -19,7 +19,7 @@ async fn a_retried_old_grant_does_not_undo_a_later_revoke() {
         for node in 0..3 {
             let again = cluster.client.only(node).write(&grant).await.unwrap();
             assert_eq!((again.position, again.token), (first.position, first.token));
-            assert_eq!(worker.check_patiently(&reader("ana")).await, Deny);
+            assert_eq!(worker.check_waiting(&reader("ana")).await, Deny);
         }
     };
     retry_on_every_node().await;

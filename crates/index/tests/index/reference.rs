@@ -1,16 +1,16 @@
-//! The slow, obvious twin of the index: a map of names and a set of edges.
+//! The slow, obvious reference model of the index: a map of names and a set of edges.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_index::{Delta, Edge, Id, Relation, Space, View};
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Twin {
+pub(crate) struct Model {
     pub(crate) names: BTreeMap<(Space, Id), String>,
     pub(crate) edges: BTreeSet<Edge>,
 }
 
-impl Twin {
+impl Model {
     /// Everything that `view` holds.
     pub(crate) fn of(view: View) -> Self {
         let ids = Space::ALL

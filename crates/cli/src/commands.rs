@@ -3,7 +3,6 @@
 mod admin;
 mod agent;
 mod apply;
-mod ask;
 mod audit;
 mod backup;
 mod cert;
@@ -17,6 +16,7 @@ mod import;
 mod init;
 mod node;
 mod probe;
+mod query;
 mod restore;
 mod roster;
 mod skip;
@@ -42,7 +42,7 @@ pub(crate) enum Command {
     Export(export::Args),
     Check(check::Args),
     #[command(flatten)]
-    Ask(ask::Command),
+    Ask(query::Command),
     Audit(audit::Args),
     Watch(watch::Args),
     #[command(subcommand)]
@@ -74,7 +74,7 @@ impl Command {
             Self::Apply(args) => block_on(apply::run(args, output))?,
             Self::Import(args) => block_on(import::run(args, output))?,
             Self::Export(args) => block_on(export::run(args, output))?,
-            Self::Ask(command) => block_on(ask::run(command, output))?,
+            Self::Ask(command) => block_on(query::run(command, output))?,
             Self::Audit(args) => block_on(audit::run(args, output))?,
             Self::Watch(args) => block_on(watch::run(args, output))?,
             Self::Admin(command) => block_on(admin::run(command, output))?,

@@ -10,7 +10,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::output::Output;
 
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 const PREDECESSOR_POLL: Duration = Duration::from_millis(5);
 
 /// openraft warns at every retry to a node that is down. The log says that once, in its own words.
@@ -43,7 +43,7 @@ pub(crate) async fn wait_for_port(endpoint: &Endpoint) {
     let Endpoint::Tcp(address) = endpoint else { return };
     let is_taken = || TcpListener::bind(address).is_err_and(|e| e.kind() == ErrorKind::AddrInUse);
     let started = Instant::now();
-    while is_taken() && started.elapsed() < PREDECESSOR_PATIENCE {
+    while is_taken() && started.elapsed() < PREDECESSOR_TIMEOUT {
         tokio::time::sleep(PREDECESSOR_POLL).await;
     }
 }

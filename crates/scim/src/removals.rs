@@ -27,7 +27,7 @@ pub struct Turn {
 
 /// A way in that a provider can close.
 #[derive(Clone, Copy)]
-pub(crate) enum Door<'a> {
+pub(crate) enum Entitlement<'a> {
     /// A user's being active under this name.
     Login(&'a Name),
     /// Being in a group: the group, then the member.
@@ -39,23 +39,27 @@ pub(crate) enum Door<'a> {
 /// The position at which each door was last closed. Doors share 65,536 slots, which bounds the
 /// memory. Sharing can only turn down a request that was on its way, and its sender tries again.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Closings(OrdMap<u16, Position>);
+pub(crate) struct LastRemovals(OrdMap<u16, Position>);
 
-impl Closings {
-    pub(crate) fn close(&mut self, door: Door<'_>, turn: Turn) {
-        self.0.insert(door.slot(), turn.position);
+impl LastRemovals {
+    pub(crate) fn record(&mut self, entitlement: Entitlement<'_>, turn: Turn) {
+        self.0.insert(entitlement.slot(), turn.position);
     }
 
     /// Fails if the door has been closed since the operation arrived.
-    pub(crate) fn may_open(&self, door: Door<'_>, turn: Turn) -> Result<(), Error> {
-        match self.0.get(&door.slot()) {
+    pub(crate) fn may_restore(
+        &self,
+        entitlement: Entitlement<'_>,
+        turn: Turn,
+    ) -> Result<(), Error> {
+        match self.0.get(&entitlement.slot()) {
             Some(&closed) if closed > turn.arrived => Err(Error::overtaken()),
             _ => Ok(()),
         }
     }
 }
 
-impl Door<'_> {
+impl Entitlement<'_> {
     fn slot(self) -> u16 {
         let hash = match self {
             Self::Login(name) => xxh3_64(name.as_bytes()),

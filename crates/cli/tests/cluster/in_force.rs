@@ -49,7 +49,7 @@ async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses(
 
     cluster.server(0).thaw();
     assert_ne!(frozen.check(&ana).await, Allow);
-    assert_eq!(frozen.check_patiently(&ana).await, Deny);
+    assert_eq!(frozen.check_waiting(&ana).await, Deny);
 }
 
 #[tokio::test]
@@ -97,7 +97,7 @@ async fn killing_the_leader_under_load_loses_nothing_and_refuses_no_check() {
             sleep(Duration::from_millis(1)).await;
         }
     });
-    let saboteur = async {
+    let nemesis = async {
         eventually("there is load", async || acknowledged.borrow().len() > 200).await;
         cluster.leader().await.unwrap().kill();
         // Every lease of the dead leader runs out meanwhile.
@@ -106,7 +106,7 @@ async fn killing_the_leader_under_load_loses_nothing_and_refuses_no_check() {
         eventually("writes go on", async || acknowledged.borrow().len() > before + 200).await;
         done.set(true);
     };
-    tokio::join!(join_all(writers), join_all(checkers), saboteur);
+    tokio::join!(join_all(writers), join_all(checkers), nemesis);
     let mut rows: Vec<_> = acknowledged.take().iter().map(|s| format!("{s},read,ward/4")).collect();
     rows.sort();
     assert_eq!(cluster.export().await, rows);
@@ -164,7 +164,7 @@ async fn without_a_majority_nothing_is_acknowledged_and_every_check_is_refused()
     assert_eq!(worker.check(&ana).await, Refused);
 
     cluster.nodes()[1..].iter().for_each(|node| node.start().unwrap());
-    assert_eq!(worker.check_patiently(&ana).await, Allow);
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
 }
 
 #[tokio::test]

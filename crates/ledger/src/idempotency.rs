@@ -40,19 +40,19 @@ pub(crate) struct Attempt {
     pub(crate) fingerprint: u64,
     pub(crate) position: Position,
     pub(crate) log_seconds: u32,
-    pub(crate) fate: Fate,
+    pub(crate) outcome: FirstOutcome,
 }
 
 /// What became of a first attempt. The order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Fate {
+pub(crate) enum FirstOutcome {
     Applied,
     PreconditionFailed(u16),
     /// The change's index takes 3 bytes, so that an attempt still fits in 40.
     Refused(Hazard, [u8; 3]),
 }
 
-impl Fate {
+impl FirstOutcome {
     pub(crate) fn refused(Objection { hazard, change }: Objection) -> Self {
         let [low, middle, high, _] = change.to_le_bytes();
         Self::Refused(hazard, [low, middle, high])
@@ -80,7 +80,7 @@ const _: () = assert!(inforce_api::MAX_CHANGES < 1 << 24);
 /// Attempts from the oldest to the newest. A clone shares them, and costs next to nothing.
 pub(crate) type Attempts = imbl::Vector<Attempt>;
 
-pub(crate) struct Retries {
+pub(crate) struct IdempotencyTable {
     attempts: Attempts,
     /// Attempts are numbered as they come, wrapping around. This is the number of the oldest.
     oldest: u32,
@@ -89,7 +89,7 @@ pub(crate) struct Retries {
     hasher: RandomState,
 }
 
-impl Retries {
+impl IdempotencyTable {
     pub(crate) fn new() -> Self {
         let numbers = vec![HashTable::new(); SHARDS];
         Self { attempts: Attempts::new(), oldest: 0, numbers, hasher: RandomState::default() }
@@ -141,21 +141,22 @@ mod tests {
 
     #[test]
     fn numbers_wrap_around_while_old_attempts_are_forgotten() {
-        let mut retries = Retries { oldest: u32::MAX - 5_000, ..Retries::new() };
+        let mut idempotency =
+            IdempotencyTable { oldest: u32::MAX - 5_000, ..IdempotencyTable::new() };
         let key = |second: u32| Key::of(&second.to_string());
         for log_seconds in 0..10_000 {
-            retries.forget_old(log_seconds);
-            retries.remember(Attempt {
+            idempotency.forget_old(log_seconds);
+            idempotency.remember(Attempt {
                 key: key(log_seconds),
                 fingerprint: 0,
                 position: Position(log_seconds.into()),
                 log_seconds,
-                fate: Fate::Applied,
+                outcome: FirstOutcome::Applied,
             });
         }
         for second in 0..10_000 {
             let kept = (9_999 - second <= KEPT_SECONDS).then_some(Position(second.into()));
-            assert_eq!(retries.find(key(second)).map(|attempt| attempt.position), kept);
+            assert_eq!(idempotency.find(key(second)).map(|attempt| attempt.position), kept);
         }
     }
 }

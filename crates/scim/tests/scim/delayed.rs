@@ -3,7 +3,7 @@
 use inforce_scim::{Error, Id, Kind, Operation};
 use serde_json::{Value, json};
 
-use crate::hospital::{Hospital, reader};
+use crate::harness::{Hospital, reader};
 
 fn active(active: bool) -> Value {
     json!([{"op": "replace", "path": "active", "value": active}])

@@ -2,7 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod header;
-#[cfg_attr(test, path = "../interleavings/mapping.rs")]
+#[cfg_attr(test, path = "interleavings/mapping.rs")]
 pub(crate) mod mapping;
 pub(crate) mod place;
 pub(crate) mod word;
