@@ -1,7 +1,8 @@
 # The journal
 
 One page for each decision: the problem, the options with their figures, what failed, and our wrong guesses. Pages are
-of their time; [docs/performance.md](../docs/performance.md) has the current figures. "The design study" is a set of models
+of their time; [docs/performance.md](../docs/performance.md) has the current figures. Older pages say *fenced out* for what is now
+*suppressed*, *weakening* for mutant, and *volume* for segment. Commands are given as they are spelt today. "The design study" is a set of models
 and trials that preceded the project, and is not in this repository.
 
 | the protocol | asks |

@@ -45,7 +45,7 @@ and serial number, not by fingerprint, because its holder can turn an ECDSA sign
 
 ## Measured
 
-`inforce bench steady hostile --servers 20 --workers 2 --grants 100000 --seconds 10 --seed 1`, twice in a row on one fleet. Release nodes and
+`inforce-lab bench steady hostile --servers 20 --workers 2 --grants 100000 --seconds 10 --seed 1`, twice in a row on one fleet. Release nodes and
 agents, a debug driver, and a load average near 70 on 32 cores, so the figures are rough.
 
 | wait, ms | p50 | p99 | p99 in the first 10 s | refusals |

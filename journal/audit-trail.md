@@ -58,7 +58,7 @@ time is absent for a moment rather than changing later. Expiries now carry a sig
 
 All on a shared machine with a load of 45 to 110 on 32 cores.
 
-`inforce bench steady` with 4 servers, before and after 77be84d, which added the trail and the judging
+`inforce-lab bench steady` with 4 servers, before and after 77be84d, which added the trail and the judging
 of rights. Run one after the other, the new build's p99 was worse three times out of three: 27, 39 and
 24 ms against 9, 26 and 17. So both were run at the same time, to share the noise:
 
@@ -86,7 +86,7 @@ nothing (1.2 to 2.4 s), because a busy resource is in every volume too. The filt
 155 ms.
 
 We also took a damaged volume for the same case as a missing one. It is, but only once somebody reads it.
-`inforce verify` damaged two nodes' disks half a minute apart and then wiped the third, each after the cluster
+`inforce-lab verify` damaged two nodes' disks half a minute apart and then wiped the third, each after the cluster
 had recovered, and a volume was lost for good. Nodes now read their volumes at a start, and daily.
 
 ## In backups

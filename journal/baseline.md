@@ -4,7 +4,7 @@ Commit `d77fe92` is the first version in which the whole job works on real proce
 tuning at the fleet's full size. Later versions are measured against it, with its own binary:
 
     git worktree add ../baseline d77fe92 && (cd ../baseline && cargo build --release)
-    target/release/inforce bench steady storm burst --binary ../baseline/target/release/inforce
+    target/release/inforce-lab bench steady storm burst --binary ../baseline/target/release/inforce
 
 The baseline's status has no `reaches_majority`, so that field has a default.
 

@@ -5,9 +5,9 @@ Earlier measurements, misses included, each with its commit and machine. [docs/p
 ## The whole fleet on one machine
 
     SIZE="--seconds 8 --grants 500000"
-    inforce bench floor steady restart restart-killed storm frozen-workers slow leader-killed leader-frozen $SIZE
-    inforce bench storm --lease 2s $SIZE
-    inforce bench burst burst-singles flood burst-large overload $SIZE
+    inforce-lab bench floor steady restart restart-killed storm frozen-workers slow leader-killed leader-frozen $SIZE
+    inforce-lab bench storm --lease 2s $SIZE
+    inforce-lab bench burst burst-singles flood burst-large overload $SIZE
 
 Three nodes, 1,200 agents and 9,600 workers, with 2 million checks and 500 changes a second, 500 ms leases and 500,000 grants
 (the one axis below full size), on a 32-core virtual machine (AMD EPYC) that ran nothing else. Commit `db47874` and
@@ -86,7 +86,7 @@ one run each. It missed as well, under the profiler: steady 26/**94** ms, a kill
 
 ### By the number of caches
 
-    for n in 75 300 1200 4800; do inforce bench floor steady --servers $n --lease 2s $SIZE; done
+    for n in 75 300 1200 4800; do inforce-lab bench floor steady --servers $n --lease 2s $SIZE; done
 
 The same kind of machine, commit `c1a6423`, three runs each. Leases are of 2 s throughout, so that 4,800 caches renew as often in all as 1,200 do by default.
 Nothing was refused, stale or wrong. The host withheld 41, 6 and 1 processor-seconds, and every worst wait is from the first run.
@@ -106,7 +106,7 @@ and p99 105 to 281 against 87 to 270 (one fleet each, three scenarios). The agen
 
 ### Deep: 60 million grants
 
-    inforce bench burst restart-empty --shape deep --seconds 8
+    inforce-lab bench burst restart-empty --shape deep --seconds 8
 
 On the 11 servers of 8 workers that fit, three runs each, in turn. No healthy server refused, and no answer was stale, wrong or unverified.
 The host withheld less than a processor-second from each.
@@ -123,7 +123,7 @@ The host withheld less than a processor-second from each.
 
 ### Private caches
 
-    inforce bench steady restart storm frozen-workers burst --shape private --lease 2s --seconds 6
+    inforce-lab bench steady restart storm frozen-workers burst --shape private --lease 2s --seconds 6
 
 9,600 private caches, with 50,000 grants, leave this machine almost nothing to spare. Three runs each, in turn, of about 70 s; the host withheld
 6, 0 and 0 processor-seconds from the baseline, and 4, 1 and 0 from `043294a`. No answer was stale, wrong or unverified.
@@ -157,9 +157,9 @@ With a lease of 2 s, a cache that is a second and a quarter behind must refuse. 
 
 ## One server's index at full size
 
-    inforce bench index                                  # 60 million grants, 3 million subjects
-    inforce bench index --uuid --resources 20000000
-    inforce bench index --subjects 25000 --resources 100000    # about what each of 1,200 caches holds
+    inforce-lab bench index                                  # 60 million grants, 3 million subjects
+    inforce-lab bench index --uuid --resources 20000000
+    inforce-lab bench index --subjects 25000 --resources 100000    # about what each of 1,200 caches holds
 
 No cluster takes part: one writer and one worker share a region under `/dev/shm`. The data is new in each run, and
 uneven: half the subjects hold seven grants or fewer, one holds 500,000, and one resource has a million holders.
@@ -215,8 +215,8 @@ old region before it loads a new one, even if idle workers still map it. Each wo
 
 ## A cluster at full size
 
-    inforce bench scale                 # a file in the order of its subjects
-    inforce bench scale --shuffled      # the worst order for the index
+    inforce-lab bench scale                 # a file in the order of its subjects
+    inforce-lab bench scale --shuffled      # the worst order for the index
 
 Three nodes and two agents, with 500 ms leases, take 60 million grants (3 million subjects, 1 million resources, names of
 about 20 bytes) from a 3 GB file. All the while a canary grants and revokes, one change at a time, and checks every

@@ -24,9 +24,9 @@ The tests are in `crates/cli/tests/cluster`. None of these gave a wrong answer.
 | Followers took a leader for dead when its connections were reset and their next call was reset too, and elected another. | Only a refused connection counts as death. | `a_leader_is_not_taken_for_dead_because_a_new_connection_breaks_too` |
 | A node started just after `kill -9` of its predecessor found the port still held, and exited: in 8 of 12 runs on a busy machine. | Nodes and agents wait up to 3 s for their ports, and a node 1 s for its folder's lock. | `a_member_started_while_its_predecessor_is_still_dying_waits_for_it` |
 | An agent that had filled shared memory, and was started again, said that it needed 1 MB: there was no room even for a header, and only a load that had begun knew the whole size. | It reads the snapshot through to measure it. | `an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refuse` |
-| On an overloaded machine, caches refused during the largest request. Its half a million new names were allocated in a hash table's order, so encoding them missed the processor's caches, and the feed freed them all before it sent a byte. | They are allocated in order and freed after sending: 150 ms of the feed's time instead of 420, and 1.1 s of the ledger's instead of 1.9, in a debug build. A machine that is starved enough still refuses, as [performance.md](../docs/performance.md) says. | `the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole` |
+| On an overloaded machine, caches refused during the largest request. Its half a million new names were allocated in a hash table's order, so encoding them missed the processor's caches, and the feed freed them all before it sent a byte. | They are allocated in order and freed after sending: 150 ms of the feed's time instead of 420, and 1.1 s of the ledger's instead of 1.9, in a debug build. A machine that is starved enough still refuses, as [the benchmark's runs](benchmark-runs.md#a-cluster-at-full-size) say. | `the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole` |
 
-## By `inforce verify`, in the fencing policy
+## By `inforce-lab verify`, in the fencing policy
 
 The tests are in `crates/protocol/tests/protocol/recoveries.rs`, unless a row says otherwise. None gave a wrong answer.
 
@@ -50,7 +50,7 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | With the leader frozen for 3 s, one run in four had writes waiting until it thawed, although another led after 0.6 s. A follower answered "unknown", the client failed over to the frozen node, and requests queued for it learned of its silence only a hundred at a time. | When one request finds a node silent, the client moves them all. A node proposes a write once more to the new leader before it says "unknown". | `writes_that_queue_for_a_frozen_node_all_move_on` in `crates/http/tests/client.rs` |
-| In a burst of 200,000, healthy agents lost their leases while waiting for the allocator's lock, which a thread of low priority held. | [An allocator that needs no lock for it.](bursts.md#refusals-that-were-not-the-bursts) | None that is sure to fail: it takes hundreds of agents and ill luck. `inforce bench burst-large` showed it in five runs of seven. |
+| In a burst of 200,000, healthy agents lost their leases while waiting for the allocator's lock, which a thread of low priority held. | [An allocator that needs no lock for it.](bursts.md#refusals-that-were-not-the-bursts) | None that is sure to fail: it takes hundreds of agents and ill luck. `inforce-lab bench burst-large` showed it in five runs of seven. |
 
 ## By the test of another release's disk
 
@@ -67,13 +67,13 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | An administrator with `change_under` took a resource out of their own scope with `unset_parent`. The retry of that request was then judged out of scope, and answered `not_applied`, although it had applied. | A request that is out of scope now, but has applied under its id, is answered as a repeat. | `a_retry_is_answered_although_its_first_attempt_took_the_resource_out_of_scope` in `crates/cli/tests/cluster/rights.rs` |
 | `revoke_all` spared a membership of `scim/deactivated` from an earlier request, but cancelled one from its own. So a request that joined that group and then revoked all left the person unlocked, even one who had been locked before. | It spares both. | `revoke_all_spares_a_deactivation_that_the_same_request_makes` in `crates/ledger/tests/ledger/cases.rs` |
 
-## By `inforce verify`, after all nodes had restarted
+## By `inforce-lab verify`, after all nodes had restarted
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | A cache was given a lease before it could be called stuck, and was then renewed although it could use none of them: writes waited 976 ms under a 500 ms lease. Why it was stuck is a guess from reading the code: the pause before dialing a feeder had grown to about the time after which a quiet feeder is given up. | A cache that can use none of its leases is judged as a newcomer is. A node that answers is dialed with hardly a pause. | `a_cache_that_never_reaches_its_first_floor_delays_writes_for_about_one_lease` |
 
-## By `inforce verify`, in itself
+## By `inforce-lab verify`, in itself
 
 | what went wrong | the fix | test |
 | --- | --- | --- |

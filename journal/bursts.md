@@ -1,6 +1,6 @@
 # Getting a burst to every cache
 
-All figures here are ours, from `inforce bench burst burst-large` with 450 agents on 12 cores of a busy machine,
+All figures here are ours, from `inforce-lab bench burst burst-large` with 450 agents on 12 cores of a busy machine,
 one run of two bursts each, unless said. [benchmark-runs.md](benchmark-runs.md) has the full fleet.
 
 ## Bytes
@@ -68,4 +68,4 @@ and a thousand did so at once. So a spare thread now has the feed link while a l
 | a spare thread at nice 5 | 117, 92 | 1,443, 1,614 | 22, 16 |
 | a spare thread at nice 10 | 4, 3 | 1,888, 1,602 | 9, 9 |
 
-The more the burst gives way, the longer it takes, and at about 1,800 ms caches must refuse in any case. We took nice 7, between the last two rows; [its figures](../docs/performance.md) are the current ones.
+The more the burst gives way, the longer it takes, and at about 1,800 ms caches must refuse in any case. We took nice 7, between the last two rows; [its figures](benchmark-runs.md) are the current ones.

@@ -88,7 +88,7 @@ afterwards, from when each fault was made, on clocks that agreed within 50 ms. N
 - **The `Wait` failure.** Five seconds after the sites were moved 30 ms apart, as a batch of 2,000 changes was sent, 43 attempts waited 750 to 875 ms. That is within
   the 2 s that a slow cache may cost, but the rule allows 750. Five further runs, and 14 more such steps, did not repeat it. [The kernel's congestion control is the likely cause](real-machines.md#faults), **but that is not proven**.
 - **The last run first failed `Available`**, by 168 refusals, all within 0.22 s of its beginning, from a private cache that was still starting. Our list of faults had left out that start, which
-  `inforce verify` records by itself on one machine. The same records pass with it. In that list a fault on nodes lasts until 4 s after it was undone.
+  `inforce-lab verify` records by itself on one machine. The same records pass with it. In that list a fault on nodes lasts until 4 s after it was undone.
 - While packets were being lost, the servers were not owed an answer. At 1%, one of the 14 refused 4,008 checks at c1b6728, and none at 7925cac or 043294a; at 20% between the sites, only those without a majority of nodes on their side refused.
 
 ## The simulation

@@ -82,7 +82,7 @@ It asks for a quarter of a lease after the cut, and those leases never reach it,
 
 ## What it all costs
 
-`inforce bench steady slow storm restart-killed --servers 200 --seconds 8` on ten idle cores, at `ffce481` and at the same with absences, shortened leases and
+`inforce-lab bench steady slow storm restart-killed --servers 200 --seconds 8` on ten idle cores, at `ffce481` and at the same with absences, shortened leases and
 [the changes for packet loss](packet-loss.md) taken out. Three runs each, taking turns; the p99 wait in ms. No healthy check was refused, and the processor time was level.
 
 | | steady | slow | storm | restart-killed | a flapping server is back after |
@@ -100,13 +100,13 @@ applies a burst. A review showed a healthy straggler being fenced out for second
 **That an absent cache misses a later write.** That was our first proof that the fault is not the node's. But an administrator who waits for one write sends no
 other, and the test on real processes, whose writers do wait, counted no crash at all. Now the proof is that other caches were heard meanwhile.
 
-**That a cache's lateness is its own.** `inforce verify` delayed one node's links by 150 ms, and a healthy cache
+**That a cache's lateness is its own.** `inforce-lab verify` delayed one node's links by 150 ms, and a healthy cache
 that it fed was fenced out for 3 s. The cache could not see the trouble, since data kept arriving, and the
 other nodes could not see the cause. Now a node that charges a cache says so in its lease reply, and the cache
 tries another feeder while it owes only a sixth of its limit.
 
 **That a debt could outlast its probation.** A cache came back from 3 s of probation still owing nearly its limit,
-which took 24 s to forgive. `inforce verify` deafened a node just then, and the cache was fenced out again, until
+which took 24 s to forgive. `inforce-lab verify` deafened a node just then, and the cache was fenced out again, until
 about 7 s after its own fault. A debt that old protects nobody, since a cache that has kept up for a probation holds
 leases either way. Now it is cleared, and the probation is 2 s, so that two in a row fit into the promised 5 s.
 The price: a server that flaps with good spells of 2 to 3 s is no longer kept out. The first attempt judged the
@@ -174,7 +174,7 @@ The third draft passes all 30,000 seeds and the 20 scenarios. **We still kept th
 - **It passes the tests only once their harnesses hand out slots**, and a real private cache has no safe way to get one (below).
 - **It promises less.** A cache that is cut off from only some nodes is charged just for lateness.
 
-`inforce verify` and the benchmarks were never run against it.
+`inforce-lab verify` and the benchmarks were never run against it.
 
 **A real private cache has no slot.** It could take the lowest number for which it can bind an abstract Unix socket named after its certificate and that number.
 The kernel frees the name when the process dies, so the successor gets the same slot, and no folder is needed. Containers that share a certificate but not a network

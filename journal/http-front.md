@@ -40,7 +40,7 @@ administrator who has no rights.
 
 ## Measured
 
-`inforce bench steady hostile --servers 4 --workers 1 --grants 200000 --checks 2000 --seconds 9`, on a
+`inforce-lab bench steady hostile --servers 4 --workers 1 --grants 200000 --checks 2000 --seconds 9`, on a
 shared machine with a load of about 70 on 32 cores. Each node bears 1,000 stalled connections, a stream of
 wrong tokens and a stream of malformed megabytes. No check was refused.
 

@@ -1,6 +1,6 @@
 # Judging a run from outside
 
-The checker and `inforce verify` were written from the promises and the documents, without reading
+The checker and `inforce-lab verify` were written from the promises and the documents, without reading
 the implementation. Three problems shaped them.
 
 ## What "afterwards" means

@@ -7,7 +7,7 @@ more often, and a healthy cache whose renewal is late refuses.
 
 ## On one machine
 
-`inforce bench steady storm --seconds 8 --lease L` at commit `4a10058`, with 1,200 agents and 9,600 workers on a 32-core virtual machine
+`inforce-lab bench steady storm --seconds 8 --lease L` at commit `4a10058`, with 1,200 agents and 9,600 workers on a 32-core virtual machine
 (AMD EPYC) that ran nothing else. Three runs each, taking turns; the median, with the worst in brackets. Waits are in ms. No answer was stale or wrong.
 
 | lease | steady p50 | steady p99 | storm p50 | storm p99 | healthy checks refused, in 100,000 | cores: nodes + agents |

@@ -59,7 +59,7 @@ on a quiet machine, so it may have met the target there too.
 ## The size of an import's batches
 
 The log is a queue, so a revocation waits behind whatever an import has in flight. Importing 12 million shuffled rows, four
-clusters side by side on an overloaded machine, twice (`inforce bench scale`):
+clusters side by side on an overloaded machine, twice (`inforce-lab bench scale`):
 
 | batches in flight | import | a revocation's longest wait |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # How often to send a range
 
-All figures here are ours, from `inforce bench steady`, **one run each** of 5 to 8 s, taken to choose a
+All figures here are ours, from `inforce-lab bench steady`, **one run each** of 5 to 8 s, taken to choose a
 direction. [benchmark-runs.md](benchmark-runs.md) has the repeated runs. *Full* is 1,200 agents and 9,600 workers on a
 32-core virtual machine of its own. *Part* is 450 agents on 12 cores of a busy one. Waits are p50/p99 in ms.
 

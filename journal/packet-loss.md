@@ -9,7 +9,7 @@ link is the rule for a write.
 ## Reproducing it
 
 A network namespace sends all its loopback TCP through a TUN device. A forwarder of 30 lines, not kept here, drops 1% of packets and holds each
-for 1 to 3.5 ms, in order within a connection. In it runs `inforce bench --servers 300 --workers 1 --checks 60000 --grants 200000 --seconds 10`, on ten
+for 1 to 3.5 ms, in order within a connection. In it runs `inforce-lab bench --servers 300 --workers 1 --checks 60000 --grants 200000 --seconds 10`, on ten
 cores that were otherwise idle; the disk was shared with a busy machine. With no loss the wait is 47/58 to 47/93. Waits are p50/p99 in ms, refusals are of healthy
 checks in 100,000, and no answer in any run was stale or wrong.
 

@@ -27,7 +27,7 @@ the age reaches 187 ms once, and a cache whose round trips exceed 62 ms is back 
 
 ## Measured
 
-`inforce bench steady storm restart-killed --seconds 10`, 1,200 agents on a 32-core virtual machine (AMD EPYC) of their own, three alternating runs. Waits are in ms.
+`inforce-lab bench steady storm restart-killed --seconds 10`, 1,200 agents on a 32-core virtual machine (AMD EPYC) of their own, three alternating runs. Waits are in ms.
 
 | | all at once (`c1b6728`) | in turn (`4a1e129`) |
 | --- | --- | --- |

@@ -7,7 +7,7 @@ the shortest path. Or it can tell its feeder, which passes many reports on in on
 
 ## Both, measured
 
-`inforce bench steady --seconds 8`, with 1,200 agents and 9,600 workers on a 32-core virtual machine (AMD EPYC) that ran nothing else.
+`inforce-lab bench steady --seconds 8`, with 1,200 agents and 9,600 workers on a 32-core virtual machine (AMD EPYC) that ran nothing else.
 Three runs each, taking turns. No check was refused, and no answer was stale or wrong.
 
 | | run | wait p50/p99, ms | nodes' cores | agents' cores | processor-seconds that the host withheld |

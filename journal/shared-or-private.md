@@ -7,7 +7,7 @@ A shared cache costs a process to deploy, and a frozen worker holds nobody up.
 
 ## Both, measured
 
-    inforce bench steady restart storm frozen-workers burst --servers 450 --grants 50000 --lease 2s --seconds 4 [--shape private]
+    inforce-lab bench steady restart storm frozen-workers burst --servers 450 --grants 50000 --lease 2s --seconds 4 [--shape private]
 
 Commit `c88d0a0`, on a 32-core virtual machine (AMD EPYC) that ran nothing else: 3,600 workers and 750,000 checks a second. The scenarios are
 short and the runs few; the host withheld 50 processor-seconds around the second private run, and 2 around the others.

@@ -90,7 +90,7 @@ been cut from 3 s to 2 s for another reason, and the seed passes with it. The mi
 ## Limits
 
 - The drivers in `crates/node` and `crates/cache` are modelled, not run, and so are a check's three
-  steps. Their mistakes are for loom, the cluster tests and `inforce verify`.
+  steps. Their mistakes are for loom, the cluster tests and `inforce-lab verify`.
 - Its restore keeps a prefix of the old history, as when every disk is rolled back. `inforce restore` shares
   nothing with the old history, which is the easier case, and is tested on a real cluster.
 - At most 5 caches and 7 nodes. Nothing here says how the pace behaves in a fleet of 1,200.

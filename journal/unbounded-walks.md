@@ -18,7 +18,7 @@ Caches now hold `Actions`, the reverse of `Roles`. The delta's encoder adds it, 
 A walk keeps 1,024 ids on the stack, as before, and moves to the heap beyond that.
 
 All figures were measured on a 32-core machine with a load average near 60. Ordinary checks, as the p50 and p99 of
-`inforce bench index --subjects 300000 --resources 100000 --seed 1` in µs, from two runs of each build in turn:
+`inforce-lab bench index --subjects 300000 --resources 100000 --seed 1` in µs, from two runs of each build in turn:
 
 | | with the bounds | without |
 | --- | --- | --- |

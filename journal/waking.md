@@ -3,8 +3,8 @@
 All figures are ours, from 20 cores of a virtual machine (Intel Xeon) whose other cores and host were busy. Its speed changed by half within the hour, so compare only within a
 table. Each cell is **one run** of 4 to 8 s. Waits are p50/p99 in ms. [benchmark-runs.md](benchmark-runs.md) has the repeated runs.
 
-    inforce bench steady --shape private --lease 2s --servers 850    # 6,800 private caches; 600 for 4,800
-    inforce bench steady --servers 750 --grants 100000               # 750 agents
+    inforce-lab bench steady --shape private --lease 2s --servers 850    # 6,800 private caches; 600 for 4,800
+    inforce-lab bench steady --servers 750 --grants 100000               # 750 agents
 
 ## The problem
 
