@@ -10,8 +10,8 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`. None of these g
 | --- | --- | --- |
 | After a restore, a cache from the old history looked behind and was granted nothing. It compared histories only on a grant, so it refused until the new log had grown past its position. | It compares on every reply but a starting node's. | `a_cache_from_another_history_reloads_although_it_is_called_behind` |
 | A cache reloaded only once every answering node had said that the log was compacted. A node that was removed but still running answered, and was never worth asking, so the cache went round the others without end. | Only nodes that are fit to follow count. | `a_cache_does_not_wait_for_a_lagging_node_to_say_that_the_log_is_compacted` |
-| A fenced-out cache that fell so far behind that it reloaded came back as a new incarnation with a clean record, and delayed writes again. | Its conduct passes to the next incarnation on its server. | `a_fenced_out_cache_is_not_let_in_again_by_reloading` |
-| That fix passed on only a fence. A flapping cache that reloaded after each outage shed its debt before it came to one, and delayed a write every time. | Any debt passes on. | `a_cache_that_reloads_after_each_outage_is_fenced_out_like_one_that_does_not` |
+| A fenced-out cache that fell so far behind that it reloaded came back as a new incarnation with a clean record, and delayed writes again. | Its conduct passes to the next incarnation on its server. | `a_suppressed_cache_is_not_let_in_again_by_reloading` |
+| That fix passed on only a fence. A flapping cache that reloaded after each outage shed its debt before it came to one, and delayed a write every time. | Any debt passes on. | `a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not` |
 | A dead feed link was borne for a number of rounds, which with a 2 s lease came to 2.5 s. With the probation, a server took more than the promised 5 s to answer again. | Half a second of quiet is enough, however long the rounds. | `a_cache_with_the_longest_lease_leaves_a_dead_feed_within_a_second` |
 
 ## By the end-to-end tests
@@ -32,9 +32,9 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`, unless a row sa
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_fenced_out` |
+| With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_suppressed` |
 | After all nodes had restarted, two caches that needed a snapshot held leases that they could not use, and writes waited 1 s for them. With no peers yet, nobody was behind. | A cache that holds no lease gets none while it is behind the log and not gaining. | `a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with` |
-| A server whose links had been slow was still refusing 5 s after they recovered, because a node was deafened meanwhile. It had left its probation owing nearly its limit, so the moment that a change of feeder takes fenced it out again. | A probation clears the debt, and takes 2 s, so that two fit into the promise. | `a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds` in `crates/protocol/src/node/conduct.rs` |
+| A server whose links had been slow was still refusing 5 s after they recovered, because a node was deafened meanwhile. It had left its probation owing nearly its limit, so the moment that a change of feeder takes fenced it out again. | A probation clears the debt, and takes 2 s, so that two fit into the promise. | `a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds` in `crates/protocol/src/policy/suppression/lateness.rs` |
 | **A volume of the audit trail was lost.** Two nodes' copies were damaged half a minute apart, nobody read them, and then the third node's disk was wiped. | A node reads all its volumes when it starts, and daily, and fetches those that are damaged. | `a_volume_that_was_damaged_while_its_node_was_down_is_replaced_unasked` in `crates/cli/tests/cluster/audit.rs` |
 
 ## By the log's own tests
@@ -56,7 +56,7 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| A node whose log had stopped sometimes exited with "cannot write the audit trail: its thread has ended", in place of the real reason. The log drops the scribe as it stops, and the two reports raced. | A scribe that was only dropped reports nothing. | `a_scribe_that_is_dropped_has_not_failed` in `crates/audit/src/scribe.rs` |
+| A node whose log had stopped sometimes exited with "cannot write the audit trail: its thread has ended", in place of the real reason. The log drops the scribe as it stops, and the two reports raced. | A scribe that was only dropped reports nothing. | `a_writer_that_is_dropped_has_not_failed` in `crates/audit/src/writer.rs` |
 
 ## By reading the code that the simulation does not run
 
@@ -118,9 +118,9 @@ Each test fails without its fix.
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| An agent in a crash loop, or one that flapped with good spells of over 2 s, was never fenced out. | [Absences follow the server's name.](fencing.md#a-server-that-fails-again-and-again) | `crates/protocol/tests/protocol/absences.rs`; `an_agent_that_keeps_crashing_is_fenced_out_until_it_stops` in `crates/cli/tests/cluster/agents.rs` |
+| An agent in a crash loop, or one that flapped with good spells of over 2 s, was never fenced out. | [Absences follow the server's name.](fencing.md#a-server-that-fails-again-and-again) | `crates/protocol/tests/protocol/suppression.rs`; `an_agent_that_keeps_crashing_is_fenced_out_until_it_stops` in `crates/cli/tests/cluster/agents.rs` |
 | That fix at first fenced out a healthy cache that was slow to apply bursts. A review found it. | Only a whole lease of silence is an absence. | `crates/protocol/tests/protocol/stragglers.rs` |
-| Pauses shorter than a lease then escaped, and a life that never caught up let its successor in. | [The cache says when it was paused, and how old its process is.](fencing.md#what-only-the-cache-knows) | `absences.rs` as above; the drills of `lab/sim`; `an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops` |
+| Pauses shorter than a lease then escaped, and a life that never caught up let its successor in. | [The cache says when it was paused, and how old its process is.](fencing.md#what-only-the-cache-knows) | `suppression.rs` as above; the drills of `lab/sim`; `an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops` |
 | A cache that was heard but deaf delayed a write by a lease and a quarter. | [Its leases count from when it fell behind.](fencing.md#a-cache-that-is-heard-but-deaf) | `a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease` in `crates/protocol/tests/protocol/recoveries.rs` |
 | That fix allowed for a quarter of a lease, but a round on a slow clock is longer. Four seeds in a million found it. | It allows for two sevenths. | `so_does_one_whose_clock_is_slow`, in the same file |
 | With 1% of packets lost, a change of feeder could take a second, and healthy servers refused. | [A second connection races the first.](packet-loss.md) | `a_lost_syn_is_not_waited_a_second_for` in `crates/link/src/socket.rs` |
