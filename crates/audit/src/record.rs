@@ -120,7 +120,7 @@ impl Event {
                 (
                     no_changes(id, &act.actor.name, act.reason.as_deref()),
                     None,
-                    Some(act.deed.clone()),
+                    Some(act.action.clone()),
                 )
             }
         };

@@ -76,7 +76,7 @@ impl Trail {
             event.in_force = InForceStamp { position: self.open.meta.last.position, unix_ms };
         }
         if let (EventKind::Act(act), AuditOutcome::Applied) = (&event.kind, event.outcome)
-            && let Administration::Trim { before } = act.deed
+            && let Administration::Trim { before } = act.action
         {
             self.trim(unix_ms(before), &event, store)?;
         }

@@ -143,8 +143,8 @@ fn the_past_is_what_the_ledger_said_at_the_time() {
 fn trimming_costs_only_the_answers_before_it() {
     let dir = tempfile::tempdir().unwrap();
     let world = World::live(1, dir.path());
-    let deed = Administration::Trim { before: time(30 * STEP_MS) };
-    let act = Act { actor: Actor::root(), id: None, reason: None, deed, secret_hash: None };
+    let action = Administration::Trim { before: time(30 * STEP_MS) };
+    let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash: None };
     world.record(STEPS + 1, EventKind::Act(Box::new(act)));
 
     let trail = world.trail();
@@ -261,8 +261,8 @@ fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
     const DAY_MS: u64 = 8 * STEP_MS;
     let dir = tempfile::tempdir().unwrap();
     let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
-    let deed = Administration::Trim { before: time(105 * DAY_MS) };
-    let act = Act { actor: Actor::root(), id: None, reason: None, deed, secret_hash: None };
+    let action = Administration::Trim { before: time(105 * DAY_MS) };
+    let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash: None };
     let entries = days.iter().map(|&day| (day, EventKind::Expiry(Default::default())));
     for (position, (day, kind)) in (1..).zip(entries.chain([(500, EventKind::Act(Box::new(act)))]))
     {

@@ -1,7 +1,8 @@
-//! The node's part in the audit trail: noting when positions come into force, and mending its shelf.
+//! Keeps this node's copy of the audit trail whole: scrubs its segments for damage, and repairs
+//! missing ones from peers or from a backup.
 
-mod lending;
-mod sightings;
+mod stamper;
+mod transfer;
 
 use std::io;
 use std::sync::Arc;
@@ -9,82 +10,111 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use inforce_audit::{Archive, SegmentMeta};
-use inforce_link::{Dialer, Purpose};
-use inforce_protocol::Position;
+use inforce_link::{Dialer, Link, LinkError, Purpose};
+use inforce_protocol::{NodeName, Position};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::lending::lend;
-pub use self::lending::restock;
-pub(crate) use self::sightings::Lookout;
-use crate::Node;
+pub(crate) use self::stamper::Stamper;
+pub(crate) use self::transfer::serve_segments;
+pub use self::transfer::upload_segments;
+use crate::state::{SharedState, with_state};
 
-/// The shelf is looked over this often, or less if that would take a hundredth of the time.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// How often to look for missing segments, or less often if that would take over 1% of the time.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const RESTS_PER_LOOK: u32 = 100;
 
-/// Reading every volume takes a tenth of a core, and begins again this long after it has ended.
-const INSPECT_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
-const RESTS_PER_INSPECTION: u32 = 9;
+/// A scrub reads every segment with 10% of a CPU, and begins again this long after it has ended.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+const RESTS_PER_SCRUB: u32 = 9;
 
 /// The trail as this node has it.
 pub(crate) struct Audit {
     pub(crate) archive: Archive,
-    pub(crate) lookout: Arc<Lookout>,
-    /// The volumes that it should have and does not.
+    /// The segments that this node should have and does not.
     pub(crate) missing: AtomicU64,
 }
 
 impl Audit {
     pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, lookout: Arc::default(), missing: AtomicU64::new(0) }
+        Self { archive, missing: AtomicU64::new(0) }
     }
-}
 
-impl Node {
-    /// Looks for damage, newest volume first, once the trail has `caught_up`. Damage that nobody
-    /// noticed would leave a volume with fewer good copies at each later loss of a disk.
-    pub(crate) async fn inspect_shelf(self, caught_up: Position) {
-        while let Ok(volumes) = self.audit.archive.through(caught_up).await.map(|it| it.sealed()) {
-            for spine in volumes.into_iter().rev() {
-                let (started, shelf) = (Instant::now(), self.audit.archive.store().clone());
-                if let Err(error) = blocking(move || shelf.scrub(&spine)).await {
-                    tracing::debug!(volume = spine.file_name(), %error, "cannot read an audit volume");
+    /// Looks for damage, newest segment first, once the trail has `caught_up`. Damage that nobody
+    /// noticed would leave a segment with fewer good copies at each later loss of a disk.
+    pub(crate) async fn scrub(self: Arc<Self>, caught_up: Position) {
+        while let Ok(segments) = self.archive.through(caught_up).await.map(|it| it.sealed()) {
+            for segment in segments.into_iter().rev() {
+                let (started, store) = (Instant::now(), self.archive.store().clone());
+                if let Err(error) = blocking(move || store.scrub(&segment)).await {
+                    tracing::debug!(segment = segment.file_name(), %error, "cannot read an audit segment");
                 }
-                sleep(started.elapsed() * RESTS_PER_INSPECTION).await;
+                sleep(started.elapsed() * RESTS_PER_SCRUB).await;
             }
-            sleep(INSPECT_EVERY).await;
+            sleep(SCRUB_INTERVAL).await;
         }
     }
 
-    /// Fetches the volumes that a snapshot skipped, or that the disk has lost or damaged.
-    pub(crate) async fn mend_shelf(self, dialer: Dialer) {
+    /// Fetches the segments that a snapshot skipped, or that the disk has lost or damaged.
+    pub(crate) async fn repair(self: Arc<Self>, own: NodeName, state: SharedState, dialer: Dialer) {
         loop {
-            let (started, trail) = (Instant::now(), self.audit.archive.latest());
+            let (started, trail) = (Instant::now(), self.archive.latest());
             let looked = blocking(move || trail.missing()).await;
-            let rest = LOOK_EVERY.max(started.elapsed() * RESTS_PER_LOOK);
+            let rest = POLL_INTERVAL.max(started.elapsed() * RESTS_PER_LOOK);
             match looked {
-                Ok(missing) => self.borrow_all(&dialer, missing).await,
-                Err(error) => tracing::warn!(%error, "cannot list the audit volumes"),
+                Ok(missing) => self.fetch_from_peers(own, state.clone(), &dialer, missing).await,
+                Err(error) => tracing::warn!(%error, "cannot list the audit segments"),
             }
             sleep(rest).await;
         }
     }
 
-    async fn borrow_all(&self, dialer: &Dialer, mut missing: Vec<SegmentMeta>) {
-        self.audit.missing.store(missing.len() as u64, Ordering::Relaxed);
+    async fn fetch_from_peers(
+        &self,
+        own: NodeName,
+        state: SharedState,
+        dialer: &Dialer,
+        mut missing: Vec<SegmentMeta>,
+    ) {
+        self.missing.store(missing.len() as u64, Ordering::Relaxed);
         if missing.is_empty() {
             return;
         }
-        let membership = self.with_state(|state| state.head.membership.clone()).await;
-        for peer in membership.nodes.iter().filter(|peer| peer.name != self.name) {
-            let borrowing = async {
-                self.borrow(&mut dialer.dial(peer, Purpose::Audit).await?, &mut missing).await
+        let membership = with_state(state, |state| state.head.membership.clone()).await;
+        for peer in membership.nodes.iter().filter(|peer| peer.name != own) {
+            let fetching = async {
+                self.fetch(&mut dialer.dial(peer, Purpose::Audit).await?, &mut missing).await
             };
-            if let Err(error) = borrowing.await {
-                tracing::debug!(peer = %peer.name, %error, "cannot fetch audit volumes");
+            if let Err(error) = fetching.await {
+                tracing::debug!(peer = %peer.name, %error, "cannot fetch audit segments");
             }
         }
+    }
+
+    /// The node's end of [`upload_segments`].
+    pub(crate) async fn receive_upload(&self, mut link: Link) -> Result<(), LinkError> {
+        let trail = self.archive.through(link.receive().await?).await?;
+        let mut missing = blocking(move || trail.missing()).await?;
+        self.fetch(&mut link, &mut missing).await?;
+        link.send(&missing.len()).await
+    }
+
+    /// Takes from `missing` each segment that the other end has, newest first.
+    async fn fetch(
+        &self,
+        link: &mut Link,
+        missing: &mut Vec<SegmentMeta>,
+    ) -> Result<(), LinkError> {
+        for index in (0..missing.len()).rev() {
+            let (segment, store) = (missing[index], self.archive.store().clone());
+            let file = transfer::download(link, segment).await?;
+            if blocking(move || store.accept(&segment, &file)).await.is_ok() {
+                tracing::info!(segment = segment.file_name(), "fetched an audit segment");
+                missing.swap_remove(index);
+                self.missing.store(missing.len() as u64, Ordering::Relaxed);
+            }
+        }
+        link.send(&None::<SegmentMeta>).await
     }
 }
 

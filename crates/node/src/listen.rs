@@ -1,21 +1,43 @@
 //! The node's one port for other nodes, caches and operators.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Identity, Limits, Link, LinkError, Listener, Purpose};
+use inforce_link::{Credentials, Identity, Limits, Link, LinkError, Listener, Purpose};
+use inforce_log::Log;
 use inforce_protocol::{CacheName, ToFeeder};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use crate::{Node, audit, feed, leases};
+use crate::audit::{self, Audit};
+use crate::feed::{self, Feed, Snapshots};
+use crate::incarnations::Incarnations;
+use crate::leases::{self, Leases};
+use crate::runtimes::Runtimes;
 
 /// A cache says what it wants as soon as its link is open.
 const FIRST_MESSAGE: Duration = Duration::from_secs(5);
 
-/// Accepts links for ever, and hands each to the lane for its purpose.
-pub(crate) async fn listen(node: Node, socket: TcpListener, limits: Limits) -> Infallible {
-    let mut listener = Listener::start(socket, node.credentials.clone(), limits);
+/// What serves the links that come in.
+pub(crate) struct Services {
+    pub(crate) runtimes: Runtimes,
+    pub(crate) log: Log,
+    pub(crate) audit: Arc<Audit>,
+    pub(crate) leases: Arc<Leases>,
+    pub(crate) incarnations: Incarnations,
+    pub(crate) feed: Arc<Feed>,
+    pub(crate) snapshots: Snapshots,
+}
+
+/// Accepts links for ever, and hands each to the runtime for its purpose.
+pub(crate) async fn listen(
+    node: Arc<Services>,
+    socket: TcpListener,
+    credentials: Credentials,
+    limits: Limits,
+) -> Infallible {
+    let mut listener = Listener::start(socket, credentials, limits);
     loop {
         let (identity, purpose, link) = listener.next().await;
         let greeting = greet(node.clone(), identity.clone(), purpose, link);
@@ -28,23 +50,23 @@ pub(crate) async fn listen(node: Node, socket: TcpListener, limits: Limits) -> I
 }
 
 async fn greet(
-    node: Node,
+    node: Arc<Services>,
     identity: Identity,
     purpose: Purpose,
     mut link: Link,
 ) -> Result<(), LinkError> {
-    let lanes = node.lanes.clone();
+    let runtimes = node.runtimes.clone();
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
-        (Purpose::Audit, _) => audit::lend(&mut link, node.audit.archive.store()).await?,
-        (Purpose::Restock, _) => node.be_restocked(link).await?,
+        (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.archive.store()).await?,
+        (Purpose::Restock, _) => node.audit.receive_upload(link).await?,
         (Purpose::Vouch, _) => {
-            hand_over(&lanes.vouches, link, move |link| {
+            hand_over(&runtimes.vouches, link, move |link| {
                 leases::tell_peer(node.leases.clone(), link)
             });
         }
         (Purpose::Lease, Identity::Cache(name)) => {
-            hand_over(&lanes.leases, link, async move |link| {
+            hand_over(&runtimes.leases, link, async move |link| {
                 leases::serve_cache(&node.leases, &node.incarnations, name, link).await
             });
         }
@@ -57,7 +79,7 @@ async fn greet(
     Ok(())
 }
 
-async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), LinkError> {
+async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let first = link.receive_within(FIRST_MESSAGE).await?;
     match first {
         // Until then the node may be far behind, and the cache is better off with another.
@@ -65,7 +87,7 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
         ToFeeder::Load => node.snapshots.recent().send(link).await?,
         ToFeeder::Follow { incarnation, applied } => {
             node.incarnations.admit(Instant::now(), name, incarnation)?;
-            hand_over(&node.lanes.feeds.clone(), link, async move |link| {
+            hand_over(&node.runtimes.feeds.clone(), link, async move |link| {
                 let incarnation = leases::qualify(name, incarnation);
                 feed::serve_subscriber(&node.feed, &node.leases, incarnation, applied, link).await
             })
@@ -75,7 +97,11 @@ async fn feed_cache(node: Node, name: CacheName, mut link: Link) -> Result<(), L
     Ok(())
 }
 
-async fn share_snapshot(node: Node, name: CacheName, mut link: Link) -> Result<(), LinkError> {
+async fn share_snapshot(
+    node: Arc<Services>,
+    name: CacheName,
+    mut link: Link,
+) -> Result<(), LinkError> {
     let offer = link.receive_within(FIRST_MESSAGE).await?;
     if node.leases.is_granting() {
         node.snapshots.recent().share(name, offer, link).await?;
@@ -83,11 +109,11 @@ async fn share_snapshot(node: Node, name: CacheName, mut link: Link) -> Result<(
     Ok(())
 }
 
-fn hand_over<F>(lane: &Handle, mut link: Link, serve: impl FnOnce(Link) -> F + Send + 'static)
+fn hand_over<F>(runtime: &Handle, mut link: Link, serve: impl FnOnce(Link) -> F + Send + 'static)
 where
     F: Future<Output = Result<(), LinkError>> + Send,
 {
-    lane.spawn(async move {
+    runtime.spawn(async move {
         let ended = async { link.rehome().map(|()| serve(link))?.await }.await;
         ended.unwrap_or_else(|error| tracing::debug!(%error, "a link ended"));
     });

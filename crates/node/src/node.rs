@@ -1,9 +1,8 @@
-//! Starting a node, and the handle that the HTTP API works through.
+//! Starts a node: builds its parts, wires them together and spawns the background tasks.
 
 use std::io;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
-use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,37 +11,35 @@ use std::time::Duration;
 use inforce_audit::TrailWriter;
 use inforce_link::{Credentials, Dialer, FileBudget, Identity, Limits};
 use inforce_log::Log;
-use inforce_protocol::{NodeAddress, NodeName, Position};
+use inforce_protocol::{NodeAddress, NodeName};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::audit::Audit;
-use crate::command::Command;
-use crate::expiry::NextExpiry;
+use crate::audit::{Audit, Stamper};
 use crate::feed::{Feed, Snapshots};
 use crate::incarnations::Incarnations;
-use crate::lanes::Lanes;
 use crate::leases::{self, Leases};
-use crate::listen::listen;
-use crate::machine::{Machine, SharedRegister, SharedState, State};
-use crate::room::Room;
-use crate::vigil::Vigil;
+use crate::listen::{Services, listen};
+use crate::machine::Machine;
+use crate::read::Reader;
+use crate::runtimes::Runtimes;
+use crate::state::{NextExpiry, SharedRights, State};
+use crate::write::{Writer, housekeeping};
 
 /// A whole fleet dials at once when a node comes back.
 const BACKLOG: u32 = 4096;
 
-const AUDIT_FOLDER: &str = "audit";
+const AUDIT_DIRECTORY: &str = "audit";
 
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a node needs to be told.
 #[derive(Debug)]
 pub struct Config {
     /// Its certificate names the node.
     pub credentials: Credentials,
-    /// The folder for its log, snapshots and audit trail.
+    /// The directory for its log, snapshots and audit trail.
     pub data: PathBuf,
     /// Where other nodes, caches and operators reach it.
     pub listen: SocketAddr,
@@ -70,40 +67,20 @@ pub enum StartError {
     /// No memory for the state.
     #[error(transparent)]
     Ledger(#[from] inforce_ledger::Error),
-    /// No threads, or no folder for the audit trail.
+    /// No threads, or no directory for the audit trail.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
 /// A running node. Clones are cheap.
 #[derive(Clone)]
-pub struct Node(Arc<Parts>);
-
-/// What a node is made of.
-pub struct Parts {
+pub struct Node {
     pub(crate) name: NodeName,
     pub(crate) credentials: Credentials,
-    pub(crate) lanes: Lanes,
-    pub(crate) log: Log,
-    pub(crate) state: SharedState,
-    pub(crate) leases: Arc<Leases>,
-    pub(crate) incarnations: Incarnations,
-    pub(crate) feed: Arc<Feed>,
-    pub(crate) snapshots: Snapshots,
-    pub(crate) room: Room,
+    pub(crate) reader: Reader,
+    pub(crate) writer: Arc<Writer>,
+    pub(crate) audit: Arc<Audit>,
     pub(crate) next_expiry: NextExpiry,
-    pub(crate) audit: Audit,
-    pub(crate) vigil: Vigil,
-    pub(crate) register: SharedRegister,
-    pub(crate) min_retention: Duration,
-}
-
-impl Deref for Node {
-    type Target = Parts;
-
-    fn deref(&self) -> &Parts {
-        &self.0
-    }
 }
 
 impl Node {
@@ -114,18 +91,19 @@ impl Node {
         let &Identity::Node(name) = credentials.identity() else {
             return Err(StartError::NotANode(credentials.identity().clone()));
         };
-        let lanes = Lanes::start()?;
-        let listener = bind(&lanes, address).map_err(|error| StartError::Listen(address, error))?;
+        let runtimes = Runtimes::start()?;
+        let listener =
+            bind(&runtimes, address).map_err(|error| StartError::Listen(address, error))?;
         let dialer = Dialer::new(credentials.clone(), routes);
 
         let state = State::empty()?;
-        let register = SharedRegister::new(state.standing());
+        let rights = SharedRights::new(state.standing());
         let state = Arc::new(Mutex::new(state));
-        let leases = leases::start(name, dialer.clone(), &lanes.vouches);
+        let leases = leases::start(name, dialer.clone(), &runtimes.vouches);
         let (feed, batcher) = Feed::start(leases.watch_in_force())?;
-        let audit_folder = data.join(AUDIT_FOLDER);
-        let (scribe, archive) = TrailWriter::start(&audit_folder)?;
-        let audit = Audit::new(archive);
+        let audit_directory = data.join(AUDIT_DIRECTORY);
+        let (trail_writer, archive) = TrailWriter::start(&audit_directory)?;
+        let (audit, stamper) = (Arc::new(Audit::new(archive)), Arc::<Stamper>::default());
         let next_expiry = NextExpiry::none();
         let machine = Machine {
             credentials: credentials.clone(),
@@ -133,9 +111,9 @@ impl Node {
             state: state.clone(),
             leases: leases.clone(),
             batcher,
-            register: register.clone(),
-            scribe,
-            lookout: audit.lookout.clone(),
+            rights: rights.clone(),
+            trail_writer,
+            stamper: stamper.clone(),
         };
         let log = Log::start(
             inforce_log::Config {
@@ -147,36 +125,38 @@ impl Node {
             },
             machine,
         )?;
-        log.watch_disk(audit_folder)?;
+        log.watch_disk(audit_directory)?;
 
-        let (snapshots, room) = (Snapshots::new(state.clone()), Room::default());
-        let node = Self(Arc::new(Parts {
+        let writer =
+            Writer::new(name, log.clone(), leases.clone(), stamper.clone(), config.min_retention);
+        let reader =
+            Reader { log: log.clone(), leases: leases.clone(), state: state.clone(), rights };
+        let node = Self {
             name,
-            credentials,
-            incarnations: Incarnations::new(config.caches_per_server),
-            lanes,
-            log,
-            state,
-            leases,
-            feed,
-            snapshots,
-            room,
+            credentials: credentials.clone(),
+            reader,
+            writer: Arc::new(writer),
+            audit: audit.clone(),
             next_expiry,
-            audit,
-            vigil: Vigil::default(),
-            register,
-            min_retention: config.min_retention,
-        }));
-        node.lanes.arrivals.spawn(listen(node.clone(), listener, limits(config.caches_per_server)));
-        tokio::spawn(node.clone().confirm_read_index());
-        tokio::spawn(node.clone().settle_roster_changes());
-        tokio::spawn(node.clone().expire_grants());
-        tokio::spawn(node.clone().note_sightings());
-        tokio::spawn(node.clone().log_last_sightings());
-        tokio::spawn(node.clone().keep_vigil());
-        tokio::spawn(node.clone().report_stalls());
-        tokio::spawn(node.clone().mend_shelf(dialer));
+        };
+        let (snapshots, limits) = (Snapshots::new(state), limits(config.caches_per_server));
+        let (incarnations, arrivals) =
+            (Incarnations::new(config.caches_per_server), runtimes.arrivals.clone());
+        let services = Services { runtimes, log, audit, leases, incarnations, feed, snapshots };
+        arrivals.spawn(listen(Arc::new(services), listener, credentials, limits));
+        node.spawn_tasks(stamper, dialer);
         Ok(node)
+    }
+
+    fn spawn_tasks(&self, stamper: Arc<Stamper>, dialer: Dialer) {
+        let Self { reader: Reader { log, leases, state, .. }, writer, audit, .. } = self;
+        tokio::spawn(confirm_read_index(log.clone(), leases.clone(), audit.clone()));
+        tokio::spawn(report_stalls(log.clone(), leases.clone()));
+        tokio::spawn(housekeeping::settle_roster_changes(log.clone(), leases.clone()));
+        tokio::spawn(housekeeping::expire_grants(writer.clone(), self.next_expiry.clone()));
+        tokio::spawn(housekeeping::log_last_stamps(writer.clone(), audit.archive.clone()));
+        tokio::spawn(stamper.run(leases.clone()));
+        tokio::spawn(audit.clone().repair(self.name, state.clone(), dialer));
     }
 
     /// The name in its certificate.
@@ -186,51 +166,36 @@ impl Node {
 
     /// The consensus log, for changes of membership.
     pub fn log(&self) -> &Log {
-        &self.log
+        &self.reader.log
     }
 
     /// Returns if the node cannot go on, as when its disk is full.
     pub async fn stopped(&self) -> io::Error {
         tokio::select! {
-            error = self.log.stopped() => io::Error::other(error),
+            error = self.log().stopped() => io::Error::other(error),
             error = self.audit.archive.stopped() => error,
         }
     }
+}
 
-    /// Follows the highest position that is in force.
-    pub fn in_force(&self) -> watch::Receiver<Position> {
-        self.leases.watch_in_force()
-    }
-
-    /// N4: an entry committed after this start is at least as high as any earlier life's vouch.
-    async fn confirm_read_index(self) {
-        let read_index = loop {
-            match self.log.barrier().await {
-                Ok(position) => break position,
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        };
-        self.leases.confirm_read_index(read_index);
-        tokio::spawn(self.inspect_shelf(read_index));
-    }
-
-    /// Lets the other nodes show that this one's disk hangs.
-    async fn report_stalls(self) {
-        loop {
-            self.leases.stalled.store(self.log.stalled_disk().is_some(), Ordering::Relaxed);
-            sleep(RETRY_PAUSE).await;
+/// N4: an entry committed after this start is at least as high as any vouch of an earlier run.
+/// Once the node has caught up that far, it begins to scrub its audit segments.
+async fn confirm_read_index(log: Log, leases: Arc<Leases>, audit: Arc<Audit>) {
+    let read_index = loop {
+        match log.barrier().await {
+            Ok(position) => break position,
+            Err(_) => sleep(POLL_INTERVAL).await,
         }
-    }
+    };
+    leases.confirm_read_index(read_index);
+    audit.scrub(read_index).await;
+}
 
-    /// R1: records in the log that a roster change is in force. Every node that sees it so may say
-    /// it; saying it twice does no harm.
-    async fn settle_roster_changes(self) {
-        loop {
-            if let Some(change) = self.leases.change_to_settle() {
-                self.log.propose(Command::Settle(change).encode()).await.ok();
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+/// Lets the other nodes show that this one's disk hangs.
+async fn report_stalls(log: Log, leases: Arc<Leases>) {
+    loop {
+        leases.stalled.store(log.stalled_disk().is_some(), Ordering::Relaxed);
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -241,8 +206,8 @@ fn limits(caches_per_server: NonZeroU32) -> Limits {
     Limits { handshakes, links, links_each: caches_per_server.get() as usize }
 }
 
-fn bind(lanes: &Lanes, address: SocketAddr) -> io::Result<TcpListener> {
-    let _lane = lanes.arrivals.enter();
+fn bind(runtimes: &Runtimes, address: SocketAddr) -> io::Result<TcpListener> {
+    let _runtime = runtimes.arrivals.enter();
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

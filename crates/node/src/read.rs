@@ -1,53 +1,62 @@
-//! Reading the state: as this node has it, or with every write that has been acknowledged.
+//! Reads of the replicated state: local ones that may lag, and linearizable ones behind a barrier.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_ledger::Pin;
-use inforce_log::ProposeError;
+use inforce_log::{Log, ProposeError};
 use inforce_protocol::Position;
-use inforce_rights::Register;
-use tokio::task::spawn_blocking;
+use inforce_rights::Administrators;
 use tokio::time::{sleep, timeout};
 
-use crate::machine::State;
-use crate::{Node, WriteError};
+use crate::leases::Leases;
+use crate::state::{SharedRights, SharedState, State, with_state};
+use crate::write::{WriteError, wait_until_in_force};
 
 /// A node that takes longer to apply a committed entry had better send its client to another.
-const APPLY_WAIT: Duration = Duration::from_secs(8);
+const APPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A vouch that another node had heard before a request was sent has come here after this long.
-const VOUCH_WAIT: Duration = Duration::from_millis(200);
+const VOUCH_DELAY: Duration = Duration::from_millis(200);
 
-impl Node {
+/// Clones are cheap.
+#[derive(Clone)]
+pub(crate) struct Reader {
+    pub(crate) log: Log,
+    pub(crate) leases: Arc<Leases>,
+    pub(crate) state: SharedState,
+    pub(crate) rights: SharedRights,
+}
+
+impl Reader {
     /// The administrators as this node has applied them so far, and the position that is.
-    pub(crate) fn register(&self) -> (Position, Arc<Register>) {
-        let standing = self.register.borrow();
-        (standing.applied, standing.register.clone())
+    pub(crate) fn administrators(&self) -> (Position, Arc<Administrators>) {
+        let standing = self.rights.borrow();
+        (standing.applied, standing.administrators.clone())
     }
 
-    /// Returns once [`register`](Self::register) holds every change acknowledged before the call.
+    /// Returns once [`administrators`](Self::administrators) holds every change acknowledged before the call.
     /// Rights are judged by nodes alone, so unlike a [`read`](Self::read) it waits for no cache.
-    pub(crate) async fn refresh_register(&self) -> Result<(), WriteError> {
+    pub(crate) async fn refresh_rights(&self) -> Result<(), WriteError> {
         self.apply_through(self.log.barrier().await?).await
     }
 
     /// The same as far as the other nodes' vouches can tell, which adds no entry to the log.
     pub(crate) async fn catch_up_with_vouches(&self) -> Result<(), WriteError> {
-        sleep(VOUCH_WAIT).await;
+        sleep(VOUCH_DELAY).await;
         let vouched = self.leases.highest_vouch_of_majority().ok_or(ProposeError::NotApplied)?;
         self.apply_through(vouched).await
     }
 
     async fn apply_through(&self, position: Position) -> Result<(), WriteError> {
-        let mut register = self.register.subscribe();
-        let caught_up = timeout(APPLY_WAIT, register.wait_for(|it| it.applied >= position));
+        let mut rights = self.rights.subscribe();
+        let caught_up = timeout(APPLY_TIMEOUT, rights.wait_for(|it| it.applied >= position));
         caught_up.await.map(drop).map_err(|_| WriteError::NotInForce(position))
     }
 
     /// The grants at one position, which is in force and includes every write acknowledged before
     /// the call. Writes go on while it is read.
-    pub async fn pin(&self) -> Result<Pin, WriteError> {
+    pub(crate) async fn pin(&self) -> Result<Pin, WriteError> {
         self.read(|state| state.ledger.pin()).await
     }
 
@@ -56,20 +65,17 @@ impl Node {
         &self,
         take: fn(&State) -> T,
     ) -> Result<T, WriteError> {
-        let barrier = self.log.barrier().await?;
-        self.wait_until_in_force(barrier).await?;
+        self.catch_up().await?;
         let (position, taken) =
-            self.with_state(move |state| (state.ledger.position(), take(state))).await;
-        self.wait_until_in_force(position).await?;
+            with_state(self.state.clone(), move |state| (state.ledger.position(), take(state)))
+                .await;
+        wait_until_in_force(&self.leases, position).await?;
         Ok(taken)
     }
 
-    /// Looks at the state as this node has applied it so far. The log waits meanwhile.
-    pub(crate) async fn with_state<T: Send + 'static>(
-        &self,
-        look: impl FnOnce(&State) -> T + Send + 'static,
-    ) -> T {
-        let state = self.state.clone();
-        spawn_blocking(move || look(&state.lock())).await.expect("a panic stops the node")
+    /// Waits until all that has committed so far is in force, and returns its position.
+    pub(crate) async fn catch_up(&self) -> Result<Position, WriteError> {
+        let barrier = self.log.barrier().await?;
+        wait_until_in_force(&self.leases, barrier).await.map(|_| barrier)
     }
 }

@@ -1,38 +1,46 @@
-//! W1: a write returns once its position is in force, and only then.
+//! The write path: proposes a request to the log, and returns once its position is in force (W1).
 
+mod admission;
+pub(crate) mod housekeeping;
+mod objection;
+
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_api::{Administration, Problem, RequestId, WriteRequest};
+use inforce_audit::InForceStamp;
 use inforce_ledger::{Objection, Outcome, Request};
-use inforce_log::ProposeError;
+use inforce_log::{Log, ProposeError};
 use inforce_protocol::node::InForce;
-use inforce_protocol::{Census, MAX_LEASE, Position, Token};
+use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token};
 use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::command::{Command, Provision};
-use crate::{Node, objection};
+use self::admission::Admission;
+use crate::audit::Stamper;
+use crate::leases::Leases;
+use crate::state::command::{Command, Provision};
 
-/// A majority that is up needs one lease. Beyond this, it is not up.
-const IN_FORCE_WAIT: Duration = MAX_LEASE.saturating_mul(4);
+/// A majority that is up vouches within 1 lease, so after 4 there is none.
+const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
 
 /// A request, encoded for the log.
 #[derive(Clone, Debug)]
-pub struct Proposal {
+pub(crate) struct Proposal {
     command: Bytes,
     changes: usize,
-    /// Whether it has an id under which it applies only once.
+    /// Whether the request has an idempotency key, so that a retry applies only once.
     repeatable: bool,
 }
 
 impl Proposal {
     /// Encodes `request`. For a large one that takes too long for an async thread.
-    pub fn write(node: &Node, actor: &Actor, request: &WriteRequest) -> Self {
+    pub(crate) fn write(writer: &Writer, actor: &Actor, request: &WriteRequest) -> Self {
         let changes = request.weight();
-        let command = Command::Write { credential: actor.credential, sighting: node.sighting() };
+        let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
         Self { command, changes, repeatable: true }
     }
@@ -46,20 +54,21 @@ impl Proposal {
     }
 
     /// Encodes a request about the service itself.
-    pub fn act(node: &Node, act: Act) -> Self {
-        let command = Command::Act(Box::new(act), node.sighting()).encode_with(&node.min_retention);
+    pub(crate) fn act(writer: &Writer, act: Act) -> Self {
+        let command =
+            Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
         Self { command, changes: 0, repeatable: false }
     }
 
     /// Encodes an identity provider's request, which `arrived` when the log was at that position.
     pub(crate) fn provision(
-        node: &Node,
+        writer: &Writer,
         actor: &Actor,
         operation: &Operation,
         arrived: Position,
     ) -> Self {
-        let (id, sighting) = (RequestId::random(), node.sighting());
-        let provision = Provision { actor: actor.clone(), id, sighting, arrived };
+        let (id, in_force) = (RequestId::random(), writer.stamp());
+        let provision = Provision { actor: actor.clone(), id, in_force, arrived };
         let command =
             [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
         Self { command: command.into(), changes: operation.members(), repeatable: false }
@@ -68,18 +77,18 @@ impl Proposal {
 
 /// What became of a request, once that was in force.
 #[derive(Clone, Debug)]
-pub struct Written {
+pub(crate) struct Written {
     /// Whether it applied, if its actor had the right.
-    pub outcome: Result<Outcome, Refusal>,
+    pub(crate) outcome: Result<Outcome, Refusal>,
     /// Its position; for a retry, that of the first attempt.
-    pub token: Token,
+    pub(crate) token: Token,
     /// The caches that have applied it, and those that were fenced out instead.
-    pub census: Census,
+    pub(crate) census: Census,
 }
 
-/// Why a request has no outcome. All of these may be retried under the same id.
+/// Why a request has no outcome. All of these may be retried under the same idempotency key.
 #[derive(Debug, thiserror::Error)]
-pub enum WriteError {
+pub(crate) enum WriteError {
     /// Nothing was applied.
     #[error("more changes are on their way than the servers can take")]
     Overloaded,
@@ -94,12 +103,46 @@ pub enum WriteError {
     NotInForce(Position),
 }
 
-impl Node {
+/// Takes a request through admission control and the log, and waits until it is in force.
+pub(crate) struct Writer {
+    name: NodeName,
+    log: Log,
+    leases: Arc<Leases>,
+    stamper: Arc<Stamper>,
+    min_retention: Duration,
+    admission: Admission,
+}
+
+impl Writer {
+    pub(crate) fn new(
+        name: NodeName,
+        log: Log,
+        leases: Arc<Leases>,
+        stamper: Arc<Stamper>,
+        min_retention: Duration,
+    ) -> Self {
+        Self { name, log, leases, stamper, min_retention, admission: Admission::default() }
+    }
+
+    /// Whether the roster is known, and this node is joining it or has left it.
+    pub(crate) fn is_off_the_roster(&self) -> bool {
+        let Roster(roster) = &self.leases.membership().roster;
+        !roster.is_empty() && !roster.contains(&self.name)
+    }
+
+    fn leads(&self) -> bool {
+        self.log.status().leader == Some(self.name)
+    }
+
+    fn stamp(&self) -> InForceStamp {
+        self.stamper.latest(&self.leases)
+    }
+
     /// Commits a request and waits until it is in force. A retry, and a request that changes
     /// nothing, are decided at a position of their own and wait in the same way.
     ///
     /// In between, `committed` is told the position, unless the request was turned down there.
-    pub async fn write(
+    pub(crate) async fn write(
         &self,
         proposal: Proposal,
         committed: impl FnOnce(Position),
@@ -137,11 +180,11 @@ impl Node {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
-        let room = self.room.take(proposal.changes, self.leases.leaseholders()).await;
-        let _room = room.ok_or(WriteError::Overloaded)?;
+        let permit = self.admission.acquire(proposal.changes, self.leases.leaseholders()).await;
+        let _permit = permit.ok_or(WriteError::Overloaded)?;
         let (position, reply) = self.decide(proposal).await?;
         committed(&reply, position);
-        let InForce { census, .. } = self.wait_until_in_force(position).await?;
+        let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
         Ok((reply, position, census))
     }
 
@@ -150,9 +193,9 @@ impl Node {
     pub(crate) async fn announce(
         &self,
         actor: Actor,
-        deed: Administration,
+        action: Administration,
     ) -> Result<Result<(), Refusal>, WriteError> {
-        let act = Act { actor, id: None, reason: None, deed, secret_hash: None };
+        let act = Act { actor, id: None, reason: None, action, secret_hash: None };
         let (_, outcome) = self.decide::<Result<Outcome, _>>(Proposal::act(self, act)).await?;
         Ok(outcome.map(drop))
     }
@@ -165,13 +208,13 @@ impl Node {
         let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
         Ok((position, reply))
     }
+}
 
-    /// Waits until no check can be answered from before `position`.
-    pub(crate) async fn wait_until_in_force(
-        &self,
-        position: Position,
-    ) -> Result<InForce, WriteError> {
-        let waited = timeout(IN_FORCE_WAIT, self.leases.once_in_force(position)).await;
-        waited.ok().and_then(Result::ok).ok_or(WriteError::NotInForce(position))
-    }
+/// Waits until no check can be answered from before `position`.
+pub(crate) async fn wait_until_in_force(
+    leases: &Leases,
+    position: Position,
+) -> Result<InForce, WriteError> {
+    let waited = timeout(IN_FORCE_TIMEOUT, leases.once_in_force(position)).await;
+    waited.ok().and_then(Result::ok).ok_or(WriteError::NotInForce(position))
 }

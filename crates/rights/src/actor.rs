@@ -74,7 +74,7 @@ pub enum Refusal {
     /// Which of these it is, is not for a stranger to learn.
     #[error("the token is wrong, expired or revoked")]
     BadToken,
-    /// The identity provider knows them, but the register does not.
+    /// The identity provider knows them, but they are no administrator.
     #[error("{0:?} is not an administrator")]
     Stranger(String),
     /// They lack this right.
@@ -89,7 +89,7 @@ pub enum Refusal {
     /// The id was used before.
     #[error("this id was used before, for another change")]
     IdReused,
-    /// The request breaks a rule of the register.
+    /// The request breaks a rule about administrators or their tokens.
     #[error("{0}")]
     Invalid(String),
     /// They, or a group that they are in, are suspended.

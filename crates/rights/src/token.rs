@@ -17,7 +17,7 @@ impl ApiSecret {
         Self(format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>()))
     }
 
-    /// What the register keeps.
+    /// What the replicated state keeps.
     pub fn hash(&self) -> [u8; 32] {
         blake3::hash(self.0.as_bytes()).into()
     }

@@ -79,8 +79,9 @@ async fn restore_segments(
 ) -> Result<usize> {
     let mut outcome = Err(anyhow!("no node was named"));
     for node in nodes {
-        let restocked = inforce_node::restock(dialer, node, &SegmentStore::at(dir), position).await;
-        outcome = outcome.or(restocked.map_err(Into::into));
+        let uploaded =
+            inforce_node::upload_segments(dialer, node, &SegmentStore::at(dir), position).await;
+        outcome = outcome.or(uploaded.map_err(Into::into));
     }
     outcome
 }

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 
 use self::snapshot::Snapshot;
 use super::PART_BYTES;
-use crate::machine::SharedState;
+use crate::state::SharedState;
 
 /// Each is as large as the state, and one slow reader is enough to keep it. A least speed would
 /// not do instead: in a large wave every reader is slow.

@@ -60,10 +60,10 @@ pub(super) fn appointment(name: &Name, scopes: &[Name]) -> Act {
     act(json!({"rights": {"appoint": {"name": name, "rights": {"change_under": scopes}}}}))
 }
 
-fn act(deed: Value) -> Act {
-    let deed: Administration = serde_json::from_value(deed).unwrap();
+fn act(action: Value) -> Act {
+    let action: Administration = serde_json::from_value(action).unwrap();
     let id = Some(RequestId::random());
-    Act { actor: Actor::root(), id, reason: None, deed, secret_hash: Some([0; 32]) }
+    Act { actor: Actor::root(), id, reason: None, action, secret_hash: Some([0; 32]) }
 }
 
 /// Which name of a family the `n`th change of a run has.
@@ -253,11 +253,11 @@ impl Generator {
         for name in (0..self.count().min(self.size / 200)).map(|n| people.name(n)) {
             runner.act("an appointment", appointment(&name, &scopes));
             let expires_at = time(runner.now_ms + 1_000);
-            let deed = match self.random.random_range(0..4) {
+            let action = match self.random.random_range(0..4) {
                 0 => json!({"rights": {"dismiss": {"name": name}}}),
                 _ => json!({"issue_token": {"name": name, "expires_at": expires_at}}),
             };
-            runner.act("a token or a dismissal", act(deed));
+            runner.act("a token or a dismissal", act(action));
         }
     }
 }

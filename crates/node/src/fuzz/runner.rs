@@ -12,8 +12,8 @@ use inforce_scim::{Id, Operation, Projection, View};
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 
-use crate::command::{Command, Provision};
-use crate::machine::{Consequences, State};
+use crate::state::command::{Command, Provision};
+use crate::state::{Consequences, State};
 
 /// Memory, as docs/guarantees.md states it.
 const BASE_BYTES: usize = 32 << 20;
@@ -47,8 +47,8 @@ pub(super) struct Runner {
     /// What the next entry counts as, besides what it carries and removes.
     allowance: Size,
     trail: Trail,
-    shelf: SegmentStore,
-    _folder: TempDir,
+    store: SegmentStore,
+    _directory: TempDir,
     /// The longest hold of the log, and by what.
     longest: (Duration, String),
     applied: usize,
@@ -57,15 +57,15 @@ pub(super) struct Runner {
 
 impl Runner {
     pub(super) fn new() -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let directory = tempfile::tempdir().unwrap();
         Self {
             state: State::empty().unwrap(),
             now_ms: 1_800_000_000_000,
             edition: Edition::CURRENT,
             allowance: Size::default(),
             trail: Trail::default(),
-            shelf: SegmentStore::open(folder.path()).unwrap(),
-            _folder: folder,
+            store: SegmentStore::open(directory.path()).unwrap(),
+            _directory: directory,
             longest: Default::default(),
             applied: 0,
             turned_down: 0,
@@ -75,14 +75,14 @@ impl Runner {
     /// Each of these returns whether the request applied. `what` names it in a failure.
     pub(super) fn write(&mut self, what: &str, actor: &Actor, request: &WriteRequest) -> bool {
         let command =
-            Command::Write { credential: actor.credential, sighting: InForceStamp::default() };
+            Command::Write { credential: actor.credential, in_force: InForceStamp::default() };
         let entry = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
         self.run(what, &entry, request.weight())
     }
 
     pub(super) fn provision(&mut self, what: &str, operation: &Operation) -> bool {
-        let (actor, id, sighting) = (Actor::root(), RequestId::random(), InForceStamp::default());
-        let provision = Provision { actor, id, sighting, arrived: self.state.ledger.position() };
+        let (actor, id, in_force) = (Actor::root(), RequestId::random(), InForceStamp::default());
+        let provision = Provision { actor, id, in_force, arrived: self.state.ledger.position() };
         let entry = [Command::Provision(provision.into()).encode(), operation.encode().into()];
         // The provider's own list may hold members whom an administrator has taken out already.
         let emptied = match *operation {
@@ -127,8 +127,8 @@ impl Runner {
         let command = (self.edition, &entry.slice_ref(command));
         let is_scim = matches!(postcard::from_bytes(command.1), Ok(Command::Provision(_)));
         let (position, mut consequences) = (self.next_position(), Consequences::default());
-        // A node shares the register with its HTTP server, so an act cannot change it in place.
-        let (_shared, mut held) = (self.state.register.clone(), Duration::ZERO);
+        // A node shares the administrators with its HTTP server, so an act cannot change them in place.
+        let (_shared, mut held) = (self.state.administrators.clone(), Duration::ZERO);
         let applying = allocation_counter::measure(|| {
             let started = thread_time();
             self.state.execute(position, self.now_ms, command, &mut consequences).unwrap();
@@ -145,7 +145,7 @@ impl Runner {
             applied = event.outcome == AuditOutcome::Applied;
             size.add(&event, is_scim);
             let recording =
-                allocation_counter::measure(|| self.trail.record(*event, &self.shelf).unwrap());
+                allocation_counter::measure(|| self.trail.record(*event, &self.store).unwrap());
             let recording = recording.bytes_max.saturating_sub(SEALING_BYTES);
             memory = memory.max(applying.bytes_current.max(0) as u64 + recording);
         }

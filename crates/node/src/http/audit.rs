@@ -13,7 +13,7 @@ use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
 
-use super::admission::{Caller, Operator};
+use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
 
@@ -101,10 +101,10 @@ pub(super) async fn volumes(State(api): Shared, caller: Caller) -> Result<Json<S
 pub(super) async fn volume(
     State(api): Shared,
     caller: Caller,
-    Query(SegmentQuery { spine }): Query<SegmentQuery>,
+    Query(SegmentQuery { spine: segment }): Query<SegmentQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let position = api.read(&caller).await?.position();
-    let name = SegmentMeta::decode(&spine).map(|spine| spine.file_name());
+    let name = SegmentMeta::decode(&segment).map(|segment| segment.file_name());
     let read = move |trail: &Reader| trail.file(&name.ok_or(ReadError::NoSuchSegment)?);
     let file = api.consult(position, read).await?;
     Ok(([(POSITION_HEADER, position.0)], file))
@@ -126,8 +126,8 @@ pub(super) async fn trim(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let (TrimRequest { before, reason }, _memory) = api.bodies.json(body).await?;
-    let deed = Administration::Trim { before };
-    api.act(Act { actor, id: None, reason, deed, secret_hash: None }).await.map(Json)
+    let action = Administration::Trim { before };
+    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
 }
 
 impl Api {
@@ -142,6 +142,6 @@ impl Api {
         ask: impl FnOnce(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Problem> {
         let trail = self.trail(position).await?;
-        Ok(self.searches.take(move || ask(&trail)).await??)
+        Ok(self.searches.run(move || ask(&trail)).await??)
     }
 }

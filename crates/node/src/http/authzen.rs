@@ -13,7 +13,7 @@ use inforce_rights::Need;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::admission::Caller;
+use super::auth::Caller;
 use super::questions::answer;
 use super::{Api, Shared};
 

@@ -1,4 +1,4 @@
-//! `GET /v1/backup`.
+//! `GET /v1/backup`: streams a backup of the replicated state.
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -8,7 +8,7 @@ use inforce_http::Failures;
 use inforce_rights::Need;
 
 use super::Shared;
-use super::admission::Caller;
+use super::auth::Caller;
 use super::problems::unavailable;
 
 /// Download a backup, for `inforce restore`
@@ -35,7 +35,7 @@ pub(super) async fn backup(
 ) -> Result<impl IntoResponse, Problem> {
     api.read(&caller).await?;
     api.judge(&caller, Need::Operate)?;
-    api.node.announce(caller.0, Administration::Backup {}).await.map_err(unavailable)??;
+    api.node.writer.announce(caller.0, Administration::Backup {}).await.map_err(unavailable)??;
     let backup = api.node.log().backup().await.map_err(unavailable)?;
     let position = [(POSITION_HEADER, backup.position().0)];
     let file = api.download(move |pipe| backup.write_to(pipe))?;

@@ -9,7 +9,7 @@ use inforce_link::Certificate;
 use inforce_rights::{Act, Refusal};
 
 use super::Shared;
-use super::admission::Operator;
+use super::auth::Operator;
 
 /// Revoke the certificate of a server, a node or an operator
 ///
@@ -29,6 +29,7 @@ pub(super) async fn revoke_certificate(
     let (RevokeCertificateRequest { certificate, reason }, _memory) = api.bodies.json(body).await?;
     let Certificate { id, holder } = Certificate::from_pem(&certificate)
         .ok_or_else(|| Refusal::Invalid("`certificate` is not a member's, in PEM".into()))?;
-    let deed = Administration::RevokeCertificate { holder: holder.to_string(), id: id.to_string() };
-    api.act(Act { actor, id: None, reason, deed, secret_hash: None }).await.map(Json)
+    let action =
+        Administration::RevokeCertificate { holder: holder.to_string(), id: id.to_string() };
+    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
 }

@@ -1,4 +1,4 @@
-//! `POST /v1/changes`.
+//! `POST /v1/changes`: makes changes, and replies once they are in force.
 
 use std::time::Instant;
 
@@ -12,10 +12,10 @@ use inforce_protocol::{Census, Position};
 use inforce_rights::Need;
 use tokio::task::spawn_blocking;
 
-use super::admission::Caller;
+use super::auth::Caller;
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::{Proposal, Written};
+use crate::write::{Proposal, Written};
 
 /// Make changes, all at one position or not at all
 ///
@@ -45,8 +45,8 @@ impl Api {
         body: Body,
     ) -> Result<(Proposal, Held), Problem> {
         self.admit(&caller, Need::Change).await?;
-        let node = self.node.clone();
-        let encode = move |request: WriteRequest| Ok(Proposal::write(&node, &caller.0, &request));
+        let writer = self.node.writer.clone();
+        let encode = move |request: WriteRequest| Ok(Proposal::write(&writer, &caller.0, &request));
         self.bodies.json_into(body, encode).await
     }
 
@@ -67,7 +67,7 @@ impl Api {
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
         let Written { outcome, token, census } =
-            self.node.write(proposal.clone(), committed).await?;
+            self.node.writer.write(proposal.clone(), committed).await?;
         match outcome? {
             Outcome::Applied | Outcome::Repeated { .. } => {}
             Outcome::IdConflict => {

@@ -13,7 +13,7 @@ use super::Api;
 const CHUNKS_AHEAD: usize = 4;
 
 /// A client that takes no chunk for this long is cut off.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Api {
     /// A body of whatever `write` writes. It is cut off if that fails.
@@ -52,7 +52,7 @@ pub(super) struct Pipe(mpsc::Sender<Chunk>);
 
 impl Pipe {
     fn send(&self, chunk: Chunk) -> io::Result<()> {
-        let sent = Handle::current().block_on(self.0.send_timeout(chunk, PATIENCE));
+        let sent = Handle::current().block_on(self.0.send_timeout(chunk, TIMEOUT));
         sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }

@@ -1,4 +1,4 @@
-//! `GET /v1/export`.
+//! `GET /v1/export`: streams the grants at one position.
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -7,7 +7,7 @@ use inforce_api::{GrantsWriter, POSITION_HEADER, Problem};
 use inforce_http::Failures;
 
 use super::Shared;
-use super::admission::Caller;
+use super::auth::Caller;
 
 /// Download every grant at one position
 ///

@@ -18,11 +18,11 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::admission::Caller;
+use super::auth::Caller;
 use super::{Api, Shared};
 
 /// Each look reads every cache's record under the lock that leases need.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// This many take that lock about three times as often as the survey of the fleet does.
 pub(super) const AT_ONCE: usize = 16;
@@ -53,41 +53,41 @@ pub(super) async fn follow(
     let arrived = Instant::now();
     let (proposal, memory) = api.receive(caller, body).await?;
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many writes are being followed");
-    let _place = api.followers.clone().try_acquire_owned().map_err(busy)?;
+    let _place = api.progress_streams.clone().try_acquire_owned().map_err(busy)?;
     let (committed, writer) = (watch::Sender::new(None), api.clone());
     let position = committed.subscribe();
     let write = tokio::spawn(async move {
         let _memory = memory;
         writer.commit_noting(proposal, arrived, |at| _ = committed.send_replace(Some(at))).await
     });
-    let follower = Follower { api, write, position, _place };
-    let lines = stream::unfold(Some(follower), async |follower: Option<Follower>| {
-        let (stage, follower) = follower?.next().await;
+    let progress = ProgressStream { api, write, position, _place };
+    let lines = stream::unfold(Some(progress), async |progress: Option<ProgressStream>| {
+        let (stage, progress) = progress?.next().await;
         let mut line = serde_json::to_vec(&stage).expect("a stage holds only what JSON can say");
         line.push(b'\n');
-        Some((Ok::<_, Infallible>(line), follower))
+        Some((Ok::<_, Infallible>(line), progress))
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
 }
 
-struct Follower {
+struct ProgressStream {
     api: Arc<Api>,
     write: JoinHandle<Result<WriteReply, Problem>>,
     position: watch::Receiver<Option<Position>>,
     _place: OwnedSemaphorePermit,
 }
 
-impl Follower {
-    /// The next stage, and the follower again unless that was the last.
+impl ProgressStream {
+    /// The next stage, and the stream again unless that was the last.
     async fn next(mut self) -> (Stage, Option<Self>) {
         tokio::select! {
             biased;
             ended = &mut self.write => return (outcome(ended), None),
             Ok(()) = self.position.changed() => {}
-            () = sleep(LOOK_EVERY) => {}
+            () = sleep(POLL_INTERVAL) => {}
         }
         let position = *self.position.borrow();
-        let spread = position.map(|position| self.api.node.spread(position));
+        let spread = position.map(|position| self.api.spread(position));
         (spread.map_or(Stage::Committing, Stage::Committed), Some(self))
     }
 }

@@ -1,4 +1,4 @@
-//! How this node is. None of it needs a majority, since it is wanted most when there is none.
+//! Status, liveness and readiness. They need no quorum, since they are wanted most without one.
 
 use axum::Json;
 use axum::extract::State;
@@ -8,7 +8,7 @@ use inforce_log::Phase;
 use inforce_rights::Need;
 
 use super::Shared;
-use super::admission::Caller;
+use super::auth::Caller;
 use super::problems::unavailable;
 
 /// See the nodes, the caches, and who is delaying writes
@@ -22,7 +22,7 @@ use super::problems::unavailable;
 )]
 pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<Status>, Problem> {
     api.admit(&caller, Need::Nothing).await?;
-    Ok(Json(api.node.status()))
+    Ok(Json(api.status()))
 }
 
 /// See how long changes have waited for the caches in the last two minutes
@@ -35,7 +35,7 @@ pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<St
 )]
 pub(super) async fn waits(State(api): Shared, caller: Caller) -> Result<Json<Waits>, Problem> {
     api.admit(&caller, Need::Nothing).await?;
-    Ok(Json(api.node.waits()))
+    Ok(Json(api.waits()))
 }
 
 /// Ask whether the process is alive
@@ -57,17 +57,19 @@ pub(super) async fn alive() -> &'static str {
     responses((status = OK, description = "It does.", body = String), Failures)
 )]
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
-    if let Some(folder) = api.node.log.stalled_disk() {
-        return Err(unavailable(format!("the disk under {} has stalled", folder.display())));
+    if let Some(directory) = api.node.log().stalled_disk() {
+        return Err(unavailable(format!("the disk under {} has stalled", directory.display())));
     }
-    if let phase @ Phase::OnHold(_) = api.node.log.status().phase {
+    if let phase @ Phase::OnHold(_) = api.node.log().status().phase {
         return Err(unavailable(format!("the node is {phase}")));
     }
-    match api.node.status() {
+    match api.status() {
         Status { state: NodeState::Repairing, .. } => {
             Err(unavailable("the node is repairing its disk, or waiting for `inforce init`"))
         }
-        _ if api.node.is_off_the_roster() => Err(unavailable("the node is not on the roster")),
+        _ if api.node.writer.is_off_the_roster() => {
+            Err(unavailable("the node is not on the roster"))
+        }
         Status { leader: None, .. } => Err(unavailable("the node knows no leader")),
         Status { state: NodeState::Serving, .. } => Ok("ready\n"),
         _ => Err(unavailable("the node is starting")),

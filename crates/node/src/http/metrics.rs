@@ -64,7 +64,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
-    let now_ms = api.node.unix_ms();
+    let now_ms = api.node.reader.leases.wall_clock.unix_ms();
     let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
     scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);
     let overdue = api.node.next_expiry.overdue(now_ms).unwrap_or_default();
@@ -76,7 +76,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
     scrape.certificate(&api.node.credentials.certificate());
-    add_status(&mut scrape, &api.node.status());
+    add_status(&mut scrape, &api.status());
     scrape
 }
 

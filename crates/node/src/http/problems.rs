@@ -3,7 +3,7 @@
 use inforce_api::{Problem, ProblemKind};
 use inforce_log::ProposeError;
 
-use crate::WriteError;
+use crate::write::WriteError;
 
 impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {

@@ -11,7 +11,7 @@ use inforce_http::{Failures, Query};
 use inforce_ledger::Pin;
 use inforce_rights::Need;
 
-use super::admission::Caller;
+use super::auth::Caller;
 use super::{Api, Shared};
 
 /// List what a subject can do
@@ -112,5 +112,5 @@ pub(super) async fn answer<T: Send + 'static>(
     ask: impl FnOnce(&Pin) -> T + Send + 'static,
 ) -> Result<Json<T>, Problem> {
     let pin = api.read(caller).await?;
-    api.questions.take(move || ask(&pin)).await.map(Json)
+    api.questions.run(move || ask(&pin)).await.map(Json)
 }

@@ -14,10 +14,10 @@ use inforce_api::{
 use inforce_http::Failures;
 use inforce_rights::{Act, ApiSecret, Need};
 
-use super::admission::{Caller, Operator};
+use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::Proposal;
+use crate::write::Proposal;
 
 /// See whom your token stands for, and what you may do
 ///
@@ -32,7 +32,7 @@ pub(super) async fn whoami(
     caller: Caller,
 ) -> Result<Json<Administrator>, Problem> {
     let rights = api.admit_afresh(&caller, Need::Nothing).await?;
-    Ok(Json(api.node.register().1.describe(&caller.0.name, &rights)))
+    Ok(Json(api.node.reader.administrators().1.describe(&caller.0.name, &rights)))
 }
 
 /// List the administrators
@@ -44,8 +44,8 @@ pub(super) async fn whoami(
     responses((status = OK, description = "Everyone but root.", body = Administrators), Failures)
 )]
 pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Administrators>, Problem> {
-    api.node.refresh_register().await.map_err(unavailable)?;
-    Ok(Json(Administrators { administrators: api.node.register().1.administrators() }))
+    api.node.reader.refresh_rights().await.map_err(unavailable)?;
+    Ok(Json(Administrators { administrators: api.node.reader.administrators().1.list() }))
 }
 
 /// Appoint or dismiss an administrator, or revoke a token
@@ -64,8 +64,8 @@ pub(super) async fn change_rights(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let (RightsRequest { id, reason, change }, _memory) = api.bodies.json(body).await?;
-    let deed = Administration::Rights(change);
-    api.act(Act { actor, id: Some(id), reason, deed, secret_hash: None }).await.map(Json)
+    let action = Administration::Rights(change);
+    api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
 }
 
 /// Issue an API token
@@ -83,14 +83,14 @@ pub(super) async fn issue_token(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let (TokenRequest { name, expires_at, reason }, _memory) = api.bodies.json(body).await?;
-    let (secret, deed) = (ApiSecret::random(), Administration::IssueToken { name, expires_at });
-    let act = Act { actor, id: None, reason, deed, secret_hash: Some(secret.hash()) };
+    let (secret, action) = (ApiSecret::random(), Administration::IssueToken { name, expires_at });
+    let act = Act { actor, id: None, reason, action, secret_hash: Some(secret.hash()) };
     let id = api.act(act).await?.position;
     Ok(([(CACHE_CONTROL, "no-store")], Json(TokenReply { id, token: secret.into_token(id) })))
 }
 
 impl Api {
     pub(super) async fn act(&self, act: Act) -> Result<WriteReply, Problem> {
-        self.commit(Proposal::act(&self.node, act), Instant::now()).await
+        self.commit(Proposal::act(&self.node.writer, act), Instant::now()).await
     }
 }

@@ -1,4 +1,4 @@
-//! `/v1/roster` and `POST /v1/drain`.
+//! `/v1/roster` and `POST /v1/drain`: list, add, remove and drain nodes.
 
 use axum::Json;
 use axum::body::Body;
@@ -9,7 +9,7 @@ use inforce_log::ChangeError;
 use inforce_protocol::{NodeAddress, NodeName};
 
 use super::Shared;
-use super::admission::Operator;
+use super::auth::Operator;
 use crate::roster::RosterError;
 
 /// List the names of the members
@@ -24,7 +24,7 @@ pub(super) async fn members(
     State(api): Shared,
     _: Operator,
 ) -> Result<Json<Vec<NodeName>>, Problem> {
-    Ok(Json(api.node.members().await?))
+    Ok(Json(api.roster().members().await?))
 }
 
 /// Add, remove or replace a node
@@ -42,7 +42,7 @@ pub(super) async fn change(
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (change, _memory) = api.bodies.json_into(body, well_formed).await?;
-    Ok(Json(api.node.change_roster(actor, &change).await?))
+    Ok(Json(api.roster().change(actor, &change).await?))
 }
 
 /// Prepare a node to be stopped
@@ -61,7 +61,7 @@ pub(super) async fn drain(
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (drain, _memory) = api.bodies.json_into(body, Ok::<Drain, _>).await?;
-    Ok(Json(api.node.drain(&drain).await?))
+    Ok(Json(api.roster().drain(&drain).await?))
 }
 
 fn well_formed(change: RosterChange) -> Result<RosterChange, Problem> {

@@ -1,6 +1,7 @@
 //! SCIM 2.0 over HTTP. A change returns once it is in force, like any other write.
 
 mod reads;
+mod stall_detector;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -22,9 +23,10 @@ use utoipa::{IntoParams, IntoResponses};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(super) use self::stall_detector::StallDetector;
+use self::stall_detector::Tick;
 use super::Api;
-use super::admission::Caller;
-use crate::vigil::Beat;
+use super::auth::Caller;
 
 const BASE: &str = "/scim/v2";
 
@@ -50,7 +52,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
 /// A request by someone who seems to have the right `provision`. That is judged again at the
 /// position of a change, and after the barrier of a read.
 struct Scim {
-    arrival: Beat,
+    arrival: Tick,
     caller: Caller,
     target: Target,
     view: View,
@@ -72,7 +74,7 @@ impl FromRequestParts<Arc<Api>> for Scim {
     type Rejection = Failure;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
-        let arrival = api.node.arrival();
+        let arrival = api.stalls.arrival(&api.node.reader.rights);
         let caller = Caller::from_request_parts(request, api).await?;
         api.admit(&caller, Need::Provision).await?;
         let Path(target) = Path::from_request_parts(request, api).await?;

@@ -18,7 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::admission::Caller;
+use super::auth::Caller;
 use super::problems::unavailable;
 use super::{Api, Shared};
 

@@ -100,9 +100,10 @@ async fn read(
     Scim { caller, view, .. }: Scim,
     look: impl FnOnce(&Directory, &View) -> Result<Value, Error> + Send + 'static,
 ) -> Reply {
-    let directory = api.node.read(|state| state.directory.clone()).await.map_err(unavailable)?;
+    let directory =
+        api.node.reader.read(|state| state.directory.clone()).await.map_err(unavailable)?;
     api.judge(&caller, Need::Provision).map_err(Problem::from)?;
-    api.lookups.take(move || found(look(&directory, &view))).await?
+    api.lookups.run(move || found(look(&directory, &view))).await?
 }
 
 fn found(found: Result<Value, Error>) -> Reply {

@@ -11,9 +11,9 @@ use inforce_api::Problem;
 use inforce_scim::{Error, Id, Object, Operation, Revision};
 
 use super::{Documents, Reply, Scim, Target, document};
-use crate::Proposal;
 use crate::http::{Api, Shared};
-use crate::provision::Answer;
+use crate::state::provision::Answer;
+use crate::write::Proposal;
 
 /// SCIM: create a user or a group
 #[utoipa::path(
@@ -72,7 +72,8 @@ pub(super) async fn patch_resource(State(api): Shared, scim: Scim, body: Body) -
 #[utoipa::path(delete, path = "/{endpoint}/{id}", params(Target), responses(Documents))]
 pub(super) async fn delete_resource(State(api): Shared, scim: Scim) -> Reply {
     let delete = Operation::Delete(scim.target.id()?);
-    let proposal = Proposal::provision(&api.node, &scim.caller.0, &delete, scim.arrival.applied);
+    let proposal =
+        Proposal::provision(&api.node.writer, &scim.caller.0, &delete, scim.arrival.applied);
     commit(&api, &scim, proposal).await
 }
 
@@ -82,10 +83,10 @@ async fn submit(
     body: Body,
     read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
 ) -> Reply {
-    let arrived = api.node.position_at(scim.arrival).await;
-    let (node, actor) = (api.node.clone(), scim.caller.0.clone());
+    let arrived = scim.arrival.position(api.node.log()).await;
+    let (writer, actor) = (api.node.writer.clone(), scim.caller.0.clone());
     let encode =
-        move |body| Ok(read(body).map(|it| Proposal::provision(&node, &actor, &it, arrived)));
+        move |body| Ok(read(body).map(|it| Proposal::provision(&writer, &actor, &it, arrived)));
     let (proposal, _memory) = api.documents.json_into(body, encode).await?;
     commit(api, scim, proposal?).await
 }
@@ -94,7 +95,7 @@ async fn submit(
 async fn commit(api: &Api, scim: &Scim, proposal: Proposal) -> Reply {
     let proposed = Instant::now();
     let (answer, _, census) =
-        api.node.commit::<Answer>(proposal, |_, _| ()).await.map_err(Problem::from)?;
+        api.node.writer.commit::<Answer>(proposal, |_, _| ()).await.map_err(Problem::from)?;
     let resource = answer.map_err(Problem::from)??;
     api.metrics.written(proposed.elapsed(), census);
     Ok(match resource {

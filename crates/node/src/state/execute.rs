@@ -12,8 +12,8 @@ use inforce_protocol::Position;
 use inforce_rights::{Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
-use crate::command::Command;
-use crate::machine::{Consequences, State};
+use super::command::Command;
+use super::{Consequences, State};
 
 impl State {
     /// Carries out a command that the leader appended at `unix_ms`, and returns the reply.
@@ -28,23 +28,28 @@ impl State {
         let (decoded, rest) =
             postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
         // Before the command, which may end the very token.
-        let api_token = Command::credential(&decoded).and_then(|it| self.register.token(it));
+        let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
-            Command::Write { credential, sighting } => {
+            Command::Write { credential, in_force } => {
                 let write = Request::decode_guarded(rest).map_err(|it| unreadable(position, it))?;
                 let outcome =
                     self.write((position, unix_ms), edition, credential, &write, delta)?;
                 let kind = EventKind::Write(command.slice_ref(rest), self.ledger.take_effects());
-                (outcome, kind, sighting)
+                (outcome, kind, in_force)
             }
-            Command::Act(act, sighting) => {
+            Command::Act(act, in_force) => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
                 let locked_out = &|it: &str| self.ledger.locks_out(it);
                 let context = Context { edition, now_ms: unix_ms, locked_out };
+                let done = Arc::make_mut(&mut self.administrators).apply(
+                    position,
+                    &act,
+                    min_retention,
+                    context,
+                );
                 let done =
-                    Arc::make_mut(&mut self.register).apply(position, &act, min_retention, context);
-                let done = done.and_then(|done| self.revoke_certificate(&act.deed).map(|()| done));
-                (done.map(outcome_of), EventKind::Act(act), sighting)
+                    done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
+                (done.map(outcome_of), EventKind::Act(act), in_force)
             }
             Command::Expire => {
                 let expired = self.ledger.expire(position, unix_ms).map_err(io::Error::other)?;
@@ -77,8 +82,8 @@ impl State {
                 self.rosters.settle(change);
                 return Ok(Bytes::new());
             }
-            Command::Sight(sighting) => {
-                news.push(TrailInput::InForceStamp(sighting));
+            Command::Stamp(in_force) => {
+                news.push(TrailInput::InForceStamp(in_force));
                 return Ok(Bytes::new());
             }
         };
@@ -100,7 +105,8 @@ impl State {
     ) -> io::Result<Result<Outcome, Refusal>> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };
-        if let Err(refusal) = self.register.admit_write(credential, request, &self.ledger, context)
+        if let Err(refusal) =
+            self.administrators.admit_write(credential, request, &self.ledger, context)
         {
             self.ledger.pass(position);
             // The right may have been lost since an attempt that applied, even by that attempt.

@@ -1,5 +1,5 @@
-//! An identity provider's operation, judged at its own position. To the ledger, the caches and the
-//! audit trail, what comes of it is an ordinary write.
+//! Applies a SCIM operation from the identity provider, judged at its own position. The ledger, the
+//! caches and the audit trail see the result as an ordinary write.
 
 use std::io;
 
@@ -11,8 +11,8 @@ use inforce_protocol::Position;
 use inforce_rights::{Context, Need, Refusal};
 use inforce_scim::{Error, Operation, Provisioned, Resource, Turn};
 
-use crate::command::Provision;
-use crate::machine::{Consequences, State};
+use super::command::Provision;
+use super::{Consequences, State};
 
 /// What became of an operation, if its actor had the right.
 pub(crate) type Answer = Result<Result<Option<Resource>, Error>, Refusal>;
@@ -23,13 +23,13 @@ impl State {
         &mut self,
         (position, unix_ms): (Position, u64),
         edition: Edition,
-        Provision { actor, id, sighting, arrived }: &Provision,
+        Provision { actor, id, in_force, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, news }: &mut Consequences,
     ) -> io::Result<Bytes> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };
-        let judged = self.register.admit(actor, Need::Provision, context);
+        let judged = self.administrators.admit(actor, Need::Provision, context);
         let turn = Turn { arrived: *arrived, position, unix_ms, edition };
         let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, turn));
         let reason = operation.reason();
@@ -59,7 +59,7 @@ impl State {
             self.ledger.pass(position);
         }
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
-        let (in_force, api_token) = (*sighting, self.register.token(actor.credential));
+        let (in_force, api_token) = (*in_force, self.administrators.token(actor.credential));
         news.push(Event { position, unix_ms, in_force, outcome, kind, edition, api_token }.into());
         encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
     }

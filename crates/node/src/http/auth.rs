@@ -1,8 +1,8 @@
-//! Who is calling, and whether they may. It is settled before a byte of the body is read.
+//! Authenticates, authorizes and rate-limits a request, before a byte of its body is read.
 //!
-//! This node's register may lag, so nothing here is the last word on a change: that is judged again
-//! at its own position. A read is judged after a barrier, so no dismissal is ever missed. A
-//! barrier is an entry of the log, so only a current administrator can cause one.
+//! This node's copy of the rights may lag, so a change is judged again at its own position. A read
+//! is judged after a barrier, so no dismissal is ever missed. A barrier is an entry of the log, so
+//! only a current administrator can cause one.
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
@@ -14,18 +14,19 @@ use axum::http::request::Parts;
 use inforce_api::{Name, Problem, ProblemKind, Rights};
 use inforce_http::Secret;
 use inforce_ledger::{Edition, Pin};
-use inforce_rights::{Actor, Context, Credential, Need, Presented, Provider, Refusal};
+use inforce_rights::{Actor, Context, Credential, Need, Presented, Refusal};
 use parking_lot::Mutex;
 
 use super::Api;
+use super::oidc::Provider;
 use super::problems::unavailable;
-use crate::machine::Standing;
+use crate::state::Standing;
 
 /// An administrator may send this much of their allowance at once.
 const BURST: Duration = Duration::from_secs(10);
 
 /// Past this many names, those whose allowance is whole again are forgotten.
-const NAMES_PACED: usize = 10_000;
+const NAMES_KEPT: usize = 10_000;
 
 /// Who may use the API.
 pub struct Access {
@@ -55,7 +56,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         inforce_http::recognize(request);
         if actor.credential != Credential::Root {
             let cost = Duration::from_secs(1) / api.access.requests_per_second.get();
-            api.pace.charge(&actor.name, cost)?;
+            api.rate_limiter.charge(&actor.name, cost)?;
         }
         Ok(Self(actor))
     }
@@ -84,7 +85,7 @@ impl Api {
         }
     }
 
-    /// The same, by a register that holds every change acknowledged before the call.
+    /// The same, by rights that include every change acknowledged before the call.
     pub(super) async fn admit_afresh(
         &self,
         caller: &Caller,
@@ -93,7 +94,7 @@ impl Api {
         // Root cannot have been dismissed, and may be needed when there is no majority.
         if caller.0.credential != Credential::Root {
             self.screen(caller).await?;
-            self.node.refresh_register().await.map_err(unavailable)?;
+            self.node.reader.refresh_rights().await.map_err(unavailable)?;
         }
         Ok(self.judge(caller, need)?)
     }
@@ -101,48 +102,49 @@ impl Api {
     /// The state with every change acknowledged before the call, for a caller who may read it.
     pub(super) async fn read(&self, caller: &Caller) -> Result<Pin, Problem> {
         self.screen(caller).await?;
-        let pin = self.node.pin().await.map_err(unavailable)?;
+        let pin = self.node.reader.pin().await.map_err(unavailable)?;
         self.judge(caller, Need::Read)?;
         Ok(pin)
     }
 
-    /// Turns away whoever is no administrator, without adding to the log.
+    /// ConcurrencyLimit away whoever is no administrator, without adding to the log.
     async fn screen(&self, caller: &Caller) -> Result<(), Problem> {
         match self.judge(caller, Need::Nothing) {
             Ok(_) => return Ok(()),
             Err(Refusal::BadToken) => return Err(Refusal::BadToken.into()),
             // They may have been appointed or resumed a moment ago, through another node.
-            Err(_) => self.node.catch_up_with_vouches().await.map_err(unavailable)?,
+            Err(_) => self.node.reader.catch_up_with_vouches().await.map_err(unavailable)?,
         }
         Ok(self.judge(caller, Need::Nothing).map(drop)?)
     }
 
-    /// Judges by the register as this node has applied it so far.
+    /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        let Standing { register, suspensions, .. } = self.node.register.borrow().clone();
-        let (now_ms, locked_out) = (self.node.unix_ms(), &|it: &str| suspensions.lock_out(it));
-        register
+        let Standing { administrators, suspensions, .. } = self.node.reader.rights.borrow().clone();
+        let (now_ms, locked_out) =
+            (self.node.reader.leases.wall_clock.unix_ms(), &|it: &str| suspensions.lock_out(it));
+        administrators
             .admit(actor, need, Context { edition: Edition::CURRENT, now_ms, locked_out })
             .cloned()
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {
-        let (applied, register) = self.node.register();
+        let (applied, administrators) = self.node.reader.administrators();
         if applied < token.id {
             return Err(unavailable("the token is newer than this node's log"));
         }
-        Ok(register.identify(token)?)
+        Ok(administrators.identify(token)?)
     }
 }
 
 /// For each administrator, the time at which their requests so far will have been paid for.
 #[derive(Default)]
-pub(super) struct Pace(Mutex<HashMap<Name, Instant>>);
+pub(super) struct RateLimiter(Mutex<HashMap<Name, Instant>>);
 
-impl Pace {
+impl RateLimiter {
     fn charge(&self, name: &Name, cost: Duration) -> Result<(), Problem> {
         let (mut paid_by, now) = (self.0.lock(), Instant::now());
-        if paid_by.len() > NAMES_PACED {
+        if paid_by.len() > NAMES_KEPT {
             paid_by.retain(|_, paid| *paid > now);
         }
         let paid = paid_by.entry(name.clone()).or_insert(now);

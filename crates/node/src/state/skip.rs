@@ -15,7 +15,7 @@ pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<TrailInput> 
         actor: Actor { name, ..Actor::root() },
         id: None,
         reason: None,
-        deed: Administration::Skip { maybe_acknowledged },
+        action: Administration::Skip { maybe_acknowledged },
         secret_hash: None,
     };
     let (outcome, kind) = (AuditOutcome::Applied, EventKind::Act(Box::new(act)));

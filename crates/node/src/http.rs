@@ -1,22 +1,24 @@
 //! The administrators' HTTP API. Its OpenAPI document is made from the routes listed here.
 
-mod admission;
 mod audit;
+mod auth;
 mod authzen;
 mod backup;
 mod certificates;
 mod changes;
+mod concurrency;
 mod download;
 mod export;
 mod follow;
 mod health;
 mod metrics;
+mod oidc;
 mod problems;
 mod questions;
 mod rights;
 mod roster;
 mod scim;
-mod turns;
+mod status;
 mod watch;
 
 use std::sync::Arc;
@@ -29,11 +31,14 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::admission::Access;
-use self::admission::Pace;
+pub use self::auth::Access;
+use self::auth::RateLimiter;
+use self::concurrency::ConcurrencyLimit;
 use self::metrics::Metrics;
-use self::turns::Turns;
-use crate::Node;
+pub use self::oidc::{BadProvider, Provider, ProviderConfig};
+use self::scim::StallDetector;
+use crate::node::Node;
+use crate::roster::RosterDriver;
 
 /// Requests whose bodies are in memory take no more than this together.
 const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
@@ -54,15 +59,22 @@ struct Api {
     bodies: Bodies,
     /// The bodies of AuthZEN and SCIM.
     documents: Bodies,
-    pace: Pace,
+    rate_limiter: RateLimiter,
     exports: Arc<Semaphore>,
-    followers: Arc<Semaphore>,
-    questions: Turns,
+    progress_streams: Arc<Semaphore>,
+    questions: ConcurrencyLimit,
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
-    lookups: Turns,
-    searches: Turns,
+    lookups: ConcurrencyLimit,
+    searches: ConcurrencyLimit,
     watchers: Arc<Semaphore>,
     metrics: Metrics,
+    stalls: Arc<StallDetector>,
+}
+
+impl Api {
+    fn roster(&self) -> RosterDriver<'_> {
+        RosterDriver { name: self.node.name, reader: &self.node.reader, writer: &self.node.writer }
+    }
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -77,22 +89,25 @@ type Shared = axum::extract::State<Arc<Api>>;
 )]
 struct Document;
 
-/// The API of `node`, for an [`inforce_http::Listener`] to serve.
+/// The API of `node`, for an [`inforce_http::Listener`] to serve. Call this on the runtime that
+/// will serve it.
 pub fn router(node: Node, access: Access) -> Router {
     let api = Arc::new(Api {
         node,
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
         documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES).free_form(),
-        pace: Pace::default(),
+        rate_limiter: RateLimiter::default(),
         exports: Arc::new(Semaphore::new(EXPORTS)),
-        followers: Arc::new(Semaphore::new(follow::AT_ONCE)),
-        questions: Turns::new(),
-        lookups: Turns::new(),
-        searches: Turns::new(),
+        progress_streams: Arc::new(Semaphore::new(follow::AT_ONCE)),
+        questions: ConcurrencyLimit::new(),
+        lookups: ConcurrencyLimit::new(),
+        searches: ConcurrencyLimit::new(),
         watchers: Arc::new(Semaphore::new(WATCHERS)),
         metrics: Metrics::new(),
+        stalls: Arc::default(),
     });
+    tokio::spawn(api.stalls.clone().run(api.node.reader.rights.clone()));
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(changes::write))
         .routes(routes!(follow::follow))

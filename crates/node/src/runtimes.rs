@@ -1,4 +1,4 @@
-//! Separate threads for each kind of traffic, so that leases never queue behind data.
+//! One async runtime for each kind of traffic (bulkheads), so that leases never queue behind data.
 
 use std::io;
 use std::num::NonZero;
@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Handle};
 
 /// A node's runtimes, besides the log's and the HTTP API's. They last as long as the process.
 #[derive(Clone, Debug)]
-pub(crate) struct Lanes {
+pub(crate) struct Runtimes {
     /// Vouches, and what nodes tell each other. Every write waits for these, so they do not queue
     /// behind a whole fleet's renewals.
     pub(crate) vouches: Handle,
@@ -20,19 +20,19 @@ pub(crate) struct Lanes {
     pub(crate) arrivals: Handle,
 }
 
-impl Lanes {
+impl Runtimes {
     pub(crate) fn start() -> io::Result<Self> {
         let cores = available_parallelism().map_or(1, NonZero::get);
         Ok(Self {
-            vouches: lane("vouches", 1)?,
-            leases: lane("leases", (cores / 4).clamp(1, 4))?,
-            feeds: lane("feeds", (cores / 4).clamp(2, 4))?,
-            arrivals: lane("arrivals", (cores / 4).clamp(1, 8))?,
+            vouches: runtime("vouches", 1)?,
+            leases: runtime("leases", (cores / 4).clamp(1, 4))?,
+            feeds: runtime("feeds", (cores / 4).clamp(2, 4))?,
+            arrivals: runtime("arrivals", (cores / 4).clamp(1, 8))?,
         })
     }
 }
 
-fn lane(name: &str, threads: usize) -> io::Result<Handle> {
+fn runtime(name: &str, threads: usize) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use inforce_api::client::{BadConfig, secure_url, trusting};
 use inforce_api::{Name, Problem, ProblemKind};
+use inforce_rights::{Actor, Credential, Refusal};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, DecodingKey, Header, TokenData, Validation};
 use parking_lot::Mutex;
@@ -14,8 +15,6 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::Instant;
-
-use crate::{Actor, Credential, Refusal};
 
 /// Only signatures that a published key can verify but not make.
 const ALGORITHMS: [Algorithm; 9] = {

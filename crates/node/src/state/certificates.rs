@@ -6,15 +6,15 @@ use inforce_api::Administration;
 use inforce_protocol::{CertificateId, Membership};
 use inforce_rights::Refusal;
 
-use crate::machine::State;
+use super::State;
 
 /// Every cache is sent the whole list, at 16 bytes each, whenever the membership changes.
 const MAX_REVOKED: usize = 10_000;
 
 impl State {
-    /// Does its part of an act that the register has allowed. Revoking twice changes nothing.
-    pub(crate) fn revoke_certificate(&mut self, deed: &Administration) -> Result<(), Refusal> {
-        let Administration::RevokeCertificate { id, .. } = deed else { return Ok(()) };
+    /// Does its part of an act that its actor had the right to. Revoking twice changes nothing.
+    pub(crate) fn revoke_certificate(&mut self, action: &Administration) -> Result<(), Refusal> {
+        let Administration::RevokeCertificate { id, .. } = action else { return Ok(()) };
         let id: CertificateId = id.parse().map_err(|_| Refusal::NoSuch("certificate".into()))?;
         let revoked = &mut self.additions.revoked_certificates;
         let Err(place) = revoked.binary_search(&id) else { return Ok(()) };

@@ -17,7 +17,7 @@ pub(crate) enum Command {
         /// How the request's actor proved their name.
         credential: Credential,
         /// For the audit trail.
-        sighting: InForceStamp,
+        in_force: InForceStamp,
     },
     /// Revokes the grants that have expired by the leader's clock. An [`InForceStamp`] may follow this.
     Expire,
@@ -28,7 +28,7 @@ pub(crate) enum Command {
     /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
     Provision(Box<Provision>),
     /// Tells the audit trail when its last entry was in force, as no request has come to do that.
-    Sight(InForceStamp),
+    Stamp(InForceStamp),
     /// Says under which rules the command that follows this is judged.
     Under(Edition),
 }
@@ -37,9 +37,9 @@ pub(crate) enum Command {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Provision {
     pub(crate) actor: Actor,
-    /// SCIM has no ids for requests, so the node that takes one makes one up.
+    /// SCIM has no idempotency keys, so the node that takes the request makes one up.
     pub(crate) id: RequestId,
-    pub(crate) sighting: InForceStamp,
+    pub(crate) in_force: InForceStamp,
     /// See [`inforce_scim::Turn::arrived`].
     pub(crate) arrived: Position,
 }

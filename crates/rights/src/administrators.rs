@@ -1,4 +1,5 @@
-//! The administrators at one position. It is part of the log's state, so it reads no clock.
+//! The administrators, their rights and their tokens at one position. This is replicated state, so
+//! the code reads no clock.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ const MAX_TOKEN_DAYS: u64 = 366;
 const MAX_ISSUERS: usize = 8;
 const DAY_MS: u64 = 86_400_000;
 
-/// Rights change rarely, so this many ids reach back much further than any retry.
+/// Rights change rarely, so this many idempotency keys reach back much further than any retry.
 const IDS_KEPT: usize = 10_000;
 
 static EVERY_RIGHT: Rights =
@@ -28,8 +29,8 @@ static EVERY_RIGHT: Rights =
 
 /// The administrators, and the hashes of their tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Register {
-    /// Every act clones the register, and one administrator's scopes can take 100 kB.
+pub struct Administrators {
+    /// Every act clones the administrators, and one administrator's scopes can take 100 kB.
     rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
     attempts: VecDeque<Attempt>,
@@ -42,7 +43,7 @@ pub struct Register {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Issuers(BTreeMap<Position, Arc<[Name]>>);
 
-/// What a judgement depends on, besides the register.
+/// What a judgement depends on, besides the administrators.
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     /// The rules that apply.
@@ -63,7 +64,7 @@ struct Issued {
 #[derive(Clone, Serialize, Deserialize)]
 struct Attempt {
     id: [u8; 32],
-    deed: [u8; 32],
+    action: [u8; 32],
     result: Result<Position, Refusal>,
 }
 
@@ -72,13 +73,13 @@ struct Attempt {
 pub struct Act {
     /// Who asks.
     pub actor: Actor,
-    /// The client's id, if doing this twice could do harm.
+    /// The client's idempotency key, if doing this twice could do harm.
     pub id: Option<RequestId>,
     /// Why.
     pub reason: Option<Reason>,
-    /// What.
-    pub deed: Administration,
-    /// The hash of the secret, if the deed is to issue a token.
+    /// What is asked for.
+    pub action: Administration,
+    /// The hash of the secret, if the action is to issue a token.
     pub secret_hash: Option<[u8; 32]>,
 }
 
@@ -91,7 +92,7 @@ pub enum Done {
     Before(Position),
 }
 
-impl Register {
+impl Administrators {
     /// Whom a token was issued to, if it was.
     pub fn identify(&self, token: &Presented) -> Result<Actor, Refusal> {
         // `Hash` compares in constant time.
@@ -178,7 +179,7 @@ impl Register {
     }
 
     /// Everyone but root, by name.
-    pub fn administrators(&self) -> Vec<Administrator> {
+    pub fn list(&self) -> Vec<Administrator> {
         self.rights.iter().map(|(name, rights)| self.describe(name, rights)).collect()
     }
 
@@ -198,15 +199,15 @@ impl Register {
         context: Context<'_>,
     ) -> Result<Done, Refusal> {
         self.admit(&act.actor, Need::Operate, context)?;
-        if let Administration::Trim { before } = act.deed {
+        if let Administration::Trim { before } = act.action {
             check_retention(before, min_retention, context.now_ms)?;
         }
         let Some(id) = &act.id else {
             return self.perform(position, context, act).map(|()| Done::Now);
         };
-        let (id, deed) = (digest(id), digest(&act.deed));
+        let (id, action) = (digest(id), digest(&act.action));
         match self.attempts.iter().find(|attempt| attempt.id == id) {
-            Some(first) if first.deed != deed => return Err(Refusal::IdReused),
+            Some(first) if first.action != action => return Err(Refusal::IdReused),
             Some(first) => return first.result.clone().map(Done::Before),
             None => {}
         }
@@ -214,7 +215,7 @@ impl Register {
         if self.attempts.len() == IDS_KEPT {
             self.attempts.pop_front();
         }
-        self.attempts.push_back(Attempt { id, deed, result: result.clone() });
+        self.attempts.push_back(Attempt { id, action, result: result.clone() });
         result.map(|_| Done::Now)
     }
 
@@ -224,7 +225,7 @@ impl Register {
         context: Context<'_>,
         act: &Act,
     ) -> Result<(), Refusal> {
-        match &act.deed {
+        match &act.action {
             Administration::Rights(change) => self.change(change),
             Administration::IssueToken { name, expires_at } => {
                 let hash = act.secret_hash.ok_or_else(|| invalid("a token needs a secret"))?;
@@ -273,7 +274,7 @@ impl Register {
     }
 
     /// Whoever issued the token that `issuer` holds may be the one who is using it. Without them, an
-    /// operator could shed his name by issuing a second token with the first.
+    /// operator could shed their name by issuing a second token with the first.
     fn chain_from(&self, issuer: &Actor) -> Result<Vec<Name>, Refusal> {
         let earlier = self.issuers_of(issuer.credential).iter().filter(|it| **it != issuer.name);
         let chain: Vec<_> = [&issuer.name].into_iter().chain(earlier).cloned().collect();

@@ -1,0 +1,102 @@
+//! Detects stalls of this process, to tell how early a SCIM request can have arrived.
+//!
+//! A paused node reads nothing, so a request can lie in a socket for any length of time, and the
+//! node may catch up with the log before it reads the request. So the node notes the time and its
+//! position every 50 ms, and a request read just after a gap counts as having arrived before the gap.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use inforce_log::Log;
+use inforce_protocol::Position;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::state::SharedRights;
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// Nobody gives up on a request this soon. Two requests that are closer are simply concurrent.
+const PROMPT: Duration = Duration::from_millis(250);
+
+/// A node that has run for this many ticks since a pause has read what was waiting for it.
+const TICKS_KEPT: usize = 10;
+
+/// A time, and what this node had applied by then.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Tick {
+    at: Instant,
+    pub(super) applied: Position,
+}
+
+/// The last ticks, oldest first.
+#[derive(Default)]
+pub(crate) struct StallDetector(Mutex<VecDeque<Tick>>);
+
+impl StallDetector {
+    fn note(&self, now: Tick) {
+        let mut ticks = self.0.lock();
+        if ticks.len() == TICKS_KEPT {
+            ticks.pop_front();
+        }
+        ticks.push_back(now);
+    }
+
+    fn earliest_arrival(&self, now: Tick) -> Tick {
+        let ticks = self.0.lock();
+        let mut pairs = ticks.iter().zip(ticks.iter().skip(1).chain([&now]));
+        pairs.find(|(tick, next)| next.at - tick.at > PROMPT).map_or(now, |(tick, _)| *tick)
+    }
+
+    /// Must run on the runtime that reads requests, so that it stalls when that does.
+    pub(crate) async fn run(self: Arc<Self>, rights: SharedRights) {
+        loop {
+            self.note(Tick::now(&rights));
+            sleep(TICK).await;
+        }
+    }
+
+    /// A tick from before the request that has just been read arrived.
+    pub(super) fn arrival(&self, rights: &SharedRights) -> Tick {
+        self.earliest_arrival(Tick::now(rights))
+    }
+}
+
+impl Tick {
+    fn now(rights: &SharedRights) -> Self {
+        // The position first, so that a pause in between makes it too old, and never too new.
+        let applied = rights.borrow().applied;
+        Self { applied, at: Instant::now() }
+    }
+
+    /// The last position that no later request can have, for a request that arrived at this tick.
+    ///
+    /// What this node had applied is always safe. But it may lack what another node has just
+    /// acknowledged, so a barrier takes its place if one comes promptly.
+    pub(super) async fn position(self, log: &Log) -> Position {
+        match timeout(PROMPT, log.barrier()).await {
+            Ok(Ok(barrier)) if self.at.elapsed() <= PROMPT => barrier,
+            _ => self.applied,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_is_read_soon_after_a_pause_may_have_arrived_before_it() {
+        let (detector, start) = (StallDetector::default(), Instant::now());
+        let tick = |nth: u32| Tick { at: start + TICK * nth, applied: Position(nth.into()) };
+        (0..20).for_each(|nth| detector.note(tick(nth)));
+        assert_eq!(detector.earliest_arrival(tick(20)), tick(20));
+
+        for nth in 100..100 + TICKS_KEPT as u32 {
+            assert_eq!(detector.earliest_arrival(tick(nth)), tick(19));
+            detector.note(tick(nth));
+        }
+        assert_eq!(detector.earliest_arrival(tick(110)), tick(110));
+    }
+}

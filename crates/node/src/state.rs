@@ -1,0 +1,178 @@
+//! The replicated state, and what each committed entry does to it. The code here is deterministic:
+//! it reads no clock and does no I/O.
+
+mod certificates;
+pub(crate) mod command;
+mod execute;
+pub(crate) mod provision;
+mod skip;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_audit::TrailInput;
+use inforce_index::Delta;
+use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
+use inforce_log::{Body, Committed, Founding};
+use inforce_protocol::{
+    Author, CertificateId, Head, History, Membership, NodeAddress, Origin, Position, Roster,
+    Rosters,
+};
+use inforce_rights::{Administrators, Issuers};
+use inforce_scim::Directory;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+/// Everything that the log determines. It is the same on every node at the same position.
+pub(crate) struct State {
+    pub(crate) ledger: Ledger,
+    pub(crate) head: Head,
+    pub(crate) rosters: Rosters,
+    pub(crate) administrators: Arc<Administrators>,
+    pub(crate) directory: Directory,
+    pub(crate) additions: Additions,
+}
+
+/// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Additions {
+    /// Only in a snapshot: a running node has them in [`Administrators`].
+    pub(crate) issuers: Issuers,
+    /// Sorted.
+    pub(crate) revoked_certificates: Vec<CertificateId>,
+}
+
+/// What a batch of entries means for others.
+#[derive(Default)]
+pub(crate) struct Consequences {
+    /// For the caches.
+    pub(crate) delta: Delta,
+    /// For the audit trail.
+    pub(crate) news: Vec<TrailInput>,
+}
+
+impl Consequences {
+    pub(crate) fn last_event(&self) -> Option<Position> {
+        self.news.iter().rev().find_map(|news| match news {
+            TrailInput::Event(event) => Some(event.position),
+            TrailInput::InForceStamp(_) => None,
+        })
+    }
+}
+
+/// All that an administrator's rights depend on, at the last position applied.
+#[derive(Clone)]
+pub(crate) struct Standing {
+    pub(crate) applied: Position,
+    pub(crate) administrators: Arc<Administrators>,
+    pub(crate) suspensions: Suspensions,
+}
+
+/// Where requests can be judged without waiting for the state.
+pub(crate) type SharedRights = watch::Sender<Standing>;
+
+/// Locked for as long as a batch takes to apply, so never lock it on an async thread.
+pub(crate) type SharedState = Arc<Mutex<State>>;
+
+/// Looks at the state as this node has applied it so far. The log waits meanwhile.
+pub(crate) async fn with_state<T: Send + 'static>(
+    state: SharedState,
+    look: impl FnOnce(&State) -> T + Send + 'static,
+) -> T {
+    tokio::task::spawn_blocking(move || look(&state.lock())).await.expect("a panic stops the node")
+}
+
+const NEVER: u64 = u64::MAX;
+
+/// The ledger's first expiry, in Unix milliseconds, for those who cannot wait for its lock.
+#[derive(Clone)]
+pub(crate) struct NextExpiry(Arc<AtomicU64>);
+
+impl NextExpiry {
+    pub(crate) fn none() -> Self {
+        Self(Arc::new(NEVER.into()))
+    }
+
+    pub(crate) fn follow(&self, ledger: &Ledger) {
+        self.0.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
+    }
+
+    /// For how long a grant has been due to expire at `now_ms`, if any is.
+    pub(crate) fn overdue(&self, now_ms: u64) -> Option<Duration> {
+        now_ms.checked_sub(self.0.load(Relaxed)).map(Duration::from_millis)
+    }
+}
+
+impl State {
+    pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
+        let (head, rosters, administrators, directory, additions) = Default::default();
+        Ok(Self { ledger: Ledger::new()?, head, rosters, administrators, directory, additions })
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        let (applied, suspensions) = (self.ledger.position(), self.ledger.suspensions());
+        Standing { applied, administrators: self.administrators.clone(), suspensions }
+    }
+
+    /// The grants as they are now, to be read at leisure, and what they are the state of.
+    pub(crate) fn pin(&self) -> (Head, Pin) {
+        (self.head.clone(), self.ledger.pin())
+    }
+
+    /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
+    pub(crate) fn begin_anew(&mut self, Founding { id, nodes }: Founding) {
+        let history = History::restored(Origin(id), self.head.history.position());
+        let roster = Roster(nodes.iter().map(|node| node.name).collect());
+        self.rosters = Rosters::default();
+        self.rosters.change(history.position(), roster.clone());
+        self.head.history = history;
+        self.set_membership(nodes, roster);
+    }
+
+    pub(crate) fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
+        let revoked = self.additions.revoked_certificates.clone();
+        self.head.membership = Arc::new(Membership { nodes, roster, revoked });
+    }
+
+    /// Applies one entry, adds to the `consequences`, and returns the reply.
+    pub(crate) fn apply(
+        &mut self,
+        entry: &Committed,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let Committed { position, term, ref body } = *entry;
+        let mut reply = Bytes::new();
+        match body {
+            Body::Blank => self.head.history.append(Author::Consensus { term, content: &[] }),
+            Body::Members { nodes, voters } => {
+                let content = postcard::to_stdvec(&(nodes, voters)).map_err(io::Error::other)?;
+                self.head.history.append(Author::Consensus { term, content: &content });
+                if let Some(voters) = voters {
+                    self.rosters.change(position, Roster(voters.clone()));
+                }
+                self.set_membership(nodes.clone(), self.rosters.latest().clone());
+            }
+            Body::Skipped { stamp, skipped } => {
+                // Another author, so that this state never passes for one with the entry (H1).
+                self.head.history.append(Author::Consensus { term, content: b"skipped" });
+                consequences.news.push(skip::record(*stamp, skipped)?);
+            }
+            Body::Proposed { stamp, command } => {
+                self.head.history.append(Author::Leader { term, life: stamp.run_id });
+                if let Some(command) = command {
+                    let command = (Edition::First, command);
+                    reply = self.execute(position, stamp.unix_ms, command, consequences)?;
+                }
+            }
+        }
+        assert_eq!(self.head.history.position(), position, "the log skipped or repeated an entry");
+        if self.ledger.position() < position {
+            self.ledger.pass(position);
+        }
+        Ok(reply)
+    }
+}

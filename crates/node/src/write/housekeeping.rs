@@ -1,0 +1,65 @@
+//! Background tasks that propose log entries which no client has asked for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_audit::Archive;
+use inforce_log::Log;
+use tokio::time::sleep;
+
+use super::Writer;
+use crate::leases::Leases;
+use crate::state::NextExpiry;
+use crate::state::command::Command;
+
+/// Polling, unlike sleeping until an expiry, also follows a clock that is stepped, and batches the
+/// expiries of a busy moment into one entry.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A stamp is logged alone once no request has come for this long, or up to twice as long.
+const QUIET: Duration = Duration::from_millis(200);
+
+/// An expiry is a revocation that the leader appends, so no check ever reads a wall clock.
+///
+/// The entry names no grant. What it revokes is decided at its own position, so a renewal that
+/// gets into the log first is safe from it, and a second such entry does no harm.
+pub(crate) async fn expire_grants(writer: Arc<Writer>, next_expiry: NextExpiry) {
+    loop {
+        if next_expiry.overdue(writer.leases.wall_clock.unix_ms()).is_some()
+            && writer.leads()
+            && let Err(error) =
+                writer.log.propose(Command::Expire.encode_with(&writer.stamp())).await
+        {
+            tracing::warn!(%error, "cannot revoke the grants that have expired");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The leader logs an in-force stamp that no request has come to carry. That makes no entry in the
+/// audit trail, so it needs no stamp of its own, and an idle log stays idle.
+pub(crate) async fn log_last_stamps(writer: Arc<Writer>, archive: Archive) {
+    loop {
+        let before = archive.latest().unstamped();
+        sleep(QUIET).await;
+        let stamp = writer.stamp();
+        if before.is_some_and(|last| last <= stamp.position)
+            && before == archive.latest().unstamped()
+            && writer.leads()
+            && let Err(error) = writer.log.propose(Command::Stamp(stamp).encode()).await
+        {
+            tracing::debug!(%error, "cannot log when the last audit entry was in force");
+        }
+    }
+}
+
+/// R1: records in the log that a roster change is in force. Every node that sees it so may say
+/// so; saying it twice does no harm.
+pub(crate) async fn settle_roster_changes(log: Log, leases: Arc<Leases>) {
+    loop {
+        if let Some(change) = leases.change_to_settle() {
+            log.propose(Command::Settle(change).encode()).await.ok();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
