@@ -3,14 +3,14 @@
 //! They are the same for everybody and hold no data. The page calls the HTTP API with a bearer
 //! token, as any client does, so it has no rights of its own and there is no cookie to abuse.
 
-mod files;
-
 use axum::Router;
 use axum::http::header::{self, HeaderName};
 use axum::response::Redirect;
 use axum::routing::get;
 
-use crate::files::FILES;
+#[derive(rust_embed::Embed)]
+#[folder = "web"]
+struct Files;
 
 /// Where a node serves the console.
 const PATH: &str = "/console/";
@@ -24,9 +24,10 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 pub fn router() -> Router {
     let to_console = || get(Redirect::temporary(PATH));
     let router = Router::new().route("/", to_console()).route("/console", to_console());
-    FILES.iter().fold(router, |router, &(name, text)| {
+    Files::iter().fold(router, |router, name| {
+        let file = Files::get(&name).expect("the name is from the list of embedded files");
         let path = format!("{PATH}{}", name.trim_end_matches("index.html"));
-        router.route(&path, get((headers(name), text)))
+        router.route(&path, get((headers(&name), file.data)))
     })
 }
 
