@@ -1,11 +1,13 @@
-//! The audit trail: who changed what, when and why, and who could do what at a time gone by.
+//! `/v1/audit`: who changed what, when and why, and who could do what at a past time.
 
 use inforce_protocol::Position;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiToken, Change, Name, PageSize, Reason, RequestId, RightsChange, RosterChange};
+use crate::{
+    Administration, ApiToken, AuditOutcome, Change, FactKind, Name, PageSize, Reason, RequestId,
+};
 
 /// One request that reached the log, or one round of expiries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -32,7 +34,7 @@ pub struct AuditEntry {
     /// The administrator's reason.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
-    /// Whether it applied.
+    /// Whether the request applied.
     pub outcome: AuditOutcome,
     /// The changes asked for: those that match the query, up to its `changes_each`.
     pub changes: Vec<Change>,
@@ -58,18 +60,6 @@ fn is_zero(count: &usize) -> bool {
     *count == 0
 }
 
-/// What became of a request at its position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum AuditOutcome {
-    /// It applied.
-    Applied,
-    /// Its actor lacked the right by then.
-    Forbidden,
-    /// A precondition or a safeguard failed, its id was used before, or what it named was not there.
-    Rejected,
-}
-
 /// A fact that became true, or stopped being so.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Effect {
@@ -79,53 +69,6 @@ pub struct Effect {
     pub fact: FactKind,
     /// The names in it, in the order that [`FactKind`] gives.
     pub names: Vec<Name>,
-}
-
-/// The kinds of fact that the state is made of.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum FactKind {
-    /// Subject, action, resource.
-    Grant,
-    /// Subject, group.
-    Membership,
-    /// Subject.
-    Suspension,
-    /// Action, role.
-    Role,
-    /// Resource, parent.
-    Parent,
-}
-
-/// A request that is about the service itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "each variant's comment explains its fields")]
-pub enum Administration {
-    /// A change to who may administer.
-    Rights(RightsChange),
-    /// A token for `name`. Its id is the entry's position.
-    IssueToken {
-        name: Name,
-        #[schema(value_type = String, format = DateTime)]
-        expires_at: Timestamp,
-    },
-    /// The removal of the trail's segments that end `before` this time.
-    Trim {
-        #[schema(value_type = String, format = DateTime)]
-        before: Timestamp,
-    },
-    /// A change of the roster was begun, or taken up again after a wait.
-    Roster(RosterChange),
-    /// A backup was begun. It holds this entry.
-    Backup {},
-    /// The end of a certificate of `holder`. Its `id` is a digest of its issuer and serial number.
-    RevokeCertificate { holder: String, id: String },
-    /// An operator had the entry at this position left out, since it crashed the nodes. The time is
-    /// that entry's. If it was `maybe_acknowledged`, a change that had succeeded may be lost.
-    Skip { maybe_acknowledged: bool },
 }
 
 /// `GET /v1/audit`: the entries that match every filter given.
@@ -221,8 +164,8 @@ pub struct Verification {
 /// `GET /v1/audit/volumes`: the files that hold the trail, but for its newest part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Segments {
-    /// Each one's place in the chain, oldest first, by which it is fetched and checked. Opaque.
-    /// The file with a given spine never changes.
+    /// Each one's place in the chain, oldest first, by which it is fetched and checked. Opaque. The
+    /// file that one of these names never changes.
     pub spines: Vec<String>,
 }
 

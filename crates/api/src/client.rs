@@ -1,8 +1,8 @@
-//! An administrator's client. It fails over between nodes, and retries a write under its one id.
+//! An administrator's HTTP client: failover, and retries with backoff under one idempotency key.
 //!
 //! All requests to a node share one HTTP/2 connection, so tens of thousands can be in flight. A
 //! write may rightly wait for a whole lease, so a late reply says nothing about its node. An
-//! unanswered ping does: that is how the client leaves a frozen node within a second.
+//! unanswered HTTP/2 ping does: that is how the client leaves a frozen node within 1 s.
 
 mod audit;
 mod error;
@@ -42,8 +42,8 @@ pub struct Client {
     nodes: Arc<[Url]>,
     /// The node to try first. Requests that saw it fail agree on the next one.
     preferred: Arc<AtomicUsize>,
-    /// The last turn at which a node was found silent. Requests that are still queued for it would
-    /// each find that out on a connection of their own, a hundred at a time, so they follow this.
+    /// The last value of `preferred` whose node timed out. Requests queued for that node watch
+    /// this, or each would find out on a connection of its own, 100 at a time.
     silent: watch::Sender<Option<usize>>,
     timeout: Duration,
 }
@@ -81,7 +81,7 @@ impl Client {
         &self.nodes
     }
 
-    /// A client that talks only to the node at this place in `urls`, counting round and round.
+    /// A client that talks only to the node at this index in `urls`, modulo their number.
     #[must_use]
     pub fn only(&self, node: usize) -> Self {
         let (preferred, silent) = Default::default();

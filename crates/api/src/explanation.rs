@@ -1,4 +1,4 @@
-//! Why a check is allowed or denied.
+//! The reply of `GET /v1/explain`: why a check is allowed or denied.
 
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};

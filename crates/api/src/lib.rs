@@ -1,8 +1,7 @@
 //! The types of the HTTP API and, with the feature `client`, an administrator's client for it.
 //!
 //! A value of one of these types has been validated: nothing behind the API checks a name again.
-//! They are shaped for JSON. Only those about rights and audit entries are also stored, by the
-//! order of their fields and variants, which therefore must not change.
+//! They are shaped for JSON. Those in `stored.rs` are also the disk format.
 
 mod audit;
 pub mod authzen;
@@ -21,13 +20,14 @@ mod query;
 mod rights;
 mod roster;
 mod status;
+mod stored;
 mod time;
 mod typed;
 mod write;
 
 pub use audit::{
-    Administration, AuditEntry, AuditOutcome, AuditPage, AuditQuery, Effect, FactKind, PastQuery,
-    SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery, WatchQuery,
+    AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,
+    Verification, VerifyQuery, WatchQuery,
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
@@ -42,16 +42,19 @@ pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };
 pub use rights::{
-    Administrator, Administrators, ApiToken, MAX_SCOPES, RevokeCertificateRequest, Rights,
-    RightsChange, RightsRequest, TokenReply, TokenRequest,
+    Administrator, Administrators, MAX_SCOPES, RevokeCertificateRequest, RightsRequest, TokenReply,
+    TokenRequest,
 };
-pub use roster::{Drain, Progress, RosterChange};
+pub use roster::{Drain, Progress};
 pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Outage, Status, Waits};
+pub use stored::{
+    Administration, ApiToken, AuditOutcome, FactKind, Rights, RightsChange, RosterChange, Safeguard,
+};
 pub use time::{time, unix_ms};
 pub use typed::{BadTypedId, DEACTIVATED, TypedId};
 pub use write::{
-    MAX_CHANGES, MAX_LISTED_ACTIONS, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Safeguard, Spread,
-    Stage, WriteReply, WriteRequest,
+    MAX_CHANGES, MAX_LISTED_ACTIONS, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Spread, Stage,
+    WriteReply, WriteRequest,
 };
 
 /// The header that carries the position of an export, or the one that a watch starts after.

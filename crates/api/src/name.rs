@@ -1,4 +1,4 @@
-//! The texts that a request carries, each with a bound on its length.
+//! Validated strings: names, idempotency keys and reasons, each with a bound on its length.
 
 use std::borrow::{Borrow, Cow};
 use std::fmt;
@@ -132,7 +132,7 @@ text! {
 }
 
 text! {
-    /// Chosen by the client, so that a request that is sent twice applies once.
+    /// The idempotency key, chosen by the client: a request that is sent twice applies once.
     RequestId, "an id", 1..=1024
 }
 
@@ -142,7 +142,7 @@ text! {
 }
 
 impl RequestId {
-    /// An id that nobody else will choose.
+    /// A random key, which nobody else will choose.
     pub fn random() -> Self {
         Self(format!("{:032x}", rand::random::<u128>()).into())
     }

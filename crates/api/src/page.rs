@@ -1,4 +1,4 @@
-//! Long lists come a page at a time.
+//! Pagination: page sizes and cursors.
 
 use std::fmt;
 use std::str::FromStr;

@@ -14,7 +14,7 @@ const MAX_DETAIL_BYTES: usize = 2_048;
 pub enum Outcome {
     /// This request changed nothing, and never will.
     NotApplied,
-    /// It may have been applied, or may yet be. Send it again under the same id.
+    /// It may have been applied, or may yet be. Retry with the same idempotency key (`id`).
     Unknown,
 }
 
@@ -34,7 +34,7 @@ pub enum ProblemKind {
     MethodNotAllowed,
     /// The request's body arrived too slowly.
     TooSlow,
-    /// The id was used before, for other changes.
+    /// The idempotency key was used before, for other changes.
     IdReused,
     /// A change would lock out a name that nothing mentions, and the request said to `refuse` that.
     UnknownSubject,

@@ -1,4 +1,4 @@
-//! Times as the API spells them, and as the log counts them.
+//! Converts between the API's timestamps and the log's Unix milliseconds.
 
 use jiff::Timestamp;
 

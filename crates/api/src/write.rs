@@ -6,7 +6,7 @@ use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Change, Delay, Precondition, Problem, Reason, RequestId, bounded};
+use crate::{Change, Delay, Precondition, Problem, Reason, RequestId, Safeguard, bounded};
 
 /// The most changes in one request.
 pub const MAX_CHANGES: usize = 250_000;
@@ -25,7 +25,7 @@ pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WriteRequest {
-    /// The same id again, within an hour, returns the first position and applies nothing.
+    /// The idempotency key. A repeat within 1 hour returns the first position and applies nothing.
     pub id: RequestId,
     /// Kept in the audit trail.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -59,21 +59,11 @@ impl WriteRequest {
         self.changes.iter().map(|change| 1 + change.listed_actions()).sum()
     }
 
-    /// An unconditional request under a fresh id.
+    /// An unconditional request under a fresh idempotency key.
     pub fn new(changes: Vec<Change>) -> Self {
         let (reason, preconditions, refuse) = Default::default();
         Self { id: RequestId::random(), reason, preconditions, refuse, changes }
     }
-}
-
-/// A likely mistake. It is judged over the whole request, at the request's own position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Safeguard {
-    /// A `suspend` or `revoke_all` of a name that nothing mentions, which locks out nobody.
-    UnknownSubject,
-    /// A `leave` or `revoke_all` that frees somebody from a suspension which stays in place.
-    LiftsLockout,
 }
 
 /// The changes are in force: every check that starts from now on reflects them, or is refused.

@@ -1,6 +1,6 @@
-//! A Bloom filter of the names in a segment, so that a search for one can pass over most segments.
+//! A Bloom filter of the names in a segment, which lets a search skip most segments.
 //!
-//! All the bits of one name are in one word, so asking costs one small read of the file.
+//! The filter is blocked: a name's bits share one word, so a lookup reads 8 bytes of the file.
 
 use inforce_api::{Administration, FactKind, RightsChange};
 use inforce_ledger::{Fact, Op};
@@ -8,11 +8,11 @@ use inforce_ledger::{Fact, Op};
 use crate::record::Record;
 use crate::segment::Segment;
 
-/// With five bits set for each name, about one segment in two hundred is read for nothing.
+/// With 5 bits set for each name, the false positive rate is about 0.5%.
 const NAMES_PER_WORD: usize = 4;
 const BITS_SET: u32 = 5;
 
-/// A name as the filter knows it.
+/// The hash of a name, as the filter looks it up.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Probe(u64);
 

@@ -1,4 +1,4 @@
-//! A record as the API shows it, cut down to what a query asks about.
+//! Converts a stored record to the API's `AuditEntry`, keeping only what a query asks about.
 
 use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, time};
 use inforce_ledger::{Fact, Op};

@@ -1,4 +1,4 @@
-//! The audit trail: a hash chain of every request, in segments that outlive the log.
+//! The audit trail: a hash chain of every request, in segments (`volumes` in the API and on disk).
 //!
 //! The trail is a function of the log, so every node writes the same one by itself. Records gather
 //! in an open segment, which is sealed into a file when it is full or a day has ended. The open

@@ -1,4 +1,4 @@
-//! Could this subject do this to this resource at that time?
+//! Point-in-time checks: could this subject do this to this resource at a past time?
 //!
 //! Records say what really changed, so the past is the present with later records undone. That
 //! needs no copy of an old state, and works however much of the older trail has been trimmed. Only

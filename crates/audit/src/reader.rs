@@ -1,4 +1,4 @@
-//! The trail at one position, to be read on a thread that may block.
+//! Reads and verifies the audit trail as of one position. Its calls block on the disk.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -19,16 +19,16 @@ pub struct Reader {
     store: SegmentStore,
 }
 
-/// Why a question has no answer. An answer never leaves out what could not be read.
+/// Why a query failed. An answer never leaves out what could not be read.
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
     /// This node lacks a segment, for now.
     #[error("cannot read the audit segment {0}: {1}")]
     Segment(String, io::Error),
-    /// It was never sealed, or has been trimmed.
+    /// The segment was never sealed, or has been trimmed.
     #[error("the audit trail has no such segment")]
     NoSuchSegment,
-    /// The question reaches back past the retention.
+    /// The query reaches back past the retention.
     #[error("the audit trail has been trimmed up to position {0}")]
     Trimmed(Position),
     /// The state of that time could not be rebuilt.

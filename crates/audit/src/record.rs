@@ -1,4 +1,4 @@
-//! What the log's state machine reports, and the record that it becomes.
+//! The events that the log's state machine reports, and their encoding as audit records.
 //!
 //! A record's encoding is what the chain hashes, so the order of its fields can never change. The
 //! [`ApiToken`] that its actor used, if any, follows the record, and is hashed with it.
@@ -14,9 +14,9 @@ use crate::stored::Stored;
 
 /// A node saw `position` come into force at `unix_ms`.
 ///
-/// That happens after a request's record is made, and at another time on each node. So a node
-/// passes it into the log with the next request, or alone if none comes, and it enters the chain in
-/// the next record.
+/// A change comes into force after its record is made, and at another time on each node. So a node
+/// puts the stamp in the log with the next request, or alone if none comes, and the stamp enters
+/// the hash chain in the next record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InForceStamp {
     /// The position.
@@ -25,27 +25,27 @@ pub struct InForceStamp {
     pub unix_ms: u64,
 }
 
-/// What one entry of the log has for the trail.
+/// What one log entry contributes to the trail.
 pub enum TrailInput {
-    /// It becomes a record.
+    /// An event, which becomes a record.
     Event(Box<Event>),
-    /// It came alone, and makes no record.
+    /// A stamp that was logged without a request, and makes no record.
     InForceStamp(InForceStamp),
 }
 
 /// Something that happened at one position.
 pub struct Event {
-    /// Where.
+    /// The log position.
     pub position: Position,
     /// When, by the leader's clock.
     pub unix_ms: u64,
-    /// What the node that proposed it had last seen.
+    /// The proposing node's latest in-force stamp.
     pub in_force: InForceStamp,
-    /// Whether it applied.
+    /// Whether the request applied.
     pub outcome: AuditOutcome,
-    /// What it was.
+    /// What happened.
     pub kind: EventKind,
-    /// The rules that it was committed under.
+    /// The rules that the entry was committed under.
     pub edition: Edition,
     /// The token that its actor used. Records of the first edition name none.
     pub api_token: Option<ApiToken>,

@@ -1,4 +1,4 @@
-//! Pages of entries: those that match a query, or all that applied after a position.
+//! Searching and tailing the audit trail, a page at a time.
 
 use std::time::Instant;
 

@@ -1,4 +1,4 @@
-//! A stretch of the chain in memory, and the meta by which the trail lists it once it is sealed.
+//! A segment of the hash chain in memory, and the metadata that identifies a sealed segment.
 
 use std::io::{self, Write};
 
@@ -27,10 +27,10 @@ impl ChainLink {
     }
 }
 
-/// What every node knows of a segment, whether or not it has the file: enough to check one.
+/// A segment's metadata, which is replicated state and is enough to verify the segment's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentMeta {
-    /// The last record before it.
+    /// The last record before the segment.
     pub(crate) after: ChainLink,
     pub(crate) last: ChainLink,
     /// Leaders' clocks differ, so these need not be the first record's and the last's.
@@ -38,14 +38,14 @@ pub struct SegmentMeta {
     pub(crate) latest_ms: u64,
     /// The size of its records, uncompressed and spelled out.
     pub(crate) bytes: u64,
-    /// When all of it was in force, by a stamp that came after its last record.
+    /// When the whole segment was in force, by a stamp that came after its last record.
     pub(crate) in_force_ms: Option<u64>,
 }
 
 impl SegmentMeta {
-    /// As the HTTP API lists it.
+    /// The opaque string that the HTTP API calls a `spine`.
     pub fn encode(&self) -> String {
-        BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("a meta holds only numbers"))
+        BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("metadata holds only numbers"))
     }
 
     /// Reads what [`encode`](Self::encode) wrote.

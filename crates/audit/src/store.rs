@@ -1,4 +1,4 @@
-//! The directory of sealed segments. A file never changes, so a plain copy of the directory is a backup.
+//! The directory of sealed segments (`*.volume`). Files are immutable, so a plain copy is a backup.
 //!
 //! A file is [`MAGIC`], the number of words in its filter, those words, and then its records,
 //! compressed with zstd. Numbers are 64 bits wide and little-endian.
@@ -38,7 +38,7 @@ impl SegmentStore {
         Ok(Self { dir: dir.to_owned(), _lock: Some(Arc::new(lock)) })
     }
 
-    /// A backup's directory, left as it is. To [`read_file`](Self::read_file), it need not exist or be writable.
+    /// A backup's directory, which is neither created nor locked, and may be read-only.
     pub fn at(dir: &Path) -> Self {
         Self { dir: dir.to_owned(), _lock: None }
     }
@@ -48,12 +48,12 @@ impl SegmentStore {
         fs::read(self.path(meta))
     }
 
-    /// Keeps a file that another node lent, if it is the segment that `meta` names.
+    /// Stores a file that another node sent, if it is the segment that `meta` names.
     pub fn accept(&self, meta: &SegmentMeta, file: &[u8]) -> io::Result<()> {
         self.put(&parse(meta, file)?.1)
     }
 
-    /// Reads a segment only to check it. One that is damaged is set aside, and so counts as missing.
+    /// Reads a segment only to verify it. A damaged one is quarantined, and so counts as missing.
     pub fn scrub(&self, meta: &SegmentMeta) -> io::Result<()> {
         self.get_verified(meta).map(drop)
     }
@@ -73,7 +73,7 @@ impl SegmentStore {
         segment.inspect_err(|_| self.quarantine(meta))
     }
 
-    /// The same, and checks the filter too, which could otherwise hide a record from a search.
+    /// Also checks the Bloom filter, which could otherwise hide a record from a search.
     pub(crate) fn get_verified(&self, meta: &SegmentMeta) -> io::Result<Segment> {
         self.verify(meta, &self.read_file(meta)?)
     }
@@ -125,7 +125,7 @@ impl SegmentStore {
     pub fn quarantine(&self, meta: &SegmentMeta) {
         let path = self.path(meta);
         let moved = fs::rename(&path, path.with_extension("altered"));
-        tracing::error!(?path, ?moved, "an audit segment is damaged or altered: setting it aside");
+        tracing::error!(?path, ?moved, "an audit segment is damaged or altered: quarantining it");
     }
 
     fn names(&self) -> io::Result<HashSet<String>> {

@@ -1,4 +1,4 @@
-//! A record's bytes, in memory and on disk.
+//! An audit record's encoding, in memory and on disk, and its hash.
 //!
 //! The chain hashes a record with every name spelled out in every fact. One long name in many facts
 //! makes that hundreds of times the size of the request, so such a record is kept *packed*, with
@@ -32,7 +32,7 @@ impl Stored {
     /// Encodes a record that has no implied facts yet, with these, and then its `token`.
     ///
     /// Only a record that fills a segment is packed. So the open segment holds none, and is as long
-    /// in a snapshot as its meta says.
+    /// in a snapshot as its metadata says.
     pub(crate) fn new<'a>(
         mut record: Record<'a>,
         implied: &'a Implied<String>,

@@ -1,4 +1,4 @@
-//! The trail at one position: the part of it that is the log's state.
+//! The audit trail's replicated state: appending records, sealing segments and trimming old ones.
 
 use std::io::{self, Read, Write};
 
@@ -69,7 +69,7 @@ impl Trail {
         self.sealed.front().unwrap_or(&self.open.meta).after
     }
 
-    /// Adds an event's record, and puts any segment that it fills on the `store`.
+    /// Adds an event's record, and writes any segment that it fills to the `store`.
     pub fn record(&mut self, mut event: Event, store: &SegmentStore) -> io::Result<()> {
         // A stamp that came alone covers every record so far, and was logged before this one's.
         if let Some(unix_ms) = self.open.meta.in_force_ms.take() {
@@ -80,7 +80,7 @@ impl Trail {
         {
             self.trim(unix_ms(before), &event, store)?;
         }
-        // A stamp from the future would otherwise keep its segment open, and all in it from a trim.
+        // A timestamp from the future would otherwise keep its segment open, and safe from a trim.
         let latest_ms = self.open.meta.latest_ms;
         let put_right = event.edition > Edition::First && event.unix_ms + DAY_MS < latest_ms;
         if event.unix_ms / DAY_MS > latest_ms / DAY_MS || put_right {
@@ -127,15 +127,15 @@ impl Trail {
 
     /// How many of the oldest segments were written before `before_ms`.
     ///
-    /// Segments with later stamps count if time resumes after them where it had left off, since
-    /// their clock was then ahead. A later segment with a yet older stamp shows only a clock behind.
+    /// Segments with later timestamps count if time resumes after them where it had left off: their
+    /// clock was ahead. A later segment with a yet older timestamp shows only a clock behind.
     fn segments_before(&self, before_ms: u64, now_ms: u64) -> usize {
         let (mut count, mut left_off_ms) = (0, None);
         for (index, SegmentMeta { after, latest_ms, .. }) in self.sealed.iter().enumerate() {
             if (left_off_ms.unwrap_or(0)..before_ms).contains(latest_ms) {
                 (count, left_off_ms) = (index + 1, None);
             } else if after.position == Position::ZERO && *latest_ms <= now_ms {
-                // Nothing came before the first segment to show that its stamp is wrong.
+                // Nothing came before the first segment to show that its timestamp is wrong.
                 break;
             } else {
                 left_off_ms.get_or_insert(after.unix_ms);

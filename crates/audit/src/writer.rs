@@ -1,4 +1,4 @@
-//! The thread that writes the trail, following the log's state machine at a distance.
+//! The thread that writes the audit trail, asynchronously behind the log's state machine.
 //!
 //! Nothing is lost by lagging: until a snapshot holds the trail, the log holds what it is made
 //! from, and a snapshot waits for the writer.
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::record::TrailInput;
 use crate::{Reader, SegmentStore, Trail};
 
-/// Past this, writes wait for the trail's disk rather than fill the memory.
+/// Backpressure: past this, writes wait for the trail's disk rather than fill the memory.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 
 /// The state machine's end of the trail. Its calls take effect in the order that they were made.
@@ -39,7 +39,7 @@ enum Job {
 
 #[derive(Default)]
 struct Backlog {
-    /// The weight of the inputs that waits, or why the writer has stopped.
+    /// The bytes of queued input, and why the writer has stopped.
     state: Mutex<(usize, Option<String>)>,
     lighter: Condvar,
 }

@@ -160,7 +160,7 @@ fn trimming_costs_only_the_answers_before_it() {
 }
 
 #[test]
-fn a_stamp_that_comes_alone_makes_no_entry_and_its_time_stands() {
+fn an_in_force_stamp_that_comes_alone_makes_no_entry_and_its_time_stands() {
     let dir = tempfile::tempdir().unwrap();
     let mut world = World::live(3, dir.path());
     let stamp = |seen, unix_ms, at| {
@@ -277,7 +277,7 @@ fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
 }
 
 #[test]
-fn a_wrong_stamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it() {
+fn a_wrong_timestamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it() {
     for (days, trimmed) in [
         (&[100, 11_000, 101, 102, 106][..], 4),
         (&[100, 300, 301, 101, 106], 4),

@@ -1,4 +1,4 @@
-//! Writing out a file that a node sends.
+//! Saves a download from a node, such as an export or a backup.
 
 use std::io::Write;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! The flags of commands for nodes that have no cluster behind them, and so go by certificate.
+//! The flags of commands such as `init` that need no leader, and so authenticate by certificate.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -28,7 +28,7 @@ pub(crate) struct Operator {
 }
 
 impl Operator {
-    /// Gives a command to the nodes, again and again while one that it needs does not answer.
+    /// Sends a command to the nodes, and retries while a node that is needed does not answer.
     pub(crate) async fn command<T>(
         &self,
         give: impl AsyncFn(&Dialer, &[NodeAddress]) -> Result<T, OperateError>,

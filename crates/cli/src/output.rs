@@ -1,4 +1,4 @@
-//! Sentences and tables for people, JSON for scripts.
+//! A command's output: sentences and tables for people, JSON for scripts.
 
 use std::fmt::Display;
 use std::io::{self, Write};

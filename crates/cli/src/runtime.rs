@@ -1,4 +1,4 @@
-//! Running a command that does I/O, until it is done or interrupted.
+//! The Tokio runtime for a command that does I/O, and its shutdown signals.
 
 use std::io;
 

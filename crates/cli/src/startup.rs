@@ -1,4 +1,4 @@
-//! What a node's process and an agent's do before they start their work.
+//! Process start-up for nodes and agents: logging, panics, resource limits and busy ports.
 
 use std::io::{self, ErrorKind, IsTerminal};
 use std::net::TcpListener;
@@ -10,11 +10,11 @@ use tracing_subscriber::EnvFilter;
 
 use crate::output::Output;
 
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
-const PREDECESSOR_POLL: Duration = Duration::from_millis(5);
+const PORT_TIMEOUT: Duration = Duration::from_secs(3);
+const PORT_POLL: Duration = Duration::from_millis(5);
 
 /// openraft warns at every retry to a node that is down. The log says that once, in its own words.
-const USUAL_LOGS: &str = "warn,inforce=info,openraft=error";
+const DEFAULT_LOG_FILTER: &str = "warn,inforce=info,openraft=error";
 
 /// Prepares this process to be a node or an agent.
 pub(crate) fn become_member(output: Output) -> Result<()> {
@@ -25,7 +25,7 @@ pub(crate) fn become_member(output: Output) -> Result<()> {
         print(panic);
         std::process::abort();
     }));
-    let filter = std::env::var("INFORCE_LOG").unwrap_or_else(|_| USUAL_LOGS.to_owned());
+    let filter = std::env::var("INFORCE_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.to_owned());
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter)?)
         .log_internal_errors(false)
@@ -43,7 +43,7 @@ pub(crate) async fn wait_for_port(endpoint: &Endpoint) {
     let Endpoint::Tcp(address) = endpoint else { return };
     let is_taken = || TcpListener::bind(address).is_err_and(|e| e.kind() == ErrorKind::AddrInUse);
     let started = Instant::now();
-    while is_taken() && started.elapsed() < PREDECESSOR_TIMEOUT {
-        tokio::time::sleep(PREDECESSOR_POLL).await;
+    while is_taken() && started.elapsed() < PORT_TIMEOUT {
+        tokio::time::sleep(PORT_POLL).await;
     }
 }

@@ -1,4 +1,4 @@
-//! What the edges mean.
+//! Evaluates a check: what the edges of the graph allow.
 //!
 //! A subject may do an action on a resource if it, or a group that it is in, holds the action, or
 //! a role that includes it, on the resource or one of its ancestors; and neither it nor any of its

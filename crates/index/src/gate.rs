@@ -1,4 +1,4 @@
-//! The deadline that lets a region answer, and who may move it.
+//! The lease deadline until which a region may answer checks, and who may move that deadline.
 
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};

@@ -1,4 +1,4 @@
-//! A breadth-first walk along one relation.
+//! A breadth-first search along one relation: groups, roles or parents.
 
 use std::collections::HashSet;
 

@@ -1,4 +1,4 @@
-//! How many links a request would leave above the resources that it moves.
+//! Limits the parent links that a request may leave above the resources that it moves.
 //!
 //! A check follows every link above its resource. So whoever may add links without limit decides
 //! how long other people's checks take.
@@ -10,7 +10,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 
 use crate::{Ledger, Op};
 
-/// Ten times a hospital's usual depth, and a few microseconds of a check.
+/// 10 times a hospital's usual depth, and a few microseconds of a check.
 const MAX_LINKS_ABOVE: usize = 64;
 
 /// The links that judging one request may follow: enough for a full request of ordinary moves, and

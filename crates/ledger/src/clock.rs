@@ -1,8 +1,8 @@
-//! The log's own time, which ages idempotency keys. It is the same on every node, and never goes back.
+//! A monotonic clock derived from the log, the same on every node, which ages idempotency keys.
 //!
-//! It follows the stamps that leaders put on entries, but believes no step longer than
-//! [`LONGEST_STEP_MS`]. So a wall clock that jumps a year ahead ages an id by one second, and one
-//! that jumps back stops nothing. A quiet log runs slow, which only keeps its few ids for longer.
+//! The clock follows the leaders' timestamps on entries, but caps each step at [`LONGEST_STEP_MS`].
+//! So a wall clock that jumps a year ahead ages a key by 1 s, and one that jumps back stops
+//! nothing. A quiet log runs slow, which only keeps its few keys for longer.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! Which rules an entry of the log was committed under.
+//! Editions: the version of the rules that a log entry was committed under.
 
 use serde::{Deserialize, Serialize};
 

@@ -12,7 +12,7 @@ use crate::{Op, Pin, Triple};
 /// An edge of the state, by its names. The names that its kind does not have are empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fact<S> {
-    /// What it says of the names.
+    /// The kind of edge.
     pub kind: FactKind,
     /// The subject, action or resource from which a check finds it.
     pub from: S,

@@ -1,4 +1,4 @@
-//! When each grant that has an expiry is to be revoked.
+//! The expiry times of grants, indexed by grant and by time.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! What became of each request of the last hour, so that a retry gets the same answer.
+//! Idempotency keys: each request's outcome is kept for an hour, so a retry gets the same answer.
 //!
 //! Refusals are remembered too. Otherwise a delayed first attempt could apply after its retry had
 //! been told that a precondition failed and nothing would change.
@@ -12,17 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hazard, Objection, Outcome};
 
-/// An hour, and five minutes to spare: each step of a leader's clock can cost one second.
+/// 1 hour, and 5 minutes to spare: each step of a leader's clock can cost 1 s.
 pub(crate) const KEPT_SECONDS: u32 = 65 * 60;
 
-/// Forgetting is spread over requests, so that none pays for a whole burst of an hour ago.
+/// Eviction is amortized over requests, so that none pays for a whole burst of an hour ago.
 const FORGOTTEN_PER_REQUEST: usize = 8;
 
 /// One table of millions would stall the log whenever it grew.
 const SHARDS: usize = 1_024;
 
-/// Stands for a request's id, which may be long. A collision would drop a change, so the hash is
-/// a cryptographic one.
+/// The hash of an idempotency key. A collision would drop a change, so the hash is cryptographic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Key([u8; 16]);
 
@@ -33,7 +32,7 @@ impl Key {
     }
 }
 
-/// The first attempt under one id.
+/// The first attempt under one idempotency key.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub(crate) key: Key,
@@ -43,7 +42,7 @@ pub(crate) struct Attempt {
     pub(crate) outcome: FirstOutcome,
 }
 
-/// What became of a first attempt. The order of the variants is part of the disk format.
+/// The outcome of a first attempt. The order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum FirstOutcome {
     Applied,

@@ -1,4 +1,4 @@
-//! The state itself, and the three things that an entry of the log can do to it.
+//! The `Ledger` state machine, and how a log entry changes it: apply, refuse or expire.
 
 use std::io::{self, Read};
 use std::thread;
@@ -30,17 +30,17 @@ pub struct Ledger {
     effects: Effects,
 }
 
-/// What became of a request.
+/// The outcome of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Its changes were made at its own position.
     Applied,
-    /// They had been made already, under the same id.
+    /// The changes had been made already, under the same idempotency key.
     Repeated {
-        /// Where.
+        /// The log position.
         first: Position,
     },
-    /// Its id was used before, for other changes or preconditions.
+    /// The idempotency key was used before, for other changes or preconditions.
     IdConflict,
     /// A precondition did not hold, now or at the first attempt under this id.
     PreconditionFailed {
@@ -51,7 +51,7 @@ pub enum Outcome {
     Refused(Objection),
 }
 
-/// A failure after which the ledger is of no more use.
+/// A fatal error: the ledger must not be used afterwards.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The index ran out of memory, or its part of a snapshot is damaged.
@@ -174,8 +174,8 @@ impl Ledger {
         }
     }
 
-    /// Decides what becomes of the request, and remembers that under its id. It meets `outcome` if the
-    /// id is new and the preconditions hold.
+    /// Decides the request's outcome, and stores it under the idempotency key. The outcome is
+    /// `outcome` if the key is new and the preconditions hold.
     fn judge(&mut self, unix_ms: u64, request: &Request<'_>, outcome: FirstOutcome) -> Outcome {
         self.clock.observe(unix_ms);
         let log_seconds = self.clock.seconds();

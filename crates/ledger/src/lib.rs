@@ -1,9 +1,9 @@
-//! The nodes' state: who holds what, when grants expire, and what became of recent requests.
+//! The nodes' state: who holds what, when grants expire, and recent requests' outcomes.
 //!
 //! A [`Ledger`] turns each request of the log into a [`Delta`](inforce_index::Delta) for the
-//! caches. It reads no clock and does no I/O, so the same log gives the same state, down to the
-//! ids of names, on every node. Whatever takes long (snapshots, exports, an administrator's
-//! questions) runs on a [`Pin`] while the ledger goes on.
+//! caches. It reads no clock and does no I/O, so the same log gives the same state, down to the ids
+//! of names, on every node. Whatever takes long (snapshots, exports, an administrator's queries)
+//! runs on a [`Pin`] while the ledger goes on.
 
 mod ancestry;
 mod batch;
@@ -35,6 +35,6 @@ pub use request::{BadRequest, Condition, Op, Request, Triple};
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 
-/// At full size nearly every lookup misses the CPU's caches, so long runs of them are taken
-/// this many at a time, and wait for memory together.
+/// At full size nearly every lookup misses the CPU's caches, so lookups are prefetched this many at
+/// a time, and wait for memory together.
 const STRIDE: usize = 32;

@@ -1,4 +1,4 @@
-//! Whether a request would miss a lock-out or lift one as a side effect.
+//! Safeguards: detects a request that would miss a lock-out, or lift one as a side effect.
 //!
 //! Nothing here changes the state. If a request frees anybody whose suspension stays, it also frees
 //! the first subject on their way to that suspension who loses a membership. So only the subjects
@@ -15,19 +15,19 @@ use crate::{Ledger, Op, STRIDE};
 const STEPS: usize = 500_000;
 const STEPS_PER_CHANGE: usize = 6;
 
-/// The groups that it may visit. Each costs far more than a membership of one that it has seen.
+/// The groups that judging may visit. Each costs far more than a membership of one that it has seen.
 const MAX_GROUPS: usize = 100_000;
 
 /// What is wrong with a change. The order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hazard {
-    /// It would lock out a name that nothing mentions.
+    /// The change would lock out a name that nothing mentions.
     UnknownSubject,
-    /// It would end a lock-out as a side effect.
+    /// The change would end a lock-out as a side effect.
     LiftsLockout,
-    /// It might, but there are too many memberships to tell.
+    /// The change might end a lock-out, but there are too many memberships to tell.
     MayLiftLockout,
-    /// It would give members to an identity provider's user, who could then lock them out.
+    /// The change would give members to an identity provider's user, who could then lock them out.
     NotAGroup,
 }
 
@@ -41,8 +41,8 @@ pub struct Objection {
 }
 
 impl Ledger {
-    /// What speaks against `changes`, if they were applied now. `is_user` knows the identity
-    /// provider's users, who exist even while they hold nothing.
+    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users,
+    /// who exist even while they hold nothing.
     pub fn objection(
         &self,
         changes: &[Op<'_>],

@@ -1,4 +1,4 @@
-//! Hands out ids for names, and takes back those that no edge mentions any more.
+//! Interns names as ids, and frees an id by reference counting once no edge mentions it.
 //!
 //! A new name gets the lowest id that is not in use. That depends only on the edges, so a node
 //! that starts from a snapshot chooses the same ids as one that applied the whole log.

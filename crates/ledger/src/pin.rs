@@ -1,4 +1,4 @@
-//! The ledger at one position, for work that takes too long to do between two entries.
+//! A read-only view of the ledger at one position (MVCC), for slow work such as snapshots.
 
 use std::io::{self, Write};
 

@@ -1,4 +1,4 @@
-//! An administrator's questions, answered from a pin.
+//! An administrator's queries, answered from a [`Pin`].
 //!
 //! The reverse index only proposes candidates. Whether one is allowed is always decided by the
 //! evaluator that workers use, so a list cannot show what a check would deny.

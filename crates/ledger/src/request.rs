@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// Changes that apply in order, all at one position or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
-    /// Chosen by the client, so that a request that is sent twice applies once.
+    /// The idempotency key, chosen by the client: a request that is sent twice applies once.
     pub id: &'a str,
     /// The administrator who sent it.
     pub actor: &'a str,

@@ -1,4 +1,4 @@
-//! Every edge seen from its other end: who holds a resource, and who is in a group.
+//! The reverse index: who holds a resource, and who is in a group.
 //!
 //! No check needs these, so no write waits for them. They have a region of their own, which a
 //! thread brings up to date a few thousand edges at a time, and a reader the rest of the way.
@@ -21,7 +21,7 @@ pub(crate) struct Reverse(Mutex<Lagging>);
 struct Lagging {
     /// Forward edges that the region has not been told of, oldest first.
     backlog: Vec<(Edge, bool)>,
-    /// Away while `working`.
+    /// `None` while the thread in `working` owns it.
     writer: Option<Writer>,
     working: Option<JoinHandle<Result<Writer, WriteError>>>,
 }

@@ -1,4 +1,4 @@
-//! What one subject has, by name, for commands whose changes depend on the state before them.
+//! Reads one subject's grants and groups by name, for SCIM, whose changes depend on the state.
 
 use inforce_api::{HeldGrant, Name, time};
 use inforce_index::{Edge, Id, Relation, Space};

@@ -1,4 +1,4 @@
-//! Whether resources lie under some roots, for all the resources of one request.
+//! Tests whether resources lie under some roots, to enforce an administrator's scope.
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::Name;
@@ -9,8 +9,8 @@ use crate::{Edition, Ledger};
 /// In [`Edition::First`] a resource with more ancestors, itself included, was under nothing.
 const FIRST_EDITION_ANCESTORS: usize = 256;
 
-/// Some roots and all that lies under them. It remembers what it has walked, so any number of
-/// questions together follow each link at most once, and no limit has to refuse a revocation.
+/// Some roots and all that lies under them. Walks are memoized, so any number of queries together
+/// follow each link at most once, and no limit has to refuse a revocation.
 pub struct Subtree<'a> {
     view: View<'a>,
     roots: HashSet<&'a str>,

@@ -1,4 +1,4 @@
-//! Who is locked out, for judging administrators.
+//! Tests whether a subject is locked out, so that a suspended administrator loses their rights.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! What a provider's word means for access, as ordinary changes.
+//! Translates an identity provider's SCIM operations into ordinary changes to access.
 //!
 //! Two rules keep a provider from undoing an administrator's work. Its deactivation is a membership
 //! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the

@@ -72,9 +72,9 @@ pub struct Resource {
     pub(crate) members: Vec<Id>,
 }
 
-/// What an operation comes to.
+/// The result of an operation.
 pub struct Provisioned {
-    /// The directory after it.
+    /// The directory after the operation.
     pub directory: Directory,
     /// What the ledger must apply at the same position.
     pub changes: Vec<Change>,
@@ -198,7 +198,7 @@ impl Directory {
             if before != Some(&subject) && access.is_group(&subject) {
                 return Err(Error::Taken(id.kind.named_by().to_owned()));
             }
-            // The stored `active` may be older than the ledger's word, and so lets nobody in.
+            // The stored `active` may be older than the ledger's state, and so lets nobody in.
             let is_locked = before.is_some_and(|it| access.is_deactivated(it))
                 || access.withholds_access(&subject);
             if is_locked && revision.active().is_none() {

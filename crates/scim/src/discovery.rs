@@ -1,5 +1,5 @@
-//! What this server says of itself (RFC 7644 §4). The schemas come from the table that requests
-//! are read by, so the two cannot disagree.
+//! SCIM's discovery endpoints (RFC 7644 §4). The schemas come from the table that requests are read
+//! by, so the two cannot disagree.
 
 use serde_json::{Value, json};
 

@@ -1,4 +1,4 @@
-//! The few ways in which an attribute can change, whatever words the provider used.
+//! Edits to one attribute, in the normal form that every provider's dialect is reduced to.
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;

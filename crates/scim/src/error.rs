@@ -1,4 +1,4 @@
-//! Why a request was turned down, in the words that RFC 7644 §3.12 has for it.
+//! SCIM's error responses (RFC 7644 §3.12).
 
 use inforce_api::{MAX_CHANGES, Problem, ProblemKind};
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub enum Error {
     /// Another resource has this value of an attribute that is unique.
     #[error("this `{0}` is taken")]
     Taken(String),
-    /// It would take more changes than one position may hold.
+    /// The request would take more changes than one position may hold.
     #[error(
         "this takes over {MAX_CHANGES} changes or 64 MiB at once; remove members or grants first"
     )]
@@ -42,8 +42,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// It would give back access that was taken away after it arrived. A provider that still means
-    /// it sends it again.
+    /// The request would restore access that was removed after it arrived. The provider may retry.
     pub(crate) fn overtaken() -> Self {
         let detail = "this request was held up, and would undo a later one";
         Problem::new(ProblemKind::Unavailable, detail).into()

@@ -1,4 +1,4 @@
-//! The two kinds of resource, and their ids.
+//! The 2 kinds of SCIM resource, users and groups, and their ids.
 
 use std::fmt;
 use std::ops::RangeInclusive;

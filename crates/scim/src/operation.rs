@@ -1,4 +1,4 @@
-//! A provider's request, as the log holds it.
+//! An identity provider's SCIM request, as the log holds it.
 
 use serde::{Deserialize, Serialize};
 

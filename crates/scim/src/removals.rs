@@ -1,7 +1,7 @@
-//! When access was last taken away, so that a request that was held up cannot give it back.
+//! Tombstones: when access was last removed, so that a delayed request cannot restore it.
 //!
-//! SCIM has no ids for requests, and providers send no versions. So a request that its sender gave
-//! up on can reach the log after a later one. It may still close a door then, but never reopen one.
+//! SCIM has no idempotency keys, and providers send no versions. So an abandoned request can reach
+//! the log after a later one. Such a request may still remove access, but never restore it.
 
 use imbl::OrdMap;
 use inforce_api::Name;
@@ -17,27 +17,27 @@ use crate::{Error, Id};
 pub struct Turn {
     /// Whatever the log holds after this may have been sent later than the operation was.
     pub arrived: Position,
-    /// Its own position.
+    /// The operation's own position.
     pub position: Position,
-    /// When the leader appended it.
+    /// When the leader appended the operation.
     pub unix_ms: u64,
-    /// The rules that it was committed under.
+    /// The rules that the entry was committed under.
     pub edition: Edition,
 }
 
-/// A way in that a provider can close.
+/// Access that a provider can remove.
 #[derive(Clone, Copy)]
 pub(crate) enum Entitlement<'a> {
     /// A user's being active under this name.
     Login(&'a Name),
     /// Being in a group: the group, then the member.
     Membership(Id, Id),
-    /// Every way into a group. A whole list of members closes it to all whom the list leaves out.
+    /// Every membership of a group. A whole list of members removes all whom the list leaves out.
     Group(Id),
 }
 
-/// The position at which each door was last closed. Doors share 65,536 slots, which bounds the
-/// memory. Sharing can only turn down a request that was on its way, and its sender tries again.
+/// The position at which each entitlement was last removed, hashed into 65,536 slots to bound the
+/// memory. A collision can only refuse a request that was in flight, and its sender retries.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LastRemovals(OrdMap<u16, Position>);
 
@@ -46,7 +46,7 @@ impl LastRemovals {
         self.0.insert(entitlement.slot(), turn.position);
     }
 
-    /// Fails if the door has been closed since the operation arrived.
+    /// Fails if the entitlement has been removed since the operation arrived.
     pub(crate) fn may_restore(
         &self,
         entitlement: Entitlement<'_>,

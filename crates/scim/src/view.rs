@@ -1,4 +1,4 @@
-//! A resource as a provider sees it.
+//! Renders a user or a group as SCIM JSON, with only the attributes that were asked for.
 
 use inforce_api::time;
 use serde::Deserialize;

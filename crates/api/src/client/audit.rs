@@ -1,4 +1,4 @@
-//! The calls about the audit trail, and following it.
+//! The client's calls that search, verify and watch the audit trail.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ impl Client {
         self.get("/v1/audit", query).await
     }
 
-    /// What a check would have answered at a time gone by, and why.
+    /// What a check would have answered at a past time, and why.
     pub async fn explain_past(&self, query: &PastQuery) -> Result<Explanation, Error> {
         self.get("/v1/audit/explain", query).await
     }

@@ -1,4 +1,4 @@
-//! An administrator's questions. A list comes a page at a time: pass `next` as `after`.
+//! The client's queries. Lists are paginated: pass `next` as `after`.
 
 use super::{Client, Error};
 use crate::{
@@ -16,7 +16,7 @@ impl Client {
         self.get("/v1/holders", query).await
     }
 
-    /// Why a check is allowed or denied.
+    /// The reply of `GET /v1/explain`: why a check is allowed or denied.
     pub async fn explain(&self, check: &Grant) -> Result<Explanation, Error> {
         self.get("/v1/explain", check).await
     }

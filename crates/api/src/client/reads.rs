@@ -1,4 +1,4 @@
-//! The calls that change nothing.
+//! The client's calls for status, exports and backups.
 
 use bytes::Bytes;
 use inforce_protocol::Position;

@@ -1,4 +1,4 @@
-//! The calls about administrators.
+//! The client's calls that manage administrators, tokens and certificates.
 
 use super::{Client, Error};
 use crate::{

@@ -1,4 +1,4 @@
-//! The calls that operate the nodes.
+//! The client's calls that change the roster and drain nodes.
 
 use super::{Client, Error};
 use crate::{Drain, Progress, RosterChange};

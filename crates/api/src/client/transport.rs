@@ -1,4 +1,4 @@
-//! Connections that never carry a secret in the clear, and notice when their node falls silent.
+//! The client's connections: TLS beyond loopback, and HTTP/2 pings that detect a silent node.
 
 use std::net::IpAddr;
 use std::time::Duration;

@@ -42,7 +42,7 @@ enum Command {
     #[command(after_help = "Example:
   inforce audit export --since 2030-01-01T00:00:00Z --cluster demo > audit.csv")]
     Export(Search),
-    /// Say whether a check would have been allowed at a time gone by, and why
+    /// Say whether a check would have been allowed at a past time, and why
     #[command(after_help = "Example:
   inforce audit explain ana read chart/17 --at 2030-01-31T03:15:00Z --cluster demo")]
     Explain {

@@ -30,7 +30,7 @@ pub(super) const SEGMENTS_DIR: &str = "audit-volumes";
 /// `audit-volumes` beside it, which later backups add to. Keep the two together, and guard both
 /// like the cluster itself.
 ///
-/// If a segment cannot be had, the file and the other segments are kept, and the exit code is 1.
+/// If no node has a segment, the file and the other segments are kept, and the exit code is 1.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce backup monday.backup --cluster demo")]
 pub(crate) struct Args {
@@ -44,7 +44,7 @@ pub(crate) struct Args {
     connection: Connection,
 }
 
-/// What became of the trail's sealed segments.
+/// The result of saving the trail's sealed segments.
 struct Saved {
     listed: usize,
     scan: Scan,
@@ -81,7 +81,7 @@ async fn save_segments(client: &Client, dir: &SavedSegments, check_for: Duration
     let metas: Option<Vec<_>> = metas.iter().map(|text| SegmentMeta::decode(text)).collect();
     let metas = metas.context("the list of segments is in another release's format")?;
     let (listed, scanned) = (metas.len(), dir.clone());
-    // Another backup could set aside, or sweep away, what this one counts as saved.
+    // Another backup could quarantine, or delete, what this one counts as saved.
     let _lock = (listed > 0).then(|| SegmentStore::open(&dir.0)).transpose()?;
     let scan = spawn_blocking(move || scanned.scan(&metas, check_for)).await?;
     let missing = fetch_all(client, dir, &scan.wanted).await?;
@@ -105,7 +105,7 @@ impl Saved {
             text += &format!("\nchecked {} that had been saved before", count(checked, "segment"));
         }
         for segment in &self.scan.damaged {
-            text += &format!("\n{segment} was damaged or unreadable, and has been set aside");
+            text += &format!("\n{segment} was damaged or unreadable, and has been quarantined");
         }
         for Missing { segment, reasons } in &self.missing {
             text += &format!("\n{segment} is missing:\n  {}", reasons.join("\n  "));

@@ -18,11 +18,11 @@ use crate::runtime::block_on;
 
 /// Issue, renew and revoke certificates
 ///
-/// Your own authority works as well. Give each member a directory with ca.pem, cert.pem and key.pem,
-/// and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
+/// Your own authority works as well. Give each member a directory with ca.pem, cert.pem and
+/// key.pem, and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
 /// NAME.cache.inforce or NAME.operator.inforce, and must allow client authentication; a node's, and
 /// that of an agent that shares, server authentication too. Running members notice changed files
-/// within two seconds.
+/// within 2 s.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Make a new certificate authority

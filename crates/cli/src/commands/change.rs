@@ -112,7 +112,7 @@ pub(crate) struct Write {
     /// Why, for the audit trail.
     #[arg(long)]
     reason: Option<Reason>,
-    /// Names the request. Sent again under the same id, within an hour, it applies only once.
+    /// An idempotency key: a request that is sent again with it, within 1 hour, applies only once.
     #[arg(long)]
     id: Option<RequestId>,
     #[command(flatten)]

@@ -69,7 +69,8 @@ struct Admission {
     /// A file that holds the root token, which has every right.
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
-    /// Also accept access tokens from this OpenID Connect provider, for names that `inforce admin` appointed.
+    /// Also accept access tokens from this OpenID Connect provider, for names that `inforce admin`
+    /// appointed.
     #[arg(long, value_name = "URL", requires = "oidc_audience")]
     oidc_issuer: Option<String>,
     /// The audience that its tokens must be for.
@@ -78,7 +79,7 @@ struct Admission {
     /// The claim that names the administrator. Choose one that users cannot set for themselves.
     #[arg(long, value_name = "CLAIM", default_value = "sub")]
     oidc_name_claim: String,
-    /// The requests that each administrator but root may send a second, or ten times that at once.
+    /// The requests that each administrator but root may send a second, with bursts of 10 times that.
     #[arg(long, value_name = "N", default_value = "5000")]
     requests_per_second: NonZeroU32,
 }

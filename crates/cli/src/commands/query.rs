@@ -1,4 +1,4 @@
-//! `inforce permissions`, `holders`, `explain` and `names`: questions that change nothing.
+//! `inforce permissions`, `holders`, `explain` and `names`: read-only queries.
 
 use anyhow::Result;
 use inforce_api::{

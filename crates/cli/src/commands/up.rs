@@ -135,7 +135,7 @@ impl Shape {
     }
 }
 
-/// Says so when a member dies, which also spares it a life as a zombie.
+/// Reports a member that dies, and reaps its process.
 async fn mourn(fleet: &Fleet) -> Result<()> {
     let servers = fleet.servers();
     let nodes = fleet.nodes().iter().map(|node| (&node.name, &***node));

@@ -12,10 +12,7 @@ use crate::harness::{Cluster, Worker, reader};
 
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
-    let cluster = Cluster::start_with(|config| {
-        (config.servers, config.server.lease) = (2, MAX_LEASE.try_into().unwrap());
-    })
-    .await;
+    let cluster = Cluster::start_with_lease(2, MAX_LEASE).await;
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);

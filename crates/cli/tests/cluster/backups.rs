@@ -17,7 +17,7 @@ use crate::harness::{Cluster, Inforce, Worker, eventually, inforce, reader};
 
 const CONFIRMED: &str = "--old-nodes-are-stopped";
 
-/// Restores into the nodes at these places in `nodes()`.
+/// Restores into the nodes at these indexes in `nodes()`.
 fn restore(cluster: &Cluster, nodes: std::ops::Range<usize>, rest: &str) -> Inforce {
     let peers: Vec<_> = cluster.node_addresses()[nodes].iter().map(ToString::to_string).collect();
     let line = format!("restore {rest} --peer {} --tls", peers.join(","));

@@ -1,4 +1,4 @@
-//! Nobody gets in where they do not belong: roles, renewal, revocation and foreign authorities.
+//! Mutual TLS between members: roles, renewal, revocation and foreign authorities.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -62,10 +62,7 @@ async fn lie_about(
 
 #[tokio::test]
 async fn a_cache_cannot_report_or_leave_for_another() {
-    let cluster = Cluster::start_with(|config| {
-        (config.servers, config.server.lease) = (2, MAX_LEASE.try_into().unwrap());
-    })
-    .await;
+    let cluster = Cluster::start_with_lease(2, MAX_LEASE).await;
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);

@@ -1,4 +1,4 @@
-//! The command line's manners: help, settings, exit codes and errors that say what to do.
+//! The command line's usability: help, settings, exit codes and errors that say what to do.
 
 use std::fs;
 

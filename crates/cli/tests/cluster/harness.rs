@@ -1,4 +1,4 @@
-//! A cluster for one test, and the ways in which its users talk to it.
+//! The test harness: a cluster for one test, with its client, command line and workers.
 
 mod command;
 mod load;
@@ -55,6 +55,11 @@ impl Cluster {
         Self::start_with(|config| config.servers = servers).await
     }
 
+    pub(crate) async fn start_with_lease(servers: usize, lease: Duration) -> Self {
+        let lease = lease.try_into().unwrap();
+        Self::start_with(|config| (config.servers, config.server.lease) = (servers, lease)).await
+    }
+
     pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
         let mut config = Config { patience: TIMEOUT, ..Config::new(BINARY, dir.path()) };
@@ -75,12 +80,12 @@ impl Cluster {
         inforce(line).env("INFORCE_CLUSTER", self.dir()).within(self.dir())
     }
 
-    /// A new worker process on the server at this place in `servers()`.
+    /// A new worker process on the server at this index in `servers()`.
     pub(crate) fn worker(&self, server: usize) -> Worker {
         Worker::shared(&self.server(server).cache)
     }
 
-    /// A request to the node at this place in `nodes()`, with the token.
+    /// A request to the node at this index in `nodes()`, with the token.
     pub(crate) fn http(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
         http(method, format!("{}{path}", self.nodes()[node].url)).bearer_auth(self.token())
     }

@@ -1,4 +1,4 @@
-//! A request that is sent again applies once.
+//! Idempotency keys: a request that is sent again applies once.
 
 use futures_util::future::join_all;
 use inforce_api::{ProblemKind, WriteRequest};

@@ -1,4 +1,4 @@
-//! Grants files, in and out.
+//! `inforce import` and `inforce export`.
 
 use std::fs;
 

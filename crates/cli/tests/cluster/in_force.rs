@@ -1,4 +1,4 @@
-//! The main job: a change is in force on every server before the administrator is told so.
+//! The main promise: a change is in force on every server before the administrator is told so.
 
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
@@ -54,10 +54,7 @@ async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses(
 
 #[tokio::test]
 async fn the_longest_lease_keeps_the_promised_bound_and_status_names_the_culprit() {
-    let cluster = Cluster::start_with(|config| {
-        (config.servers, config.server.lease) = (2, MAX_LEASE.try_into().unwrap());
-    })
-    .await;
+    let cluster = Cluster::start_with_lease(2, MAX_LEASE).await;
     cluster.server(1).freeze();
     let write = async {
         let sent = Instant::now();

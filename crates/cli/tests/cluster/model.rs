@@ -1,5 +1,5 @@
-//! Groups, roles, parents, suspension and preconditions; and the questions that must agree with
-//! the checks on all of them.
+//! Groups, roles, parents, suspension and preconditions; and the queries that must agree with the
+//! checks on all of them.
 
 use inforce_api::{
     Access, AccessPage, Grant, HoldersQuery, Must, Outcome, Precondition, ProblemKind, Verdict,

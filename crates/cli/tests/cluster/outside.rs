@@ -1,4 +1,4 @@
-//! Other people's programs against a real cluster. `cargo xtask test` installs them.
+//! Third-party testers and proxies against a real cluster. `cargo xtask test` installs them.
 
 mod proxies;
 

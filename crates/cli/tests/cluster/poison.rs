@@ -1,4 +1,4 @@
-//! An entry that no node can read, and the operator's way past it (S1).
+//! A poison entry, which no node can read, and how an operator skips it (S1).
 
 use std::convert::Infallible;
 use std::io::{self, Read};

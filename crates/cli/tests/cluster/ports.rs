@@ -1,4 +1,4 @@
-//! The HTTP ports of nodes and agents: where they may listen, and what they bear.
+//! The HTTP ports of nodes and agents: where they may listen, and the load that they withstand.
 
 use std::fs;
 use std::time::Duration;

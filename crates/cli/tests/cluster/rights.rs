@@ -1,4 +1,4 @@
-//! Nobody gets in where they do not belong.
+//! Authorization of administrators: rights, scopes, tokens and rate limits.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;

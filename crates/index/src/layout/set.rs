@@ -1,4 +1,4 @@
-//! Reading a sorted set of keys.
+//! Reads a sorted set of keys from its tree in the region.
 //!
 //! A set is a B-tree whose root lies in its owner's record. Nearly every set is a single leaf, and
 //! is read with the record at no further cache miss.

@@ -18,7 +18,8 @@ use crate::{OpenError, WriteError, gate};
 /// The agent writes, and the workers in its group read.
 const MODE: u32 = 0o640;
 
-/// A new file, locked until it is closed. It has no name yet, so a writer that dies leaves nothing behind.
+/// A new file, locked until it is closed. It has no name yet, so a writer that dies leaves nothing
+/// behind.
 pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
     let Some(place) = place else {
         return Ok(memfd_create("inforce", MemfdFlags::CLOEXEC)?.into());

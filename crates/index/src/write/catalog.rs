@@ -1,4 +1,4 @@
-//! Keeping one space's two tables.
+//! Maintains one name space's 2 tables: names to ids, and ids to records.
 //!
 //! A table grows by being copied while readers use the old one, which is then swapped out with
 //! one store and retired like any record. Checks never wait for that.

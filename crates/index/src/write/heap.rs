@@ -1,4 +1,4 @@
-//! Which words of a region are free.
+//! The region's allocator: which words are free.
 //!
 //! Records change size with every grant, so free lists by size would strand memory in sizes that
 //! have gone out of use. Here freed neighbours merge by themselves, as bits in a bitmap, and blocks

@@ -1,4 +1,4 @@
-//! Changing a set by copying only the nodes that change, and the paths down to them.
+//! Copy-on-write updates of a set's tree (path copying).
 //!
 //! The entries of changed nodes are poured into one list for each height, and cut into new nodes
 //! when an unchanged node interrupts them. Splitting, merging and a change of height all come from

@@ -1,4 +1,4 @@
-//! Long and wide walks.
+//! Checks through very deep and very wide hierarchies.
 
 use inforce_index::{Delta, Edge, Id, Relation, Space};
 

@@ -1,4 +1,4 @@
-//! Why is this check allowed or denied?
+//! Explains why a check is allowed or denied.
 
 use inforce_api::{Because, Explanation, Grant, Name, Verdict};
 use inforce_index::{Edge, Id, Space};

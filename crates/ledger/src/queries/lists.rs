@@ -1,4 +1,4 @@
-//! The paged questions: what can this subject do, who can reach this resource, which names exist.
+//! The paginated queries: what can this subject do, who can reach this resource, which names exist.
 //!
 //! Pages are in the order of names, which the index does not keep. So each page looks once at
 //! every name of the whole list, and keeps the first few after the cursor.

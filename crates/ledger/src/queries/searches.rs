@@ -1,4 +1,4 @@
-//! Given two names of a check, the third names with which it would be allowed.
+//! AuthZEN's searches: given 2 names of a check, the third names with which it would be allowed.
 //!
 //! Each search returns the first `count` in byte order, among those that are `wanted`.
 

@@ -1,7 +1,7 @@
 //! Random histories over a few names, so that cycles, repeats and reused ids are everywhere.
 //!
-//! One history drives the reference model, two ledgers and a cache. Checks, lists, explanations and exports
-//! must all agree with the reference model, and so with each other.
+//! One history drives the reference model, two ledgers and a cache. Checks, lists, explanations and
+//! exports must all agree with the reference model, and so with each other.
 
 use std::collections::BTreeSet;
 

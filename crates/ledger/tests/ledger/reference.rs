@@ -1,4 +1,4 @@
-//! The permission model written as plainly as it can be: sets of names, and a search for a check.
+//! The reference model, written as plainly as it can be: sets of names, and a search for a check.
 
 use std::collections::{BTreeMap, BTreeSet};
 

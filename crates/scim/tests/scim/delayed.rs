@@ -1,4 +1,4 @@
-//! A request that reaches the log after a later one may take access away, but never give it back.
+//! A delayed request, logged after a later one, may remove access but never restore it.
 
 use inforce_scim::{Error, Id, Kind, Operation};
 use serde_json::{Value, json};

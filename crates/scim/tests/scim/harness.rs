@@ -1,4 +1,4 @@
-//! A directory and a ledger that move together, as they do in a node.
+//! The test harness: a SCIM directory and a ledger that advance together, as they do in a node.
 
 use inforce_api::{Change, Grant, Verdict, WriteRequest};
 use inforce_ledger::{Edition, Ledger, Request};

@@ -1,4 +1,4 @@
-//! Entries of the trail, for a terminal and for a spreadsheet.
+//! Formats audit entries as text and as CSV.
 
 use std::io::Write;
 

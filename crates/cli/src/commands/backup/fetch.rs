@@ -1,4 +1,4 @@
-//! Downloading audit segments from whichever node has them, and going on past those that none has.
+//! Downloads audit segments for a backup from whichever node has them, and lists the missing ones.
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! The audit segments that earlier backups saved, and which of them can be relied on.
+//! Scrubs the audit segments that earlier backups saved, to find which must be downloaded again.
 //!
 //! Reading a year of trail takes hours, so a backup reads the files that have changed, and then
 //! as many of the others as it has time for, going on from where the last backup stopped.
@@ -10,20 +10,20 @@ use std::time::{Duration, Instant, SystemTime};
 
 use inforce_audit::{SegmentMeta, SegmentStore};
 
-/// Holds the name of the last segment that was read in turn. Its own time says when that backup
-/// ended, by the same clock as the segments' times. Losing it only starts the turns again.
+/// Names the last segment that was scrubbed. The file's mtime says when that backup ended, by the
+/// same clock as the segments' mtimes. Losing the file only restarts the rotation.
 const BOOKMARK: &str = ".bookmark";
 
 /// The directory that all the backups in one place share.
 #[derive(Clone)]
 pub(super) struct SavedSegments(pub(super) PathBuf);
 
-/// What a look at the directory found.
+/// What a scan of the directory found.
 #[derive(Default)]
 pub(super) struct Scan {
     /// The segments that are absent or damaged.
     pub(super) wanted: Vec<SegmentMeta>,
-    /// The names of those that were damaged, and have been set aside.
+    /// The names of those that were damaged, and have been quarantined.
     pub(super) damaged: Vec<String>,
     /// How many files were read.
     pub(super) checked: usize,
@@ -77,7 +77,7 @@ impl SavedSegments {
         scan.checked += 1;
         let store = SegmentStore::at(&self.0);
         let Err(error) = store.scrub(meta) else { return };
-        // `inspect` has seen to a file that it could read.
+        // `scrub` has already quarantined a file that it could read.
         if error.kind() != io::ErrorKind::InvalidData {
             store.quarantine(meta);
         }

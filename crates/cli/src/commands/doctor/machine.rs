@@ -1,4 +1,4 @@
-//! What inforce needs of the kernel.
+//! `inforce doctor`'s checks of the kernel: clock source, shared memory and open files.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;

@@ -1,7 +1,7 @@
-//! How far the import of one file into one cluster has come.
+//! Saves an import's progress, for `inforce import --resume`.
 //!
-//! It is kept in the user's state directory, since the file's own may be read-only. It may lag by the
-//! batches in flight: those are sent again under the ids that they had, and so apply once.
+//! The bookmark is in the user's state directory, since the file's own may be read-only. It may lag
+//! by the batches in flight: those are resent under the same idempotency keys, and apply once.
 
 use std::io::Write;
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! A grants file that has been checked, and its cutting into batches.
+//! Validates a grants file, and splits it into batches.
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 /// Far below what a request may hold, so that a revocation never waits long behind a batch.
 const BATCH_GRANTS: usize = 20_000;
 
-/// JSON spends at most six bytes on a byte of a name, and under a hundred on the rest of a grant.
+/// JSON spends at most 6 bytes on a byte of a name, and under 100 on the rest of a grant.
 const BATCH_NAME_BYTES: usize = 8 << 20;
 const _: () = assert!(6 * BATCH_NAME_BYTES + 100 * BATCH_GRANTS < MAX_REQUEST_BYTES);
 

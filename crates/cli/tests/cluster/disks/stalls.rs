@@ -13,7 +13,7 @@ use crate::harness::{Cluster, eventually, reader, reply};
 async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
     let cluster = Cluster::start(1).await;
     syncs::watch(&cluster).await;
-    // The whole segment, and then the audit trail's alone.
+    // The whole disk, and then the audit trail's directory alone.
     for dir in ["", "audit"] {
         let hung = cluster.leader().await.unwrap();
         let index = cluster.nodes().iter().position(|node| node.name == hung.name).unwrap();

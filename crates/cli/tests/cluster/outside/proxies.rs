@@ -1,4 +1,4 @@
-//! The configurations in `examples/proxies`, with only their ports changed.
+//! Runs nginx and Envoy with the configurations in `examples/proxies`, on other ports.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -1,0 +1,145 @@
+//! The API types that are also the disk format, in log entries, snapshots and audit records.
+//!
+//! Postcard encodes by order: only append enum variants, and never add, remove or reorder a field.
+
+use inforce_protocol::{NodeAddress, NodeName, Position};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{MAX_SCOPES, Name, bounded};
+
+/// What became of a request at its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditOutcome {
+    /// It applied.
+    Applied,
+    /// Its actor lacked the right by then.
+    Forbidden,
+    /// A precondition or a safeguard failed, its id was used before, or what it named was not there.
+    Rejected,
+}
+
+/// The kinds of fact that the state is made of.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum FactKind {
+    /// Subject, action, resource.
+    Grant,
+    /// Subject, group.
+    Membership,
+    /// Subject.
+    Suspension,
+    /// Action, role.
+    Role,
+    /// Resource, parent.
+    Parent,
+}
+
+/// A request that is about the service itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum Administration {
+    /// A change to who may administer.
+    Rights(RightsChange),
+    /// A token for `name`. Its id is the entry's position.
+    IssueToken {
+        name: Name,
+        #[schema(value_type = String, format = DateTime)]
+        expires_at: Timestamp,
+    },
+    /// The removal of the trail's segments that end `before` this time.
+    Trim {
+        #[schema(value_type = String, format = DateTime)]
+        before: Timestamp,
+    },
+    /// A change of the roster was begun, or taken up again after a wait.
+    Roster(RosterChange),
+    /// A backup was begun. It holds this entry.
+    Backup {},
+    /// The end of a certificate of `holder`. Its `id` is a digest of its issuer and serial number.
+    RevokeCertificate { holder: String, id: String },
+    /// An operator had the entry at this position left out, since it crashed the nodes. The time is
+    /// that entry's. If it was `maybe_acknowledged`, a change that had succeeded may be lost.
+    Skip { maybe_acknowledged: bool },
+}
+
+/// What an administrator may do. Every administrator may see the cluster's status.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rights {
+    /// Ask questions, export, watch, and read the audit trail.
+    pub read: bool,
+    /// Make any change.
+    pub change: bool,
+    /// Grant, revoke and move things on these resources and below them, and nothing else.
+    #[serde(deserialize_with = "bounded::list::<MAX_SCOPES, _, _>")]
+    #[schema(max_items = 100)]
+    pub change_under: Vec<Name>,
+    /// Appoint and dismiss administrators, oneself included, and trim the audit trail.
+    pub operate: bool,
+    /// Keep users and groups through SCIM, as an identity provider does.
+    pub provision: bool,
+}
+
+/// What is known of an API token. The token itself is not kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ApiToken {
+    /// The position that it was issued at, which the token spells out.
+    #[schema(value_type = u64)]
+    pub id: Position,
+    /// When it stops working.
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
+    /// Who issued it, then who issued the token that they did that with, and so on. Dismissing any
+    /// of them ends it. Empty if it was issued before issuers were recorded.
+    #[serde(default)]
+    pub issued_by: Vec<Name>,
+}
+
+/// A change to who may administer. No write of theirs at a later position escapes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum RightsChange {
+    /// Gives `name` exactly these `rights`.
+    Appoint { name: Name, rights: Rights },
+    /// Takes all rights and tokens from `name`, and ends every token with `name` in its `issued_by`.
+    Dismiss { name: Name },
+    /// Stops the token of `name` that has this `id` from working.
+    RevokeToken {
+        name: Name,
+        #[schema(value_type = u64)]
+        id: Position,
+    },
+}
+
+/// Adds a node, removes one, or replaces one by another in a single step.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RosterChange {
+    /// A running node, as `{"name": "node-4", "address": "10.0.0.4:7400"}`. For a member, this
+    /// changes its address.
+    #[schema(value_type = Option<Object>)]
+    pub add: Option<NodeAddress>,
+    /// A member, running or not.
+    #[schema(value_type = Option<String>)]
+    pub remove: Option<NodeName>,
+    /// Goes on although some caches lack leases from the nodes that will count. Those may refuse.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// A likely mistake. It is judged over the whole request, at the request's own position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Safeguard {
+    /// A `suspend` or `revoke_all` of a name that nothing mentions, which locks out nobody.
+    UnknownSubject,
+    /// A `leave` or `revoke_all` that frees somebody from a suspension which stays in place.
+    LiftsLockout,
+}
