@@ -9,7 +9,7 @@ use inforce_api::{
     CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind, Verdict,
 };
 use inforce_http::Failures;
-use inforce_protocol::{Position, Token};
+use inforce_protocol::{Backoff, Position, Token};
 use inforce_worker::{CheckError, Demand, Question};
 use tokio::time::{Instant, sleep};
 
@@ -17,9 +17,8 @@ use crate::api::{Api, Caller, Shared};
 
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
-/// A waiting check looks again after the first pause, and doubles it up to the second.
-const FIRST_PAUSE: Duration = Duration::from_millis(1);
-const LONGEST_PAUSE: Duration = Duration::from_millis(16);
+/// How long a waiting check sleeps before it looks again.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(16));
 
 /// Check whether a subject may do an action to a resource
 #[utoipa::path(
@@ -86,7 +85,7 @@ impl Api {
         at_least: Option<Token>,
         wait: Duration,
     ) -> Result<Position, CheckError> {
-        let (deadline, mut pause) = (Instant::now() + wait, FIRST_PAUSE);
+        let (deadline, mut retries) = (Instant::now() + wait, 0);
         loop {
             let answer =
                 self.cache.check_many(questions, allowed, Demand { at_least, wait_until: None });
@@ -95,8 +94,8 @@ impl Api {
                 return answer;
             }
             let Ok(_place) = self.waiting.try_acquire() else { return answer };
-            sleep(pause.min(left)).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            sleep(BACKOFF.delay(retries).min(left)).await;
+            retries += 1;
         }
     }
 

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use inforce_protocol::Backoff;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Serialize;
@@ -32,8 +33,7 @@ pub use self::transport::{secure_url, trusting};
 use crate::{Outcome, WriteReply, WriteRequest};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(250));
 
 /// A client of one cluster. Clones share its connections.
 #[derive(Clone)]
@@ -129,7 +129,7 @@ impl Client {
         F: Future<Output = Result<T, Error>>,
     {
         let deadline = Instant::now() + self.timeout;
-        let (mut backoff, mut in_doubt, mut failures) = (MIN_BACKOFF, false, 0);
+        let (mut backoffs, mut in_doubt, mut failures) = (0, false, 0);
         loop {
             let node = self.preferred();
             let error = match within(deadline, self.unless_silent(node, attempt(node))).await {
@@ -137,14 +137,15 @@ impl Client {
                 Err(error) => error,
             };
             in_doubt |= error.outcome() == Outcome::Unknown;
-            if !error.is_retryable() || Instant::now() + backoff >= deadline {
+            let delay = BACKOFF.delay(backoffs);
+            if !error.is_retryable() || Instant::now() + delay >= deadline {
                 return Err(if in_doubt { error.after_doubt() } else { error });
             }
             self.pass_over(node);
             failures += 1;
             if failures >= self.nodes.len() {
-                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-                backoff = MAX_BACKOFF.min(backoff * 2);
+                sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+                backoffs += 1;
             }
         }
     }

@@ -3,30 +3,26 @@
 use std::time::Duration;
 
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::NodeAddress;
+use inforce_protocol::{Backoff, NodeAddress};
 use tokio::time::{sleep, timeout};
 
 /// One node being down is no reason to wait before trying the next.
-pub(crate) const FAILURES_BEFORE_PAUSING: u32 = 2;
+pub(crate) const FAILURES_BEFORE_BACKOFF: u32 = 2;
 
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
 
 /// A handshake begun during a partition may never finish, and a fresh one will once it has healed.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Dials after a pause that grows with the number of `failures` in a row.
+/// Dials after a backoff that grows with the number of `failures` in a row.
 pub(crate) async fn dial(
     dialer: &Dialer,
     node: &NodeAddress,
     purpose: Purpose,
     failures: u32,
 ) -> Result<Link, LinkError> {
-    if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_PAUSING) {
-        sleep(jittered(
-            FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PAUSE),
-        ))
-        .await;
+    if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_BACKOFF) {
+        sleep(jittered(BACKOFF.delay(doublings))).await;
     }
     let dialing = timeout(jittered(DIAL_TIMEOUT), dialer.dial(node, purpose));
     dialing.await.unwrap_or(Err(LinkError::TimedOut))

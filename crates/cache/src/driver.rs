@@ -147,7 +147,7 @@ impl<'a> Driver<'a> {
             lease_links::Event::Reply(reply) => {
                 if reply.floor != Err(Withheld::Starting) {
                     // This node feeds. A long pause before dialing it could pass for a dead feed.
-                    self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_PAUSING);
+                    self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_BACKOFF);
                 }
                 self.replica.lease_reply(boottime(), node, reply);
             }
@@ -163,7 +163,7 @@ impl<'a> Driver<'a> {
             }
             Some(feed_link::Event::Part) => self.replica.part_arrived(),
             Some(feed_link::Event::Compacted(node)) => {
-                self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_PAUSING);
+                self.feed_failures = self.feed_failures.min(backoff::FAILURES_BEFORE_BACKOFF);
                 self.replica.compacted(boottime(), node);
             }
             None => {

@@ -13,6 +13,7 @@ pub mod node;
 pub mod policy;
 
 mod address;
+mod backoff;
 mod head;
 mod history;
 mod message;
@@ -26,6 +27,7 @@ mod timeline;
 mod token;
 
 pub use address::{BadAddress, NodeAddress};
+pub use backoff::Backoff;
 pub use head::{Head, Membership, Range};
 pub use history::{Author, History, Mark, Misfit, Span};
 pub use message::{

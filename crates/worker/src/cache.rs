@@ -7,14 +7,12 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use inforce_index::{Question, Reader};
-use inforce_protocol::{Position, Token};
+use inforce_protocol::{Backoff, Position, Token};
 
 use crate::error::{CheckError, Refusal, validate};
 
-/// A waiting check looks again after the first pause, and doubles it up to the second. Workers
-/// cannot write to the cache, so they cannot ask to be woken.
-const FIRST_PAUSE: Duration = Duration::from_micros(100);
-const LONGEST_PAUSE: Duration = Duration::from_millis(4);
+/// A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
+const BACKOFF: Backoff = Backoff::new(Duration::from_micros(100), Duration::from_millis(4));
 
 /// The answer to a check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +126,7 @@ impl Cache {
         allowed: &mut [bool],
         demand: Demand,
     ) -> Result<Token, CheckError> {
-        let mut pause = FIRST_PAUSE;
+        let mut retries = 0u32;
         loop {
             let outcome = self.answer(questions, allowed, demand.at_least);
             let refused = outcome.is_err_and(|error| error.is_retryable());
@@ -136,8 +134,8 @@ impl Cache {
             let Some(left) = until.and_then(|it| it.checked_duration_since(Instant::now())) else {
                 return outcome;
             };
-            std::thread::sleep(pause.min(left));
-            pause = (2 * pause).min(LONGEST_PAUSE);
+            std::thread::sleep(BACKOFF.delay(retries).min(left));
+            retries = retries.saturating_add(1);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use inforce_link::NodeAddress;
+use inforce_protocol::Backoff;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::router::LEADER_TIMEOUT;
@@ -15,8 +16,8 @@ use crate::{ChangeError, MAX_COMMAND_BYTES};
 /// How long a request waits for room, and for the answer of a leader that is alive but busy.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A refused request is tried again when the leader changes, or after a pause that doubles.
-const RETRY_PAUSE: std::ops::Range<Duration> = Duration::from_millis(5)..Duration::from_millis(160);
+/// A refused request is tried again when the leader changes, or after this backoff.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(160));
 
 /// A request takes one slot for itself and one for each of these, so at most 256 MiB are in flight.
 const SLOT_BYTES: usize = 8 << 10;
@@ -31,7 +32,7 @@ impl Run {
         let slots = self.router.slots.acquire_many(1 + (request.weight() / SLOT_BYTES) as u32);
         let _slots = timeout(BUSY_TIMEOUT, slots).await.map_err(|_| NotApplied)?;
         let deadline = Instant::now() + LEADER_TIMEOUT;
-        let mut pause = RETRY_PAUSE.start;
+        let mut retries = 0;
         while Instant::now() < deadline {
             let leader = timeout_at(deadline, self.router.find(|_| true));
             let leader = leader.await.map_err(|_| NotApplied)?;
@@ -47,8 +48,8 @@ impl Run {
             if !matches!(outcome, Err(ChangeError::Unanswered(NotApplied))) {
                 return outcome;
             }
-            _ = timeout(pause, self.router.find(|known| *known != leader)).await;
-            pause = RETRY_PAUSE.end.min(pause * 2);
+            _ = timeout(BACKOFF.delay(retries), self.router.find(|known| *known != leader)).await;
+            retries += 1;
         }
         Err(NotApplied.into())
     }
