@@ -1,6 +1,7 @@
 //! Why a link could not be made, or has ended.
 
 use std::io;
+use std::time::Duration;
 
 use rustls::{AlertDescription, CertificateError};
 
@@ -15,6 +16,9 @@ pub enum LinkError {
     /// The handshake took too long.
     #[error("no handshake within {HANDSHAKE_TIMEOUT:?}")]
     TimedOut,
+    /// The next chunk did not come in time.
+    #[error("the peer has been silent for {0:?}")]
+    Silent(Duration),
     /// The two ends have no wire version in common.
     #[error(
         "the peer does not speak wire version {WIRE_VERSION}: run matching releases of inforce"
@@ -40,10 +44,10 @@ pub enum LinkError {
          open files"
     )]
     OverLimit,
-    /// A frame is larger than its sender may send for this purpose.
-    #[error("a frame of {bytes} bytes is over this link's limit of {limit}")]
+    /// A message is larger than its sender may send for this purpose.
+    #[error("a message of {bytes} bytes is over this link's limit of {limit}")]
     TooLarge {
-        /// The frame's size.
+        /// The message's size.
         bytes: usize,
         /// The largest size allowed.
         limit: usize,

@@ -7,6 +7,7 @@
 #[cfg(feature = "authority")]
 mod authority;
 mod budget;
+mod chunk;
 mod credentials;
 mod error;
 mod frame;

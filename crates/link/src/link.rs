@@ -24,8 +24,10 @@ pub(crate) type Session = Arc<Mutex<Connection>>;
 /// An authenticated connection that carries frames both ways. Every method is cancel-safe.
 #[derive(Debug)]
 pub struct Link {
-    sender: Sender,
-    receiver: Receiver,
+    /// The sending half.
+    pub sender: Sender,
+    /// The receiving half.
+    pub receiver: Receiver,
 }
 
 impl Link {

@@ -79,6 +79,17 @@ async fn frames_of_every_size_arrive_in_order() {
 }
 
 #[tokio::test]
+async fn chunked_messages_arrive_whole_up_to_the_limit() {
+    let (mut cache, mut node) = feed(&World::new()).await;
+    for size in [0, 1, 128 << 10, 300_000, 300_001] {
+        let message = vec![7; size];
+        let receiving = cache.receiver.receive_chunked(300_000, NOTICE * 60);
+        let (_, received) = tokio::join!(node.sender.send_chunked(&message), receiving);
+        assert!(received.ok() == (size <= 300_000).then_some(message), "{size} bytes");
+    }
+}
+
+#[tokio::test]
 async fn cancelled_calls_lose_nothing() {
     let (mut cache, mut node) = feed(&World::new()).await;
     let (big, moment) = ("x".repeat(32 << 20), Duration::from_millis(50));

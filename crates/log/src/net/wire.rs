@@ -1,24 +1,21 @@
-//! Batches of numbered messages, cut into short frames.
+//! The encoding of RPCs: batches of numbered messages, sent in chunks.
 //!
-//! Short frames keep a large message from holding Raft's thread, and show that the peer is alive
-//! however long the message takes. A side with nothing to say sends an empty batch, so silence
-//! always means a fault, and no call needs a deadline that depends on its size.
+//! A side with nothing to say sends an empty batch as a keepalive. So silence always means a fault,
+//! and no call needs a deadline that depends on its size.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use inforce_link::{LinkError, Receiver, Sender};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::BATCH_BYTES;
 use crate::MAX_COMMAND_BYTES;
 use crate::disk::off_thread;
 
-const FRAME_BYTES: usize = 128 << 10;
 const MAX_BATCH_MESSAGES: usize = 1024;
 const MAX_BATCH_BYTES: usize = MAX_COMMAND_BYTES + 4 * BATCH_BYTES;
 
@@ -42,26 +39,10 @@ pub(super) type Numbered<M> = (u64, M);
 pub(crate) enum WireError {
     #[error(transparent)]
     Link(#[from] LinkError),
-    #[error("it has been silent for {MAX_SILENCE:?}")]
-    Silent,
-    #[error("it sent a message of more than {MAX_BATCH_BYTES} bytes")]
-    Oversized,
     #[error("a message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
     #[error("this side has hung up")]
     HungUp,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Part<'a> {
-    is_last: bool,
-    #[serde(serialize_with = "as_bytes")]
-    bytes: &'a [u8],
-}
-
-/// serde would otherwise treat a slice as a list, a byte at a time.
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
-    to.serialize_bytes(bytes)
 }
 
 /// Sends `first` and then whatever `queue` yields, each passed through `prepare`.
@@ -82,7 +63,7 @@ pub(super) async fn send_all<T, M: Message>(
             }
         }
         let bytes = compute(weight, move || postcard::to_stdvec(&batch)).await?;
-        send(&mut sender, &bytes).await?;
+        sender.send_chunked(&bytes).await?;
         first = match timeout(KEEPALIVE, queue.recv()).await {
             Ok(item) => Some(item.ok_or(WireError::HungUp)?),
             Err(_) => None,
@@ -90,36 +71,12 @@ pub(super) async fn send_all<T, M: Message>(
     }
 }
 
-async fn send(sender: &mut Sender, bytes: &[u8]) -> Result<(), LinkError> {
-    let mut frames = bytes.chunks(FRAME_BYTES).peekable();
-    while let Some(bytes) = frames.next() {
-        let is_last = frames.peek().is_none();
-        sender.send(&Part { is_last, bytes }).await?;
-        if !is_last {
-            yield_now().await;
-        }
-    }
-    Ok(())
-}
-
 /// The next batch, which may be empty. Not cancel-safe.
 pub(super) async fn receive<M: Message>(
     receiver: &mut Receiver,
 ) -> Result<Vec<Numbered<M>>, WireError> {
-    let mut bytes = Vec::new();
-    loop {
-        let frame = timeout(MAX_SILENCE, receiver.receive_frame());
-        let frame = frame.await.map_err(|_| WireError::Silent)??;
-        let part: Part = frame.decode()?;
-        if bytes.len() + part.bytes.len() > MAX_BATCH_BYTES {
-            return Err(WireError::Oversized);
-        }
-        bytes.extend_from_slice(part.bytes);
-        if part.is_last {
-            return Ok(compute(bytes.len(), move || postcard::from_bytes(&bytes)).await?);
-        }
-        yield_now().await;
-    }
+    let bytes = receiver.receive_chunked(MAX_BATCH_BYTES, MAX_SILENCE).await?;
+    Ok(compute(bytes.len(), move || postcard::from_bytes(&bytes)).await?)
 }
 
 async fn compute<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
