@@ -1,7 +1,7 @@
-//! `cargo xtask weaken`: proves that the tests can fail, by breaking the product on purpose.
+//! `cargo xtask mutants`: proves that the tests can fail, by breaking the product on purpose.
 //!
-//! The weakenings are edits listed in `mutants.toml`. They are made in a copy of the tree, with
-//! a build folder of its own, so none can end up in a binary that anybody uses.
+//! The mutants are edits listed in `mutants.toml`. They are made in a copy of the tree, with
+//! a build directory of its own, so none can end up in a binary that anybody uses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -12,14 +12,14 @@ use serde::Deserialize;
 
 use crate::shell::read;
 
-const COPY: &str = "target/weaken";
+const COPY: &str = "target/mutants";
 
 /// Each file's content, by its path from the root.
 type Tree = BTreeMap<PathBuf, Vec<u8>>;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Make only these weakenings, of those in xtask/mutants.toml
+    /// Make only these mutants, of those in xtask/mutants.toml
     names: Vec<String>,
 }
 
@@ -28,12 +28,13 @@ pub(crate) struct Args {
 struct Catalogue {
     /// Arguments for `cargo test`, by name.
     tests: BTreeMap<String, String>,
-    weakening: Vec<Weakening>,
+    #[serde(rename = "weakening")]
+    mutant: Vec<Mutant>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Weakening {
+struct Mutant {
     name: String,
     caught_by: String,
     edit: Vec<Edit>,
@@ -48,9 +49,9 @@ struct Edit {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let Catalogue { tests, weakening: mut chosen } = catalogue()?;
+    let Catalogue { tests, mutant: mut chosen } = catalogue()?;
     for name in &args.names {
-        ensure!(chosen.iter().any(|it| it.name == *name), "no weakening is called {name}");
+        ensure!(chosen.iter().any(|it| it.name == *name), "no mutant is called {name}");
     }
     chosen.retain(|it| args.names.is_empty() || args.names.contains(&it.name));
 
@@ -58,23 +59,23 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let tree = read_tree()?;
     write_copy(&tree)?;
     for name in chosen.iter().map(|it| &it.caught_by).collect::<BTreeSet<_>>() {
-        eprintln!("running the {name} tests without any weakening");
+        eprintln!("running the {name} tests without any mutant");
         if let Some(failure) = test(&tests[name])? {
             bail!("they fail as it is: {failure}");
         }
     }
     let mut caught = 0;
-    for weakening in &chosen {
-        match try_out(weakening, &tree, &tests[&weakening.caught_by]) {
+    for mutant in &chosen {
+        match try_out(mutant, &tree, &tests[&mutant.caught_by]) {
             Ok(failure) => {
                 caught += 1;
-                println!("caught  {}\n        {failure}", weakening.name);
+                println!("caught  {}\n        {failure}", mutant.name);
             }
-            Err(error) => println!("FAILED  {}\n        {error:#}", weakening.name),
+            Err(error) => println!("FAILED  {}\n        {error:#}", mutant.name),
         }
     }
-    println!("{caught} of {} weakenings were caught", chosen.len());
-    ensure!(caught == chosen.len(), "run one alone with `cargo xtask weaken NAME`");
+    println!("{caught} of {} mutants were caught", chosen.len());
+    ensure!(caught == chosen.len(), "run one alone with `cargo xtask mutants NAME`");
     Ok(())
 }
 
@@ -83,8 +84,8 @@ fn catalogue() -> Result<Catalogue> {
 }
 
 /// Returns how the tests failed.
-fn try_out(weakening: &Weakening, tree: &Tree, tests: &str) -> Result<String> {
-    write_copy(&weakening.apply(tree.clone())?)?;
+fn try_out(mutant: &Mutant, tree: &Tree, tests: &str) -> Result<String> {
+    write_copy(&mutant.apply(tree.clone())?)?;
     test(tests)?.context("it survived: no test failed")
 }
 
@@ -128,7 +129,7 @@ fn write_copy(tree: &Tree) -> Result<()> {
     Ok(())
 }
 
-impl Weakening {
+impl Mutant {
     fn apply(&self, mut tree: Tree) -> Result<Tree> {
         for Edit { file, find, replace } in &self.edit {
             let context = || format!("{} no longer applies to {}", self.name, file.display());
@@ -161,14 +162,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_weakening_still_applies() {
+    fn every_mutant_still_applies() {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
         let catalogue = catalogue().unwrap();
-        for weakening in &catalogue.weakening {
-            assert!(catalogue.tests.contains_key(&weakening.caught_by), "{}", weakening.name);
+        for mutant in &catalogue.mutant {
+            assert!(catalogue.tests.contains_key(&mutant.caught_by), "{}", mutant.name);
             let load =
                 |edit: &Edit| Some((edit.file.clone(), fs::read(root.join(&edit.file)).ok()?));
-            if let Err(error) = weakening.apply(weakening.edit.iter().filter_map(load).collect()) {
+            if let Err(error) = mutant.apply(mutant.edit.iter().filter_map(load).collect()) {
                 panic!("{error:#}\nupdate xtask/mutants.toml");
             }
         }

@@ -53,11 +53,11 @@ pub(crate) fn need_toolchain(probe: &str, packages: &str) -> Result<()> {
     ready.map(drop).context(NoToolchain(probe.to_owned()))
 }
 
-/// Makes a Python environment in `folder`, unless there is one.
-pub(crate) fn need_venv(folder: &str) -> Result<()> {
+/// Makes a Python environment in `directory`, unless there is one.
+pub(crate) fn need_venv(directory: &str) -> Result<()> {
     let python = "python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 10)'";
     need_toolchain(python, "python3-venv")?;
-    need(&format!("{folder}/bin/pip --version"), &format!("python3 -m venv --clear {folder}"))
+    need(&format!("{directory}/bin/pip --version"), &format!("python3 -m venv --clear {directory}"))
 }
 
 /// Runs `install` unless `probe` succeeds. Fails with [`NoToolchain`] if it still does not.

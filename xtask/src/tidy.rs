@@ -47,9 +47,9 @@ pub(crate) fn run() -> Result<()> {
     Ok(())
 }
 
-fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+fn files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
+    for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         if !entry.file_type()?.is_dir() {
@@ -101,9 +101,9 @@ fn is_linted_and_on_the_map(path: &str, text: &str) -> Option<String> {
 fn links_to_files_that_exist(path: &str, text: &str) -> Option<String> {
     let prose: String = text.split("```").step_by(2).collect();
     let targets = prose.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
-    let folder = Path::new(path).parent()?;
+    let directory = Path::new(path).parent()?;
     let broken: Vec<&str> = targets
-        .filter(|to| !to.is_empty() && !to.contains(':') && !folder.join(to).exists())
+        .filter(|to| !to.is_empty() && !to.contains(':') && !directory.join(to).exists())
         .collect();
     (!broken.is_empty()).then(|| format!("links to {broken:?}, which do not exist"))
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::write_private;
+use crate::directory::write_private;
 use crate::{Fleet, Process};
 
 /// The contents of `cluster.json`.
@@ -47,10 +47,10 @@ pub struct MemberEntry {
 }
 
 impl ClusterFile {
-    /// The file's name in a fleet's folder.
+    /// The file's name in a fleet's directory.
     pub const NAME: &str = "cluster.json";
 
-    /// Reads the file in the folder `dir`.
+    /// Reads the file in the directory `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
         let path = dir.join(Self::NAME);
         let text = std::fs::read(&path).with_context(|| {
@@ -82,7 +82,7 @@ impl MemberEntry {
 }
 
 impl Fleet {
-    /// Describes the fleet as it is now in its folder's `cluster.json`, for `--cluster`.
+    /// Describes the fleet as it is now in its directory's `cluster.json`, for `--cluster`.
     pub fn write_cluster_file(&self) -> Result<ClusterFile> {
         let nodes = self.nodes().iter().map(|node| MemberEntry {
             url: Some(node.url.clone()),

@@ -25,7 +25,7 @@ pub struct Config {
     /// What those servers are like.
     pub server: ServerConfig,
     /// How long to wait for members to become ready.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Config {
@@ -40,7 +40,7 @@ impl Config {
             proxied_nodes: false,
             servers: 0,
             server: ServerConfig::default(),
-            patience: Duration::from_secs(120),
+            timeout: Duration::from_secs(120),
         }
     }
 }

@@ -12,16 +12,16 @@ use inforce_link::{Identity, NodeAddress};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
-use crate::folder::Folder;
+use crate::directory::Directory;
 use crate::{Config, Network, Node, Process, Server, ServerConfig};
 
 /// A running cluster. Dropping it kills every member and removes their regions.
 pub struct Fleet {
-    // The members come first, so that they are dead before the folder gives up their ports.
+    // The members come first, so that they are dead before the directory gives up their ports.
     servers: Mutex<Vec<Arc<Server>>>,
     nodes: Vec<Arc<Node>>,
     network: Network,
-    folder: Mutex<Folder>,
+    directory: Mutex<Directory>,
     config: Config,
     operator_tls: PathBuf,
     token: String,
@@ -33,19 +33,19 @@ impl Fleet {
         inforce_files::raise_open_file_limit()?;
         config.dir = path::absolute(&config.dir)?;
         config.binary = path::absolute(&config.binary)?;
-        let folder = Folder::open(&config.dir, config.nodes)?;
+        let directory = Directory::open(&config.dir, config.nodes)?;
         let mut fleet = Self {
             servers: Mutex::default(),
             nodes: Vec::new(),
             network: Network::default(),
-            operator_tls: folder.tls("operator", &Identity::Operator("operator".into()))?,
-            token: folder.token()?,
-            folder: Mutex::new(folder),
+            operator_tls: directory.tls("operator", &Identity::Operator("operator".into()))?,
+            token: directory.token()?,
+            directory: Mutex::new(directory),
             config,
         };
         fleet.nodes = fleet.plan_nodes()?;
         fleet.founders().iter().try_for_each(|node| node.start())?;
-        if !fleet.folder.lock().is_created() {
+        if !fleet.directory.lock().is_created() {
             fleet.init().await?;
         }
         fleet.wait_for_nodes().await?;
@@ -57,7 +57,7 @@ impl Fleet {
     pub async fn add_servers(&self, count: usize) -> Result<Vec<Arc<Server>>> {
         let plans = (0..count).map(|_| self.plan_server(&self.config.server));
         let servers = plans.collect::<Result<Vec<_>>>()?;
-        self.folder.lock().save()?;
+        self.directory.lock().save()?;
         servers.iter().try_for_each(|server| server.start())?;
         self.wait_for_servers(&servers).await?;
         Ok(servers)
@@ -65,11 +65,11 @@ impl Fleet {
 
     /// Adds a server, with credentials, ports and routes, whose agent is not started.
     pub fn plan_server(&self, config: &ServerConfig) -> Result<Arc<Server>> {
-        let (mut folder, mut servers) = (self.folder.lock(), self.servers.lock());
+        let (mut directory, mut servers) = (self.directory.lock(), self.servers.lock());
         let name = format!("server-{}", servers.len() + 1);
-        let tls = folder.tls(&name, &Identity::Cache(name.parse()?))?;
-        let (data, cache) = (folder.data(&name)?, folder.regions().join(&name));
-        let http = config.http.then(|| folder.http_port(&name)).transpose()?;
+        let tls = directory.tls(&name, &Identity::Cache(name.parse()?))?;
+        let (data, cache) = (directory.data(&name)?, directory.regions().join(&name));
+        let http = config.http.then(|| directory.http_port(&name)).transpose()?;
         let nodes = self.node_addresses();
         let routes = if config.proxied { self.routes(&name, &nodes)? } else { Vec::new() };
         let argv = self
@@ -81,7 +81,7 @@ impl Fleet {
             .flag("--route", &routes)
             .flag("--lease", [humantime::format_duration(config.lease.get())])
             .finish(&config.args);
-        let process = Process::new(argv, folder.log(&name));
+        let process = Process::new(argv, directory.log(&name));
         let server =
             Arc::new(Server { name, url: http.map(url), tls, data, cache, routes, process });
         servers.push(server.clone());
@@ -136,14 +136,14 @@ impl Fleet {
         &self.operator_tls
     }
 
-    /// The fleet's folder. Its certificate authority is in `ca` below it.
+    /// The fleet's directory. Its certificate authority is in `ca` below it.
     pub fn dir(&self) -> &Path {
         &self.config.dir
     }
 
-    /// A folder in shared memory that goes when the fleet does.
+    /// A directory in shared memory that goes when the fleet does.
     pub fn regions(&self) -> PathBuf {
-        self.folder.lock().regions().to_owned()
+        self.directory.lock().regions().to_owned()
     }
 
     /// The shape that the fleet was started with.
@@ -159,19 +159,19 @@ impl Fleet {
         let mut peers = Vec::new();
         for number in 1..=self.config.nodes + self.config.spare_nodes {
             let name = format!("node-{number}");
-            let address = self.folder.lock().link_port(&name)?.to_string();
+            let address = self.directory.lock().link_port(&name)?.to_string();
             peers.push(NodeAddress { name: name.parse()?, address });
         }
         let nodes = peers.iter().map(|address| self.plan_node(address, &peers).map(Arc::new));
         let nodes = nodes.collect::<Result<_>>()?;
-        self.folder.lock().save()?;
+        self.directory.lock().save()?;
         Ok(nodes)
     }
 
     fn plan_node(&self, address: &NodeAddress, peers: &[NodeAddress]) -> Result<Node> {
-        let (mut folder, name) = (self.folder.lock(), address.name.to_string());
-        let tls = folder.tls(&name, &Identity::Node(address.name))?;
-        let (data, http) = (folder.data(&name)?, folder.http_port(&name)?);
+        let (mut directory, name) = (self.directory.lock(), address.name.to_string());
+        let tls = directory.tls(&name, &Identity::Node(address.name))?;
+        let (data, http) = (directory.data(&name)?, directory.http_port(&name)?);
         let routes =
             if self.config.proxied_nodes { self.routes(&name, peers)? } else { Vec::new() };
         let argv = self
@@ -179,11 +179,11 @@ impl Fleet {
             .flag("--data", [data.display()])
             .flag("--listen", [&address.address])
             .flag("--http", [http])
-            .flag("--token-file", [folder.token_file().display()])
+            .flag("--token-file", [directory.token_file().display()])
             .flag("--peer", peers)
             .flag("--route", routes)
             .finish(&self.config.node_args);
-        let process = Process::new(argv, folder.log(&name));
+        let process = Process::new(argv, directory.log(&name));
         Ok(Node { name, address: address.clone(), url: url(http), tls, data, process })
     }
 
@@ -195,13 +195,13 @@ impl Fleet {
     async fn init(&self) -> Result<()> {
         let founders = self.founders().iter().map(|node| &node.address);
         let argv = self.command("init", &self.operator_tls).flag("--peer", founders).finish(&[]);
-        let init = Process::new(argv, self.folder.lock().log("init"));
+        let init = Process::new(argv, self.directory.lock().log("init"));
         init.start()?;
-        let status = init.ended_by(Instant::now() + self.config.patience).await;
+        let status = init.ended_by(Instant::now() + self.config.timeout).await;
         self.founders().iter().try_for_each(|node| crate::ready::alive(&node.name, node))?;
         let status = status.context("`inforce init` did not finish")?;
-        ensure!(status.success(), "`inforce init` failed:\n{}", init.last_words());
-        self.folder.lock().note_created()
+        ensure!(status.success(), "`inforce init` failed:\n{}", init.log_tail());
+        self.directory.lock().note_created()
     }
 
     fn command(&self, name: &str, tls: &Path) -> Argv {

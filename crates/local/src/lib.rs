@@ -4,18 +4,19 @@
 //! binary. `inforce up`, the end-to-end tests, the benchmark and the fault tests all stand on it.
 //! Its errors are for people to read; no caller has a decision to make on them.
 
+mod cleanup;
 mod cluster_file;
 mod config;
+mod directory;
 mod fleet;
-mod folder;
 mod member;
 mod network;
 mod port;
 mod process;
 mod proxy;
 mod ready;
-mod sentry;
 
+pub use cleanup::{Scratch, tether};
 pub use cluster_file::{ClusterFile, MemberEntry};
 pub use config::{Config, ServerConfig};
 pub use fleet::Fleet;
@@ -24,4 +25,3 @@ pub use network::Network;
 pub use port::Port;
 pub use process::Process;
 pub use proxy::{Flow, Proxy};
-pub use sentry::{Scratch, tether};

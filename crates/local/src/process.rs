@@ -14,7 +14,7 @@ use crate::tether;
 /// How long a program may take to stop before it is killed.
 const GRACE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(5);
-const LAST_WORDS_LINES: usize = 12;
+const LOG_TAIL_LINES: usize = 12;
 
 /// A command line and, at most, one running instance of it, which dies when this is dropped.
 ///
@@ -43,17 +43,17 @@ impl Process {
         edit(&mut self.argv.lock());
     }
 
-    /// The file that holds the output of all its lives.
+    /// The file that holds the output of all its runs.
     pub fn log(&self) -> &Path {
         &self.log
     }
 
     /// The end of the log, for an error message.
-    pub fn last_words(&self) -> String {
+    pub fn log_tail(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().collect();
-        lines[lines.len().saturating_sub(LAST_WORDS_LINES)..].join("\n")
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
     }
 
     /// Starts the program, which must not be running.
@@ -81,7 +81,7 @@ impl Process {
         self.pid().is_some()
     }
 
-    /// How its latest life ended, if it has.
+    /// How its latest run ended, if it has.
     pub fn exit_status(&self) -> Option<ExitStatus> {
         self.child.lock().as_mut()?.try_wait().ok()?
     }

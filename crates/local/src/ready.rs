@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::{Fleet, Node, Process, Server};
 
 const POLL: Duration = Duration::from_millis(20);
-const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Fleet {
     /// Waits until every founding node grants leases and vouches.
@@ -26,7 +26,7 @@ impl Fleet {
     /// Waits until the node at this place in [`nodes`](Self::nodes) grants leases and vouches.
     pub async fn wait_for_node(&self, index: usize) -> Result<()> {
         let (node, client) = (&self.nodes()[index], self.impatient_client().only(index));
-        let deadline = Instant::now() + self.config().patience;
+        let deadline = Instant::now() + self.config().timeout;
         loop {
             let state = client.status().await.map(|status| status.state);
             if matches!(state, Ok(NodeState::Serving)) {
@@ -39,7 +39,7 @@ impl Fleet {
 
     /// Waits until each of these servers' caches answers checks.
     pub async fn wait_for_servers(&self, servers: &[Arc<Server>]) -> Result<()> {
-        let deadline = Instant::now() + self.config().patience;
+        let deadline = Instant::now() + self.config().timeout;
         for server in servers {
             let cache = Cache::open(&server.cache);
             while cache.status().is_err() {
@@ -51,7 +51,7 @@ impl Fleet {
 
     /// Waits for a node that says itself that it leads.
     pub async fn leader(&self) -> Result<Arc<Node>> {
-        let (client, deadline) = (self.impatient_client(), Instant::now() + self.config().patience);
+        let (client, deadline) = (self.impatient_client(), Instant::now() + self.config().timeout);
         let leads = |status: Status| status.leader == Some(status.node);
         loop {
             for (index, node) in self.nodes().iter().enumerate() {
@@ -65,21 +65,21 @@ impl Fleet {
     }
 
     fn impatient_client(&self) -> Client {
-        self.client().with_timeout(STATUS_PATIENCE)
+        self.client().with_timeout(STATUS_TIMEOUT)
     }
 }
 
 /// Fails if a member that should run has ended.
 pub(crate) fn alive(name: &str, process: &Process) -> Result<()> {
     match process.exit_status() {
-        Some(status) => bail!("{name} ended with {status}:\n{}", process.last_words()),
+        Some(status) => bail!("{name} ended with {status}:\n{}", process.log_tail()),
         None => Ok(()),
     }
 }
 
 async fn pause(name: &str, process: &Process, deadline: Instant) -> Result<()> {
     alive(name, process)?;
-    ensure!(Instant::now() < deadline, "{name} did not become ready:\n{}", process.last_words());
+    ensure!(Instant::now() < deadline, "{name} did not become ready:\n{}", process.log_tail());
     sleep(POLL).await;
     Ok(())
 }

@@ -15,8 +15,8 @@ fn proxied_pair() -> (Proxy, TcpStream, TcpStream) {
     (proxy, dialer, listener.accept().unwrap().0)
 }
 
-fn read(stream: &mut TcpStream, patience: Duration) -> Result<usize, ErrorKind> {
-    stream.set_read_timeout(Some(patience)).unwrap();
+fn read(stream: &mut TcpStream, timeout: Duration) -> Result<usize, ErrorKind> {
+    stream.set_read_timeout(Some(timeout)).unwrap();
     stream.read(&mut [0]).map_err(|error| error.kind())
 }
 
@@ -71,7 +71,7 @@ async fn a_process_freezes_stops_and_starts_again() {
     assert!(process.start().is_err());
     assert!(process.stop().await.is_some() && !process.is_running());
     process.start().unwrap();
-    let folder = format!("/proc/{}", process.pid().unwrap());
+    let directory = format!("/proc/{}", process.pid().unwrap());
     drop(process);
-    assert!(!std::fs::exists(folder).unwrap());
+    assert!(!std::fs::exists(directory).unwrap());
 }

@@ -1,15 +1,15 @@
 //! The preconditions of the rules about time: which faults were on, and whether the machine ran.
 //!
 //! A promise about time cannot hold while the machine gives a process no core. Slack would hide
-//! real lateness along with that, so there is none. Bystanders measure the stalls instead, and only
+//! real lateness along with that, so there is none. Stall monitors measure the stalls instead, and only
 //! time that one of them lost is taken off the product's account.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::history::{Bystander, Event, Fault, Moment, Reach, Server, Span, Stage};
+use crate::history::{Event, Fault, Moment, Reach, Server, Span, Stage, StallMonitor};
 
 /// A server is healthy again this long after a fault on it has ended.
-pub const CONVALESCENCE: Duration = Duration::from_secs(5);
+pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// With a leader, an expiry commits within this time.
 const EXPIRY_BOUND: Duration = Duration::from_secs(1);
 /// Shorter stalls count all the same, but are too many to list.
@@ -19,7 +19,7 @@ const NOTABLE_STALL: Duration = Duration::from_millis(40);
 pub(crate) struct Conditions<'a> {
     pub(crate) stage: Option<&'a Stage>,
     pub(crate) faults: Vec<&'a Fault>,
-    stalls: BTreeMap<Bystander, Spans>,
+    stalls: BTreeMap<StallMonitor, Spans>,
     node_trouble: Spans,
     /// When a core stalled for so much of a lease that a healthy cache may have lost its own.
     pub(crate) starved: Spans,
@@ -54,7 +54,7 @@ impl<'a> Conditions<'a> {
             Reach::Silenced(servers) | Reach::Hampered(servers) => servers.contains(&server),
             reach => *reach == Reach::Outage,
         });
-        Spans::of(hit.map(|fault| Span { to: fault.span.to + CONVALESCENCE, ..fault.span }))
+        Spans::of(hit.map(|fault| Span { to: fault.span.to + RECOVERY_TIME, ..fault.span }))
     }
 
     /// When every lease that a server ever got has run out.
@@ -73,7 +73,7 @@ impl<'a> Conditions<'a> {
 
     /// The part of a span in which the machine ran: less what its worst core and its disk lost.
     pub(crate) fn running_time(&self, span: Span) -> Duration {
-        let disk = self.stalls.get(&Bystander::Disk).map(|stalls| stalls.within(span));
+        let disk = self.stalls.get(&StallMonitor::Disk).map(|stalls| stalls.within(span));
         let core = self.cores().map(|stalls| stalls.within(span)).max();
         span.length().saturating_sub(disk.unwrap_or_default() + core.unwrap_or_default())
     }
@@ -106,7 +106,7 @@ impl<'a> Conditions<'a> {
     }
 
     fn cores(&self) -> impl Iterator<Item = &Spans> {
-        self.stalls.iter().filter(|(who, _)| **who != Bystander::Disk).map(|(_, stalls)| stalls)
+        self.stalls.iter().filter(|(who, _)| **who != StallMonitor::Disk).map(|(_, stalls)| stalls)
     }
 
     /// A slow disk is no excuse here: leases are promised never to queue behind a sync.
@@ -114,7 +114,7 @@ impl<'a> Conditions<'a> {
         Spans::of(self.cores().flat_map(|stalls| {
             stalls.0.iter().filter_map(move |stall| {
                 let last_lease = Span { from: stall.to.less(lease), to: stall.to };
-                let excused = Span { from: stall.from, to: stall.to + CONVALESCENCE };
+                let excused = Span { from: stall.from, to: stall.to + RECOVERY_TIME };
                 (stalls.within(last_lease) >= lease / 4).then_some(excused)
             })
         }))

@@ -1,4 +1,4 @@
-//! What is recorded: events by the administrator and the saboteur, rounds of checks by workers.
+//! What is recorded: events by the administrator and the nemesis, rounds of checks by workers.
 
 use std::time::Duration;
 
@@ -24,19 +24,19 @@ pub enum Event {
     Attempt(Attempt),
     /// The administrator read all grants.
     Export(Export),
-    /// The saboteur did harm and undid it.
+    /// The nemesis injected a fault and healed it.
     Fault(Fault),
-    /// A bystander was kept waiting by the machine itself.
-    Stall(Bystander, Span),
-    /// A member died unbidden, or did not come back by itself.
-    Casualty(Moment, String),
+    /// A stall monitor was kept waiting by the machine itself.
+    Stall(StallMonitor, Span),
+    /// A member died unexpectedly, or did not come back by itself.
+    Failure(Moment, String),
     /// The administrator asked a node what is allowed.
     Inquiry(Inquiry),
     /// The administrator followed the audit trail from the first change to the last.
     Trail(Trail),
     /// The administrator stopped making up requests.
     Offer(Offer),
-    /// The saboteur made agents load a snapshot from another.
+    /// The nemesis made agents load a snapshot from another.
     Sharing(Sharing),
 }
 
@@ -74,7 +74,7 @@ pub struct Stage {
     pub servers: usize,
 }
 
-/// A batch of changes under one retry id.
+/// A batch of changes under one idempotency key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     /// Its number in the run.
@@ -165,18 +165,18 @@ pub struct Trail {
     pub hashes: Vec<Result<String, String>>,
 }
 
-/// One injury and its end.
+/// One fault and its end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     /// Its kind, such as "kill the leader".
     pub kind: String,
     /// Whom it hit.
     pub reach: Reach,
-    /// From before the first blow until its victims were back.
+    /// From before the fault was injected until its victims were back.
     pub span: Span,
     /// When it was certainly in full effect.
     pub held: Span,
-    /// Whether the saboteur saw it take effect.
+    /// Whether the nemesis saw it take effect.
     pub fired: bool,
 }
 
@@ -199,14 +199,14 @@ pub enum Reach {
 
 /// A thread that has nothing to do with the product, and measures the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Bystander {
+pub enum StallMonitor {
     /// Sleeps on this core, and notes when it wakes late.
     Core(usize),
     /// Syncs a small file beside the nodes' logs, and notes when that is slow.
     Disk,
 }
 
-/// One opened cache, in one life of one process.
+/// One opened cache, in one run of one process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handle {
     /// The server it is on.

@@ -22,15 +22,15 @@ pub mod ward;
 
 use std::{io, num::NonZero, path::Path, thread};
 
-pub use conditions::CONVALESCENCE;
 use conditions::Conditions;
+pub use conditions::RECOVERY_TIME;
 use history::{Event, Handle, Moment, Round, Span};
 pub use report::{Count, Report, Rule};
 use requests::Requests;
 use timeline::Timeline;
 use ward::Ward;
 
-/// What the administrator's and the saboteur's records say must have happened.
+/// What the administrator's and the nemesis's records say must have happened.
 pub struct Checker<'a> {
     events: &'a [Event],
     requests: Requests<'a>,
@@ -67,7 +67,7 @@ impl<'a> Checker<'a> {
 
     /// The faults and the stalls of the seconds before a moment, for whoever looks into a breach.
     pub fn circumstances(&self, moment: Moment) -> Vec<String> {
-        self.conditions.describe(Span { from: moment.less(2 * CONVALESCENCE), to: moment })
+        self.conditions.describe(Span { from: moment.less(2 * RECOVERY_TIME), to: moment })
     }
 
     /// One line for each request that touched a ward, in the order of the log.
@@ -79,11 +79,11 @@ impl<'a> Checker<'a> {
     }
 }
 
-/// Judges all the records in a folder and the folders below it, on every core.
-pub fn judge(folder: &Path) -> io::Result<Report> {
-    let events = record::read_events(folder)?;
+/// Judges all the records in a directory and the directories below it, on every core.
+pub fn judge(directory: &Path) -> io::Result<Report> {
+    let events = record::read_events(directory)?;
     let checker = Checker::new(&events);
-    let files = record::round_files(folder)?;
+    let files = record::round_files(directory)?;
     let share = files.len().div_ceil(thread::available_parallelism().map_or(1, NonZero::get));
     let judge_files = |files: &[std::path::PathBuf]| {
         let mut report = Report::default();

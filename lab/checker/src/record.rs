@@ -22,15 +22,15 @@ pub struct Recorder<T> {
 
 impl Recorder<Event> {
     /// Starts a file of events.
-    pub fn of_events(folder: &Path, name: &str) -> io::Result<Self> {
-        Self::create(&folder.join(format!("{name}.{EVENTS}")))
+    pub fn of_events(directory: &Path, name: &str) -> io::Result<Self> {
+        Self::create(&directory.join(format!("{name}.{EVENTS}")))
     }
 }
 
 impl Recorder<Round> {
     /// Starts the file of one handle.
-    pub fn of_rounds(folder: &Path, handle: &Handle) -> io::Result<Self> {
-        let mut recorder = Self::create(&folder.join(format!("{}.{ROUNDS}", handle.name)))?;
+    pub fn of_rounds(directory: &Path, handle: &Handle) -> io::Result<Self> {
+        let mut recorder = Self::create(&directory.join(format!("{}.{ROUNDS}", handle.name)))?;
         recorder.append(handle)?;
         Ok(recorder)
     }
@@ -56,10 +56,10 @@ impl<T: Serialize> Recorder<T> {
     }
 }
 
-/// The events of every recorder below a folder.
-pub fn read_events(folder: &Path) -> io::Result<Vec<Event>> {
+/// The events of every recorder below a directory.
+pub fn read_events(directory: &Path) -> io::Result<Vec<Event>> {
     let mut events = Vec::new();
-    for path in files(folder, EVENTS)? {
+    for path in files(directory, EVENTS)? {
         let bytes = fs::read(&path)?;
         let mut decoder = Decoder { rest: &bytes, damage: None };
         events.extend(std::iter::from_fn(|| decoder.next::<Event>()));
@@ -68,8 +68,8 @@ pub fn read_events(folder: &Path) -> io::Result<Vec<Event>> {
     Ok(events)
 }
 
-pub(crate) fn round_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    files(folder, ROUNDS)
+pub(crate) fn round_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    files(directory, ROUNDS)
 }
 
 pub(crate) fn read_rounds(
@@ -84,9 +84,9 @@ pub(crate) fn read_rounds(
     decoder.finish(path)
 }
 
-fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+fn files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
+    for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.is_dir() {
             found.extend(files(&path, extension)?);

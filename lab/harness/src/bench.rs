@@ -6,11 +6,11 @@
 //!
 //! The fleet is known only by its command lines and its HTTP API, so any build can be measured.
 
+mod baseline;
 mod board;
 mod clock;
-mod crowding;
+mod cpu_priority;
 mod data;
-mod floor;
 mod histogram;
 mod hostile;
 mod index;
@@ -38,7 +38,7 @@ use tokio::runtime::{Builder, Runtime};
 
 pub(crate) use crate::bench::report::Format;
 use crate::bench::scenario::Scenario;
-use crate::bench::size::Wishes;
+use crate::bench::size::SizeFlags;
 use crate::build::Build;
 
 /// Enough to send a burst of single requests without being what is measured.
@@ -80,12 +80,12 @@ enum Part {
 
 /// What is to be measured.
 #[derive(Debug, clap::Args)]
-struct Programme {
+struct Plan {
     /// Played one after another, on the same fleet
     #[arg(value_enum, default_values = ["floor", "steady", "storm", "burst"])]
     scenarios: Vec<Scenario>,
     #[command(flatten)]
-    wishes: Wishes,
+    size_flags: SizeFlags,
 }
 
 /// What the fleet's processes run, and where they write.
@@ -94,7 +94,7 @@ struct Machine {
     /// The build of inforce to measure [default: the one beside this program]
     #[arg(long, value_name = "PATH")]
     binary: Option<PathBuf>,
-    /// A folder on a real disk, for the fleet's data while it runs
+    /// A directory on a real disk, for the fleet's data while it runs
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     scratch: PathBuf,
 }
@@ -117,7 +117,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,
-        Some(Part::Echo { sender }) => floor::echo(*sender)?,
+        Some(Part::Echo { sender }) => baseline::echo(*sender)?,
     }
     Ok(ExitCode::SUCCESS)
 }

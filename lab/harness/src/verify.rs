@@ -1,23 +1,23 @@
 //! `inforce-lab verify`: a fleet under load and faults, whose clients record what they sent and got.
 //!
 //! It knows the product only from outside: by its commands, its HTTP API and the worker library.
-//! An *administrator* writes, *probes* check, a *saboteur* does harm and *bystanders* watch the
+//! An *administrator* writes, *probes* check, a *nemesis* injects faults and *stall monitors* watch the
 //! machine. None of them judges anything: that is left to `inforce-checker`, afterwards.
 
 mod administrator;
-mod apart;
-mod bystanders;
-mod caller;
 mod clock;
+mod event_log;
 mod flags;
+mod http_probe;
 mod judge;
+mod local;
 mod names;
+mod nemesis;
 mod notice;
 mod probe;
-mod saboteur;
-mod scribe;
-mod stage;
-mod trial;
+mod remote;
+mod stall_monitors;
+mod testbed;
 mod workload;
 
 use std::process::ExitCode;
@@ -41,19 +41,19 @@ pub(crate) struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Part {
     /// Write to a running cluster that holds no grants yet, and record the outcomes
-    Administer(apart::Args),
+    Administer(remote::Args),
     /// Check as one worker does, and record the answers, until the administrator is done
     Probe(probe::Args),
-    /// Hold all records below a folder against each promise
+    /// Hold all records below a directory against each promise
     Judge(judge::Args),
 }
 
 /// Runs the command. It fails if a promise was broken, and also if the run proved nothing.
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     match args.part {
-        None => return trial::run(&args.trial),
+        None => return local::run(&args.trial),
         Some(Part::Judge(args)) => return judge::run(&args),
-        Some(Part::Administer(args)) => runtime()?.block_on(apart::administer(args))?,
+        Some(Part::Administer(args)) => runtime()?.block_on(remote::administer(args))?,
         Some(Part::Probe(args)) => probe::run(&args)?,
     }
     Ok(ExitCode::SUCCESS)

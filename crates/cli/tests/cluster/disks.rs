@@ -137,7 +137,7 @@ async fn a_failed_sync_stops_its_node_and_acknowledges_nothing() {
     let request = WriteRequest::new(vec![reader("ana").revoke()]);
     assert!(cluster.client.clone().with_timeout(3 * LEASE).write(&request).await.is_err());
     eventually("the node stops", async || !failing.is_running()).await;
-    assert!(failing.last_words().contains("Input/output error"), "{}", failing.last_words());
+    assert!(failing.log_tail().contains("Input/output error"), "{}", failing.log_tail());
     assert!(working.is_running());
 
     syncs::set_failing(failing, false);
@@ -185,7 +185,7 @@ async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there
         assert!(cluster.client.clone().with_timeout(3 * LEASE).write(&request).await.is_err());
         eventually("the node stops", async || !full.is_running()).await;
         assert_eq!(full.exit_status().unwrap().code(), Some(1));
-        assert!(full.last_words().contains("make room"), "{}", full.last_words());
+        assert!(full.log_tail().contains("make room"), "{}", full.log_tail());
 
         [full, down].iter().for_each(|node| node.start().unwrap());
         cluster.client.write(&request).await.unwrap();

@@ -32,9 +32,7 @@ async fn a_node_stops_at_another_releases_disk_and_leaves_it_for_that_release() 
 
     node.start().unwrap();
     assert_eq!(node.ended_by(Instant::now() + TIMEOUT).await.unwrap().code(), Some(1));
-    assert!(
-        node.last_words().contains(r#"its format is "inforce log 99", and this version reads"#)
-    );
+    assert!(node.log_tail().contains(r#"its format is "inforce log 99", and this version reads"#));
     assert_eq!(fs::read_to_string(format).unwrap(), sealed);
 }
 

@@ -62,7 +62,7 @@ impl Cluster {
 
     pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
-        let mut config = Config { patience: TIMEOUT, ..Config::new(BINARY, dir.path()) };
+        let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
         config.server.lease = LEASE.try_into().unwrap();
         shape(&mut config);
         let fleet = Fleet::start(config).await.unwrap();
@@ -111,8 +111,8 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.dir.disable_cleanup(true);
-            self.nodes().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.last_words()));
-            self.servers().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.last_words()));
+            self.nodes().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.log_tail()));
+            self.servers().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.log_tail()));
             eprintln!("the cluster's directory is kept: {}", self.dir().display());
         }
     }

@@ -58,7 +58,7 @@ async fn tiny_shared_memory(cluster: &Cluster) -> (Process, PathBuf) {
     holder.start().unwrap();
     let path = PathBuf::from(format!("/proc/{}/root{dir}", holder.pid().unwrap()));
     eventually("it is mounted", async || {
-        assert!(holder.is_running(), "{}", holder.last_words());
+        assert!(holder.is_running(), "{}", holder.log_tail());
         path.join("mounted").exists()
     })
     .await;
@@ -83,13 +83,13 @@ async fn an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refu
     cluster.write((0..100_000).map(|row| bulky(row).grant())).await;
     assert_eq!(worker.check(&reader("ana")).await, Refused);
     eventually("the agent stops", async || !server.is_running()).await;
-    assert!(server.last_words().contains("shared memory is too small"), "{}", server.last_words());
+    assert!(server.log_tail().contains("shared memory is too small"), "{}", server.log_tail());
 
     // A new one knows the whole size, and must not ask for a little more at each try.
     server.wipe().unwrap();
     server.start().unwrap();
     eventually("the agent stops again", async || !server.is_running()).await;
-    let words = server.last_words();
+    let words = server.log_tail();
     let needed = words.rsplit_once("at least ").unwrap().1.split_once(" MB").unwrap().0;
     assert!(needed.parse::<u32>().unwrap() >= 20, "{words}");
     assert_eq!(worker.check(&reader("ana")).await, Refused);

@@ -27,7 +27,7 @@ async fn move_port(member: &Process, endpoint: &str, flags: &[&str]) {
 
 async fn refuses_to_start(member: &Process, words: &str) {
     eventually("it ends", async || member.exit_status().is_some()).await;
-    assert!(member.last_words().contains(words), "{}", member.last_words());
+    assert!(member.log_tail().contains(words), "{}", member.log_tail());
 }
 
 /// The flags for a new certificate, which is also its own authority, and the certificate's file.

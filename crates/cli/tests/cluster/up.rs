@@ -139,7 +139,7 @@ async fn the_members_need_nothing_from_it_once_it_is_gone() {
     let members: Vec<_> = members.map(|it| Process::new(it.argv.clone(), &it.log)).collect();
     members.iter().for_each(|member| member.start().unwrap());
     let answer = Worker::shared(&cache).check_waiting(&reader("ana")).await;
-    let logs: Vec<String> = members.into_iter().map(|member| member.last_words()).collect();
+    let logs: Vec<String> = members.into_iter().map(|member| member.log_tail()).collect();
     fs::remove_dir_all(cache.parent().unwrap()).unwrap();
     assert_eq!(answer, Allow, "{}", logs.join("\n"));
 }

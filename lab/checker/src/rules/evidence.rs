@@ -27,7 +27,7 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
     });
     for event in checker.events {
         match event {
-            Event::Casualty(moment, what) => {
+            Event::Failure(moment, what) => {
                 report.require(Rule::Progress, false, || format!("at {moment}, {what}"));
             }
             Event::Offer(offer) => load(*offer, report),

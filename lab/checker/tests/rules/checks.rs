@@ -93,11 +93,11 @@ fn only_a_long_stall_of_a_core_excuses_a_refusal_through_a_leaders_death() {
     history.write(31, span(11_000, 11_010), vec![]);
     history.rounds.iter_mut().for_each(|rounds| rounds.last_mut().unwrap().told = 31);
     history.check(0, 10_600, 30, Reply::Refused(None));
-    history.stall(Bystander::Disk, span(10_000, 10_600));
-    history.stall(Bystander::Core(0), span(10_400, 10_500));
-    history.stall(Bystander::Core(1), span(10_300, 10_400));
+    history.stall(StallMonitor::Disk, span(10_000, 10_600));
+    history.stall(StallMonitor::Core(0), span(10_400, 10_500));
+    history.stall(StallMonitor::Core(1), span(10_300, 10_400));
     history.breaks(&[Rule::Available]);
-    history.stall(Bystander::Core(0), span(10_550, 10_580));
+    history.stall(StallMonitor::Core(0), span(10_550, 10_580));
     history.passes();
 }
 

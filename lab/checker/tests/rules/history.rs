@@ -96,7 +96,7 @@ impl History {
         fault
     }
 
-    pub(crate) fn stall(&mut self, bystander: Bystander, span: Span) {
+    pub(crate) fn stall(&mut self, bystander: StallMonitor, span: Span) {
         self.events.push(Event::Stall(bystander, span));
     }
 

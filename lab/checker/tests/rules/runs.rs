@@ -35,7 +35,7 @@ fn a_fault_that_did_not_fire_proves_nothing() {
 #[test]
 fn a_machine_that_stalled_throughout_proves_nothing() {
     let mut history = History::sound();
-    history.stall(Bystander::Core(0), span(0, 60_000));
+    history.stall(StallMonitor::Core(0), span(0, 60_000));
     history.breaks(&[Rule::Evidence]);
 }
 
@@ -74,7 +74,7 @@ fn every_server_must_answer_in_the_end() {
 #[test]
 fn no_member_may_die_unbidden() {
     let mut history = History::sound();
-    history.events.push(Event::Casualty(at(5000), "node-1 exited".into()));
+    history.events.push(Event::Failure(at(5000), "node-1 exited".into()));
     history.breaks(&[Rule::Progress]);
 }
 
@@ -83,20 +83,20 @@ fn files_keep_a_flaw_even_if_their_recorder_was_killed_in_the_middle_of_a_record
     let mut history = History::sound();
     history.check(1, 201, 20, Reply::Allow(-10));
     history.check(1, 61_000, 30, Reply::Deny(0));
-    let folder = tempfile::tempdir().unwrap();
-    let mut events = Recorder::of_events(folder.path(), "all").unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let mut events = Recorder::of_events(directory.path(), "all").unwrap();
     history.all_events().iter().for_each(|event| events.record(event).unwrap());
     events.flush().unwrap();
     for (server, rounds) in history.rounds.iter().enumerate() {
         let handle = Handle { server, name: format!("worker-{server}") };
-        let mut recorder = Recorder::of_rounds(folder.path(), &handle).unwrap();
+        let mut recorder = Recorder::of_rounds(directory.path(), &handle).unwrap();
         rounds.iter().for_each(|round| recorder.record(round).unwrap());
     }
-    let torn = folder.path().join("worker-1.rounds");
+    let torn = directory.path().join("worker-1.rounds");
     let bytes = fs::read(&torn).unwrap();
     fs::write(&torn, &bytes[..bytes.len() - 3]).unwrap();
 
-    let report = inforce_checker::judge(folder.path()).unwrap();
+    let report = inforce_checker::judge(directory.path()).unwrap();
     assert_eq!(report.broken(), [Rule::Fresh]);
     assert_eq!(report.count(Count::Answered), history.report().count(Count::Answered) - 1);
 }

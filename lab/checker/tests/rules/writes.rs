@@ -129,10 +129,10 @@ fn the_trail_must_be_whole_exact_in_order_and_the_same_everywhere() {
 fn a_silent_cache_may_cost_one_lease_plus_what_the_machine_stalled() {
     let mut history = History::sound();
     history.write(40, span(1600, 2400), vec![]);
-    history.stall(Bystander::Core(0), span(1700, 1730));
-    history.stall(Bystander::Core(1), span(1800, 1830));
+    history.stall(StallMonitor::Core(0), span(1700, 1730));
+    history.stall(StallMonitor::Core(1), span(1800, 1830));
     history.breaks(&[Rule::Wait]);
-    history.stall(Bystander::Disk, span(1900, 1930));
+    history.stall(StallMonitor::Disk, span(1900, 1930));
     history.passes();
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use inforce_protocol::Moment;
 use rustix::time::{ClockId, clock_gettime};
 
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 /// Unlike an `Instant`, the result can be handed to another process.
 pub(crate) fn now() -> Moment {
@@ -17,16 +17,16 @@ pub(crate) fn sleep_until(due: Instant) {
     std::thread::sleep(due.saturating_duration_since(Instant::now()));
 }
 
-/// Returns whether `done` came true within `patience`.
-pub(crate) fn poll(patience: Duration, mut done: impl FnMut() -> bool) -> bool {
-    let deadline = Instant::now() + patience;
+/// Returns whether `done` came true within `timeout`.
+pub(crate) fn poll(timeout: Duration, mut done: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + timeout;
     let mut pause = Duration::from_millis(1);
     while !done() {
         if Instant::now() > deadline {
             return false;
         }
         std::thread::sleep(pause);
-        pause = LONGEST_PAUSE.min(pause * 3 / 2);
+        pause = MAX_BACKOFF.min(pause * 3 / 2);
     }
     true
 }

@@ -1,12 +1,12 @@
 //! `inforce-lab bench index`: one server's index at full size, with no cluster around it.
 //!
 //! It builds a hospital's permissions from a fresh seed, and measures memory, checks, changes and
-//! restarts. Where there is a bare floor, the same work on a plain hash table, it is measured in
+//! restarts. Where there is a bare baseline, the same work on a plain hash table, it is measured in
 //! the same run. Every answer is held against the one that the seed implies.
 
+mod baseline;
 mod changes;
 mod checks;
-mod floor;
 mod hospital;
 mod memory;
 mod report;
@@ -17,7 +17,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::bench::index::floor::Floor;
+use crate::bench::index::baseline::Baseline;
 use crate::bench::index::hospital::Hospital;
 use crate::bench::index::report::{Report, Row};
 use crate::bench::index::server::Server;
@@ -41,7 +41,7 @@ pub(crate) struct Args {
     /// Repeat an earlier run's data [default: a fresh seed]
     #[arg(long)]
     seed: Option<u64>,
-    /// A folder on a real disk, for the snapshot
+    /// A directory on a real disk, for the snapshot
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     scratch: PathBuf,
     /// Be the worker that is frozen, on the cache at this path
@@ -62,10 +62,10 @@ pub(crate) fn run(args: &Args, mut show: impl FnMut(&Row)) -> Result<Vec<Row>> {
     let mut report = Report::new(&mut show);
     let mut server = Server::import(hospital, &mut report)?;
     server.restart(&args.scratch, &mut report)?;
-    let keys = Floor::keys(hospital);
-    let mut floor = Floor::new(&keys);
-    checks::at_rest(&server, &floor, &mut report)?;
-    changes::measure(&mut server, &mut floor, &mut report)?;
+    let keys = Baseline::keys(hospital);
+    let mut baseline = Baseline::new(&keys);
+    checks::at_rest(&server, &baseline, &mut report)?;
+    changes::measure(&mut server, &mut baseline, &mut report)?;
     checks::during_checkpoints(&mut server, &args.scratch, &mut report)?;
     memory::through_turnover(&mut server, &mut report)?;
     checks::during_growth(&mut server, &mut report)?;

@@ -21,10 +21,10 @@ use self::admin::Admin;
 pub(crate) use self::admin::{Draft, Service};
 pub(crate) use self::overload::Overload;
 use self::picker::Picker;
+use crate::bench::baseline::Baseline;
 use crate::bench::board::Toggle;
 use crate::bench::clock::sleep_until;
 use crate::bench::data::{Data, Key};
-use crate::bench::floor::Floor;
 use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{Burst, Scenario};
 use crate::bench::size::Size;
@@ -33,7 +33,7 @@ use crate::bench::traffic::Traffic;
 /// Changes flow for this long before anything is measured.
 const WARM_UP: Duration = Duration::from_secs(2);
 const BETWEEN_BURSTS: Duration = Duration::from_secs(4);
-const BETWEEN_FLOOR_ROUNDS: Duration = Duration::from_millis(20);
+const BETWEEN_BASELINE_ROUNDS: Duration = Duration::from_millis(20);
 
 /// Many requests come from many clients. One connection would be the bottleneck.
 const COLLEAGUES: usize = 8;
@@ -109,7 +109,7 @@ impl Load {
     pub(crate) fn play(&self, scenario: Scenario) -> Result<Writes> {
         let mut picker = Picker::new(self.data);
         let writes = match scenario {
-            Scenario::Floor => self.floor(),
+            Scenario::Baseline => self.baseline(),
             _ => self.changes(scenario, &mut picker),
         };
         let writes = writes.or_else(|error| self.cue(Cue::GiveUp).and(Err(error)))?;
@@ -197,16 +197,16 @@ impl Load {
         Ok(Wait { due: due - begin, took: last - due })
     }
 
-    fn floor(&self) -> Result<Writes> {
+    fn baseline(&self) -> Result<Writes> {
         let started = Instant::now();
-        let floor = Floor::start(self.size.caches())?;
+        let baseline = Baseline::start(self.size.caches())?;
         eprintln!("the bare processes have started after {:.1?} more", started.elapsed());
         self.cue(Cue::Begin)?;
         let begin = Instant::now();
         let mut waits = Vec::new();
         while begin.elapsed() < self.size.length {
-            waits.push(Wait { due: begin.elapsed(), took: floor.round()? });
-            thread::sleep(BETWEEN_FLOOR_ROUNDS);
+            waits.push(Wait { due: begin.elapsed(), took: baseline.round()? });
+            thread::sleep(BETWEEN_BASELINE_ROUNDS);
         }
         self.cue(Cue::End)?;
         Ok(Writes { waits, ..Writes::default() })

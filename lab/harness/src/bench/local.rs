@@ -17,13 +17,13 @@ use crate::bench::scenario::Scenario;
 use crate::bench::servers::{Servers, Site};
 use crate::bench::size::Size;
 use crate::bench::traffic::Traffic;
-use crate::bench::{Machine, Programme, crowding, hostile};
+use crate::bench::{Machine, Plan, cpu_priority, hostile};
 use crate::build::Build;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    programme: Programme,
+    plan: Plan,
     /// Log nodes
     #[arg(long, default_value_t = 3)]
     nodes: usize,
@@ -34,7 +34,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
-    let (size, started) = (args.programme.wishes.size()?, Instant::now());
+    let (size, started) = (args.plan.size_flags.size()?, Instant::now());
     let mut report = Report::new(args.output.clone(), format, size.clone())?;
     eprintln!("starting {size}");
     let disk = Scratch::new(&args.machine.scratch)?;
@@ -45,17 +45,17 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let build = args.machine.build()?;
     let config = Config { nodes: args.nodes, ..Config::new(&build.inforce, disk.path()) };
     let fleet = runtime.block_on(Fleet::start(config))?;
-    let servers = Servers::plan(&site(&fleet, &size, build), &size, &args.programme.scenarios)?;
+    let servers = Servers::plan(&site(&fleet, &size, build), &size, &args.plan.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
     let (connect, audience) = (|| Ok(Arc::new(fleet.client()) as _), Arc::new(noticeboard));
     let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic(&fleet)?)?;
 
-    crowding::make_room_for_nodes(&fleet, &size);
+    cpu_priority::make_room_for_nodes(&fleet, &size);
     load.import()?;
     eprintln!("the grants are in force after {:.1?}", started.elapsed());
     servers.start()?;
     eprintln!("every worker answers after {:.1?}", started.elapsed());
-    for &scenario in &args.programme.scenarios {
+    for &scenario in &args.plan.scenarios {
         let nodes = leader_first(&runtime, &fleet)?;
         let nodes: Vec<&Process> = nodes.iter().map(|node| &***node).collect();
         let play = || {

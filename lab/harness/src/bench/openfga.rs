@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 
 use self::api::Store;
 use self::peer::Peer;
-use crate::bench::Programme;
+use crate::bench::Plan;
 use crate::bench::board::Board;
 use crate::bench::clock::sleep_until;
 use crate::bench::data::Names;
@@ -35,7 +35,7 @@ const CHECKS_AT_ONCE: usize = 1_000;
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    programme: Programme,
+    plan: Plan,
     /// The HTTP API of an instance; once for each. A new store is made there, and left behind
     #[arg(long, required = true, requires = "checks")]
     url: Vec<String>,
@@ -44,7 +44,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
-    let (size, scenarios) = (args.programme.wishes.size()?, &args.programme.scenarios);
+    let (size, scenarios) = (args.plan.size_flags.size()?, &args.plan.scenarios);
     let playable = [Scenario::Steady, Scenario::Burst, Scenario::BurstLarge];
     ensure!(
         scenarios.iter().all(|one| playable.contains(one)),

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::bench::Programme;
+use crate::bench::Plan;
 use crate::bench::load::Writes;
 use crate::bench::scenario::Scenario;
 use crate::bench::servers::Checks;
@@ -52,15 +52,15 @@ enum Part {
 }
 
 impl Run {
-    fn new(programme: &Programme) -> Result<Self> {
+    fn new(plan: &Plan) -> Result<Self> {
         ensure!(
-            programme.wishes.is_explicit(),
+            plan.size_flags.is_explicit(),
             "give --servers, --grants and --seed, so that all machines agree on them"
         );
-        for scenario in &programme.scenarios {
+        for scenario in &plan.scenarios {
             ensure!(!scenario.needs_one_machine(), "{scenario} can be played only on one machine");
         }
-        Ok(Self { size: programme.wishes.size()?, scenarios: programme.scenarios.clone() })
+        Ok(Self { size: plan.size_flags.size()?, scenarios: plan.scenarios.clone() })
     }
 
     fn ensure_same(&self, other: &Self) -> Result<()> {

@@ -30,7 +30,7 @@ pub(crate) enum Format {
 /// Where the report is kept.
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Output {
-    /// Also keep report.json, a plot of each scenario and any logs in this folder
+    /// Also keep report.json, a plot of each scenario and any logs in this directory
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
 }

@@ -12,7 +12,7 @@ use inforce_local::{Config, Fleet, Scratch};
 use procfs::process::Process;
 use serde::Serialize;
 
-use self::canary::{Canary, Felt};
+use self::canary::{Canary, Stalls};
 use self::phases::Phases;
 use crate::bench::data::Data;
 use crate::bench::{Format, Machine};
@@ -42,7 +42,7 @@ struct Row {
     phase: &'static str,
     seconds: f64,
     #[serde(flatten)]
-    felt: Felt,
+    felt: Stalls,
     elections: u64,
     /// The most that any node has had resident since it started.
     node_peak_mb: u64,
@@ -93,7 +93,7 @@ impl Run<'_> {
         let (elections, node_peak_mb) = (self.term().await? - term, self.node_peak_mb()?);
         match self.format {
             Format::Text => {
-                let Felt { write_p50_ms: p50, longest_write_ms: longest, refused_checks } = felt;
+                let Stalls { write_p50_ms: p50, longest_write_ms: longest, refused_checks } = felt;
                 println!(
                     "{phase:44} {seconds:7.2}  {p50:6} ms  {longest:4} ms  {refused_checks:7}  \
                      {elections:9}  {node_peak_mb:7}"
@@ -113,7 +113,7 @@ impl Run<'_> {
 
     fn node_peak_mb(&self) -> Result<u64> {
         self.fleet.nodes().iter().try_fold(0, |peak, node| {
-            ensure!(node.is_running(), "{} has stopped:\n{}", node.name, node.last_words());
+            ensure!(node.is_running(), "{} has stopped:\n{}", node.name, node.log_tail());
             let status = Process::new(node.pid().unwrap_or(0).cast_signed())?.status()?;
             Ok(peak.max(status.vmhwm.unwrap_or(0) * 1_024 / 1_000_000))
         })

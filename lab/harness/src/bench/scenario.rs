@@ -20,8 +20,10 @@ const SLOW_SERVERS: usize = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Scenario {
-    /// No changes: one frame to a bare process for each cache, and one reply from each
-    Floor,
+    /// The baseline. No changes: one frame to a bare process for each cache, and one reply from each
+    #[value(name = "floor", alias = "baseline")]
+    #[serde(rename = "floor")]
+    Baseline,
     /// 500 changes a second. The scenarios below add to this
     Steady,
     /// 160 workers in 9,600 are frozen each second, for 10 ms to 3 s
@@ -66,13 +68,13 @@ pub(crate) struct Burst {
 pub(crate) struct Fault {
     pub at: Duration,
     pub lasts: Duration,
-    pub harm: Harm,
+    pub harm: FaultKind,
     pub victim: Victim,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub(crate) enum Harm {
+pub(crate) enum FaultKind {
     Freeze,
     Kill,
     CutOff,
@@ -120,7 +122,7 @@ impl Scenario {
 
     /// Whether the fleet's nodes or bare processes must be on the driver's machine.
     pub(crate) fn needs_one_machine(self) -> bool {
-        matches!(self, Self::Floor | Self::LeaderKilled | Self::LeaderFrozen | Self::Hostile)
+        matches!(self, Self::Baseline | Self::LeaderKilled | Self::LeaderFrozen | Self::Hostile)
     }
 
     /// The same size gives the same faults, so each machine can work out its own share.
@@ -131,11 +133,11 @@ impl Scenario {
             Self::FrozenWorkers => plan.frozen_workers(),
             Self::Storm => plan.storm(),
             Self::Slow => plan.slow_servers(),
-            Self::Restart => plan.wave(Harm::Stop),
-            Self::RestartKilled => plan.wave(Harm::Kill),
-            Self::RestartEmpty => plan.wave(Harm::StopAndEmptyDisk),
-            Self::LeaderKilled => plan.leader(Harm::Kill),
-            Self::LeaderFrozen => plan.leader(Harm::Freeze),
+            Self::Restart => plan.wave(FaultKind::Stop),
+            Self::RestartKilled => plan.wave(FaultKind::Kill),
+            Self::RestartEmpty => plan.wave(FaultKind::StopAndEmptyDisk),
+            Self::LeaderKilled => plan.leader(FaultKind::Kill),
+            Self::LeaderFrozen => plan.leader(FaultKind::Freeze),
             _ => Vec::new(),
         };
         for fault in &mut faults {
@@ -162,13 +164,14 @@ impl Plan<'_> {
         let workers = self.size.all_workers();
         let rate = (FROZEN_WORKERS_PER_SECOND * workers).div_ceil(FULL_WORKERS);
         self.one_after_another(SECOND / rate as u32, workers, |plan, worker| {
-            (Harm::Freeze, Victim::Worker(worker), plan.between(0.01, 3.0))
+            (FaultKind::Freeze, Victim::Worker(worker), plan.between(0.01, 3.0))
         })
     }
 
     fn storm(&mut self) -> Vec<Fault> {
         self.one_after_another(SECOND, self.size.servers, |plan, server| {
-            let harm = [Harm::Freeze, Harm::Kill, Harm::CutOff][plan.rng.random_range(0..3)];
+            let harm = [FaultKind::Freeze, FaultKind::Kill, FaultKind::CutOff]
+                [plan.rng.random_range(0..3)];
             (harm, Victim::Server(server), plan.between(0.1, 10.0))
         })
     }
@@ -178,7 +181,7 @@ impl Plan<'_> {
         &mut self,
         gap: Duration,
         victims: usize,
-        draw: impl Fn(&mut Self, usize) -> (Harm, Victim, Duration),
+        draw: impl Fn(&mut Self, usize) -> (FaultKind, Victim, Duration),
     ) -> Vec<Fault> {
         let mut busy_until = vec![Duration::ZERO; victims];
         let mut faults = Vec::new();
@@ -205,13 +208,13 @@ impl Plan<'_> {
         for (victim, (lasts, runs)) in servers.into_iter().zip([slow, flapping].iter().cycle()) {
             let period = *lasts + *runs;
             let first = period.mul_f64(self.rng.random());
-            let freeze = |at| Fault { at, lasts: *lasts, harm: Harm::Freeze, victim };
+            let freeze = |at| Fault { at, lasts: *lasts, harm: FaultKind::Freeze, victim };
             faults.extend(self.every(period, first).into_iter().map(freeze));
         }
         faults
     }
 
-    fn wave(&mut self, harm: Harm) -> Vec<Fault> {
+    fn wave(&mut self, harm: FaultKind) -> Vec<Fault> {
         let at = self.length / 4;
         let servers = self.some_servers(self.size.servers.div_ceil(4));
         servers
@@ -220,7 +223,7 @@ impl Plan<'_> {
             .collect()
     }
 
-    fn leader(&self, harm: Harm) -> Vec<Fault> {
+    fn leader(&self, harm: FaultKind) -> Vec<Fault> {
         vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim: Victim::Leader }]
     }
 

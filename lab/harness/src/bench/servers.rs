@@ -22,19 +22,19 @@ use self::server::Server;
 use crate::bench::board::{Board, Count, Mark, Tally};
 use crate::bench::clock::{self, poll};
 use crate::bench::news::{Audience, Cue, News};
-use crate::bench::scenario::{Harm, Scenario, Victim};
+use crate::bench::scenario::{FaultKind, Scenario, Victim};
 use crate::bench::size::Size;
-use crate::bench::usage::{Cast, Meter, Role};
+use crate::bench::usage::{Meter, Pids, Role};
 use crate::build::Build;
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A scenario begins once no worker has refused for this long.
 const CALM: Duration = Duration::from_secs(1);
 
 /// If the fleet is never calm, it is measured all the same: its refusals are a result.
-const CALM_PATIENCE: Duration = Duration::from_secs(20);
-const VERDICT_PATIENCE: Duration = Duration::from_secs(60);
+const CALM_TIMEOUT: Duration = Duration::from_secs(20);
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(60);
 const STARTING_THREADS: usize = 8;
 
 /// Where the servers of one machine live.
@@ -45,7 +45,7 @@ pub(crate) struct Site {
     pub authority: PathBuf,
     pub nodes: Vec<NodeAddress>,
     pub disk: PathBuf,
-    /// A folder in shared memory, for the regions and the board.
+    /// A directory in shared memory, for the regions and the board.
     pub memory: PathBuf,
     pub logs: PathBuf,
 }
@@ -95,7 +95,8 @@ impl Servers {
     pub(crate) fn plan(site: &Site, size: &Size, scenarios: &[Scenario]) -> Result<Self> {
         let board = Board::create(&site.memory, size, site.servers.len() * size.workers)?;
         let faults = scenarios.iter().flat_map(|scenario| scenario.faults(size));
-        let cut_off: Vec<_> = faults.filter(|f| f.harm == Harm::CutOff).map(|f| f.victim).collect();
+        let cut_off: Vec<_> =
+            faults.filter(|f| f.harm == FaultKind::CutOff).map(|f| f.victim).collect();
         let authority = Authority::open(&site.authority)?;
         std::fs::create_dir_all(&site.logs)?;
         let servers = site.servers.clone().map(|number| {
@@ -132,22 +133,22 @@ impl Servers {
         cues: &Receiver<Cue>,
         nodes: &[&Process],
     ) -> Result<Checks> {
-        let blows = self.aim(&scenario.faults(&self.size), nodes.first().copied());
+        let local_faults = self.aim(&scenario.faults(&self.size), nodes.first().copied());
         ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
         let (begin, began) = (Instant::now(), clock::now());
         let (mut checks, answered, meter) = thread::scope(|scope| {
-            let meter = scope.spawn(|| Meter::start(&self.cast(nodes)));
-            let faults = scope.spawn(|| self.inject(&blows, begin));
+            let meter = scope.spawn(|| Meter::start(&self.pids(nodes)));
+            let faults = scope.spawn(|| self.inject(&local_faults, begin));
             let checks = record(&self.board.tallies, cues, begin)?;
             let answered = self.answered();
             faults.join().expect("injecting does not panic")?;
             anyhow::Ok((checks, answered, meter.join().expect("metering does not panic")))
         })?;
-        checks.usage = meter.read(&self.cast(nodes));
+        checks.usage = meter.read(&self.pids(nodes));
         let unjudged = self.await_verdicts(&answered);
         self.answering_since(clock::now())?;
         self.calm_down();
-        checks.recovery = self.recovery(&blows, began);
+        checks.recovery = self.recovery(&local_faults, began);
         checks.violations = Violations::take(&self.board.tallies);
         checks.violations.unverified += unjudged;
         Ok(checks)
@@ -166,16 +167,16 @@ impl Servers {
             answered.saturating_sub(tally.count(Count::Judged))
         };
         let unjudged = || tallies.all().zip(answered).map(left).sum::<u64>();
-        poll(VERDICT_PATIENCE, || unjudged() == 0);
+        poll(VERDICT_TIMEOUT, || unjudged() == 0);
         unjudged()
     }
 
     fn answering_since(&self, since: Moment) -> Result<()> {
         let silent =
             || self.board.tallies.all().filter(|t| t.mark(Mark::LastAnswer) <= since).count();
-        poll(PATIENCE, || silent() == 0 || self.all_alive().is_err());
+        poll(TIMEOUT, || silent() == 0 || self.all_alive().is_err());
         self.all_alive()?;
-        ensure!(silent() == 0, "{} workers have had no answer for {PATIENCE:?}", silent());
+        ensure!(silent() == 0, "{} workers have had no answer for {TIMEOUT:?}", silent());
         Ok(())
     }
 
@@ -183,7 +184,7 @@ impl Servers {
     fn calm_down(&self) {
         let tallies = &self.board.tallies;
         let calm = |tally: Tally<'_>| tally.mark(Mark::LastRefusal) + CALM < clock::now();
-        poll(CALM_PATIENCE, || tallies.all().all(calm));
+        poll(CALM_TIMEOUT, || tallies.all().all(calm));
         tallies.all().for_each(|tally| tally.set(Mark::ExcusedUntil, Moment::ZERO));
     }
 
@@ -191,23 +192,23 @@ impl Servers {
         for process in self.servers.iter().flat_map(Server::processes) {
             if let Some(status) = process.exit_status() {
                 let argv = process.argv().join(" ");
-                bail!("`{argv}` ended with {status}:\n{}", process.last_words());
+                bail!("`{argv}` ended with {status}:\n{}", process.log_tail());
             }
         }
         Ok(())
     }
 
-    fn cast(&self, nodes: &[&Process]) -> Cast {
+    fn pids(&self, nodes: &[&Process]) -> Pids {
         let agents = self.servers.iter().flat_map(|server| &server.agent);
         let workers = self.servers.iter().flat_map(|server| &server.workers);
-        let mut cast = Cast::from([
+        let mut pids = Pids::from([
             (Role::Nodes, nodes.iter().filter_map(|node| node.pid()).collect()),
             (Role::Agents, agents.filter_map(Process::pid).collect()),
             (Role::Workers, workers.filter_map(Process::pid).collect()),
             (Role::Driver, vec![std::process::id()]),
         ]);
-        cast.retain(|_, pids| !pids.is_empty());
-        cast
+        pids.retain(|_, pids| !pids.is_empty());
+        pids
     }
 
     fn server(&self, number: usize) -> Option<&Server> {

@@ -35,7 +35,7 @@ pub(crate) enum Shape {
 
 /// The flags that decide a run's size.
 #[derive(Clone, Debug, clap::Args)]
-pub(crate) struct Wishes {
+pub(crate) struct SizeFlags {
     /// Which axis is to be full size
     #[arg(long, value_enum, default_value = "wide")]
     shape: Shape,
@@ -80,7 +80,7 @@ pub(crate) struct Size {
     pub seed: u64,
 }
 
-impl Wishes {
+impl SizeFlags {
     pub(crate) fn size(&self) -> Result<Size> {
         let (servers, grants) = self.what_fits()?;
         let servers = self.servers.unwrap_or(servers);

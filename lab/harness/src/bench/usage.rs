@@ -1,4 +1,4 @@
-//! The processor time and memory that each role uses, as the kernel accounts for them.
+//! The CPU time and memory that each role uses, as the kernel accounts for them.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -22,7 +22,7 @@ pub(crate) enum Role {
 }
 
 /// The ids of the processes that play each role.
-pub(crate) type Cast = BTreeMap<Role, Vec<u32>>;
+pub(crate) type Pids = BTreeMap<Role, Vec<u32>>;
 
 /// Of all the processes of a role together.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,25 +38,25 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    pub(crate) fn start(cast: &Cast) -> Self {
-        let used_before = cast.values().flatten().map(|&pid| (pid, processor_time(pid))).collect();
+    pub(crate) fn start(pids: &Pids) -> Self {
+        let used_before = pids.values().flatten().map(|&pid| (pid, cpu_time(pid))).collect();
         Self { started: Instant::now(), used_before }
     }
 
     /// Misses the time of processes that have ended since the start.
-    pub(crate) fn read(&self, cast: &Cast) -> BTreeMap<Role, Usage> {
+    pub(crate) fn read(&self, pids: &Pids) -> BTreeMap<Role, Usage> {
         let before = |pid| self.used_before.get(&pid).copied().unwrap_or_default();
-        let used = |&pid: &u32| processor_time(pid).saturating_sub(before(pid));
+        let used = |&pid: &u32| cpu_time(pid).saturating_sub(before(pid));
         let usage = |pids: &[u32]| Usage {
             cores: pids.iter().map(used).sum::<Duration>().div_duration_f64(self.started.elapsed()),
             memory_bytes: memory(pids),
         };
-        cast.iter().map(|(&role, pids)| (role, usage(pids))).collect()
+        pids.iter().map(|(&role, pids)| (role, usage(pids))).collect()
     }
 }
 
 /// Not from /proc, which counts in steps of 10 ms: a worker uses less than that in a short run.
-fn processor_time(pid: u32) -> Duration {
+fn cpu_time(pid: u32) -> Duration {
     let clock = clock_getcpuclockid(Pid::from_raw(pid.cast_signed()));
     clock.and_then(ClockId::now).map(Duration::from).unwrap_or_default()
 }

@@ -25,7 +25,7 @@ const SPREAD: f64 = 0.618_033_988_749_895;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// The folder of the board
+    /// The directory of the board
     #[arg(long)]
     board: PathBuf,
     /// This worker's place on the board

@@ -26,15 +26,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::verify::{clock::Clock, names, notice::Herald, scribe::Scribe};
+use crate::verify::{clock::Clock, event_log::EventLog, names, notice::Publisher};
 
 /// How many decided requests are kept to be sent again.
 const MEMORY: usize = 256;
 /// An id is promised to be remembered for an hour; this leaves time for the attempt itself.
 const OLDEST_REPEAT: Duration = Duration::from_secs(55 * 60);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_BACKOFF: Duration = Duration::from_millis(100);
 /// Longer than any write may wait while the nodes are well.
-const ATTEMPT_PATIENCE: Duration = Duration::from_secs(10);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last requests have to come to an outcome.
 const CLOSING_TIME: Duration = Duration::from_secs(30);
 
@@ -53,7 +53,7 @@ pub(crate) struct Load {
 }
 
 /// A request as the checker knows it and as the API does.
-struct Letter {
+struct Submission {
     id: u64,
     aim: (Ward, Triple),
     body: WriteRequest,
@@ -61,23 +61,28 @@ struct Letter {
 }
 
 pub(crate) struct Administrator {
-    pub(crate) herald: Herald,
+    pub(crate) publisher: Publisher,
     clock: Clock,
-    scribe: Scribe,
+    event_log: EventLog,
     client: Mutex<Client>,
-    decided: Mutex<Vec<Arc<Letter>>>,
+    decided: Mutex<Vec<Arc<Submission>>>,
     /// When the youngest of the acknowledged requests was first sent.
     youngest_success: Mutex<Moment>,
     watched: Mutex<Vec<(Position, Option<u64>)>>,
 }
 
 impl Administrator {
-    pub(crate) fn new(client: Client, herald: Herald, clock: Clock, scribe: Scribe) -> Arc<Self> {
+    pub(crate) fn new(
+        client: Client,
+        publisher: Publisher,
+        clock: Clock,
+        event_log: EventLog,
+    ) -> Arc<Self> {
         let (decided, youngest_success, watched) = Default::default();
         Arc::new(Self {
-            herald,
+            publisher,
             clock,
-            scribe,
+            event_log,
             client: client.into(),
             decided,
             youngest_success,
@@ -109,23 +114,23 @@ impl Administrator {
         let schedule = tokio::spawn(self.clone().keep_schedule(load, seed, timed, stopped));
         let result = closing.await;
         _ = stop.send(());
-        let errands = schedule.await.expect("the schedule panicked");
-        self.close(errands).await;
+        let tasks = schedule.await.expect("the schedule panicked");
+        self.close(tasks).await;
         watcher.abort();
-        self.herald.announce(|notice| notice.over = true);
+        self.publisher.announce(|notice| notice.over = true);
         result
     }
 
-    async fn close(&self, errands: JoinSet<()>) {
+    async fn close(&self, tasks: JoinSet<()>) {
         // The checker reports each request that this leaves without an outcome.
-        drop(timeout(CLOSING_TIME, errands.join_all()).await);
+        drop(timeout(CLOSING_TIME, tasks.join_all()).await);
         let last_export = async {
             while self.export().await.is_err() {
-                sleep(RETRY_PAUSE).await;
+                sleep(RETRY_BACKOFF).await;
             }
         };
         if timeout(CLOSING_TIME, last_export).await.is_err() {
-            self.scribe.record(&Event::Casualty(self.clock.now(), "no last export".into()));
+            self.event_log.record(&Event::Failure(self.clock.now(), "no last export".into()));
         }
         self.close_trail().await;
     }
@@ -134,13 +139,13 @@ impl Administrator {
     /// up after "not applied", so that the word is put to the test.
     async fn pursue(self: Arc<Self>, request: Request) {
         let (body, written) = (names::request(&request, self.clock), Instant::now());
-        let letter = Arc::new(Letter { id: request.id, aim: aim(&request), body, written });
-        self.scribe.record(&Event::Request(request));
-        self.herald.announce(|notice| notice.pending = letter.aim);
+        let submission = Arc::new(Submission { id: request.id, aim: aim(&request), body, written });
+        self.event_log.record(&Event::Request(request));
+        self.publisher.announce(|notice| notice.pending = submission.aim);
         let (began, mut in_doubt) = (self.clock.now(), false);
         loop {
             let copies = if random_ratio(1, 20) { 2 } else { 1 };
-            let outcomes = join_all((0..copies).map(|_| self.attempt(&letter, false))).await;
+            let outcomes = join_all((0..copies).map(|_| self.attempt(&submission, false))).await;
             if outcomes.iter().any(|outcome| matches!(outcome, Outcome::InForce(_))) {
                 let mut youngest = self.youngest_success.lock();
                 *youngest = began.max(*youngest);
@@ -153,50 +158,55 @@ impl Administrator {
             if !in_doubt && rand::random() {
                 return;
             }
-            sleep(RETRY_PAUSE).await;
+            sleep(RETRY_BACKOFF).await;
         }
-        self.remember(letter);
+        self.remember(submission);
     }
 
     /// Seldom replaces an old request, so that some stay for minutes.
-    fn remember(&self, letter: Arc<Letter>) {
+    fn remember(&self, submission: Arc<Submission>) {
         let mut decided = self.decided.lock();
         if decided.len() < MEMORY {
-            decided.push(letter);
+            decided.push(submission);
         } else if random_ratio(1, 50) {
-            decided[random_range(0..MEMORY)] = letter;
+            decided[random_range(0..MEMORY)] = submission;
         }
     }
 
     /// Sends an old request again, as it was or with one more change.
     async fn repeat(self: Arc<Self>) {
         let old = self.decided.lock().choose(&mut rand::rng()).cloned();
-        if let Some(letter) = old.filter(|letter| letter.written.elapsed() < OLDEST_REPEAT) {
-            self.attempt(&letter, random_ratio(1, 4)).await;
+        if let Some(submission) =
+            old.filter(|submission| submission.written.elapsed() < OLDEST_REPEAT)
+        {
+            self.attempt(&submission, random_ratio(1, 4)).await;
         }
     }
 
-    async fn attempt(&self, letter: &Letter, altered: bool) -> Outcome {
-        let mut body = letter.body.clone();
-        body.changes.extend(altered.then(|| names::grant(letter.aim.0, letter.aim.1).grant()));
-        let (node, told, from) = (self.any_node(), self.herald.latest().told(), self.clock.now());
+    async fn attempt(&self, submission: &Submission, altered: bool) -> Outcome {
+        let mut body = submission.body.clone();
+        body.changes
+            .extend(altered.then(|| names::grant(submission.aim.0, submission.aim.1).grant()));
+        let (node, told, from) =
+            (self.any_node(), self.publisher.latest().told(), self.clock.now());
         let reply = node.write_once(0, &body).await;
         let span = self.clock.until_now(from);
         if let Ok(reply) = &reply {
-            self.herald.announce(|notice| {
+            self.publisher.announce(|notice| {
                 if reply.position.0 > notice.told() {
-                    (notice.token, notice.acknowledged) = (Some(reply.token), letter.aim);
+                    (notice.token, notice.acknowledged) = (Some(reply.token), submission.aim);
                 }
             });
         }
         let outcome = outcome(reply);
-        let attempt = Attempt { request: letter.id, altered, told, span, outcome: outcome.clone() };
-        self.scribe.record(&Event::Attempt(attempt));
+        let attempt =
+            Attempt { request: submission.id, altered, told, span, outcome: outcome.clone() };
+        self.event_log.record(&Event::Attempt(attempt));
         outcome
     }
 
     fn any_node(&self) -> Client {
-        self.client.lock().only(rand::random::<u16>().into()).with_timeout(ATTEMPT_PATIENCE)
+        self.client.lock().only(rand::random::<u16>().into()).with_timeout(ATTEMPT_TIMEOUT)
     }
 }
 

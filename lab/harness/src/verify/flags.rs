@@ -41,7 +41,7 @@ pub(crate) struct Args {
     /// Chooses the changes, the faults and their victims [default: a new one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,
-    /// A new folder for logs and records [default: a temporary one, kept if the run fails]
+    /// A new directory for logs and records [default: a temporary one, kept if the run fails]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
     /// The build of inforce to test [default: the one beside this program]

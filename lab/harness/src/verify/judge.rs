@@ -1,4 +1,4 @@
-//! The verdict on a folder of records, and ways to look into a breach.
+//! The verdict on a directory of records, and ways to look into a breach.
 
 use std::{
     path::{Path, PathBuf},
@@ -12,7 +12,7 @@ use inforce_checker::{Checker, history::Moment, record::read_events, ward::Ward}
 #[derive(Debug, clap::Args)]
 #[group(id = "judge")]
 pub(crate) struct Args {
-    /// The folder
+    /// The directory
     records: PathBuf,
     /// Instead, list the requests that touched this ward
     #[arg(long, conflicts_with = "before")]

@@ -25,11 +25,11 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncWriteExt, net::TcpListener, sync::watch};
 use xxhash_rust::xxh3::xxh3_64;
 
-const SHEET_BYTES: usize = 128;
+const FRAME_BYTES: usize = 128;
 const CHECKSUM_BYTES: usize = 8;
-const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+const REDIAL_BACKOFF: Duration = Duration::from_millis(100);
 
-type Sheet = [u8; SHEET_BYTES];
+type Frame = [u8; FRAME_BYTES];
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Notice {
@@ -50,28 +50,28 @@ impl Notice {
         self.token.map_or(0, |token| token.position.0)
     }
 
-    fn print(&self) -> Sheet {
-        let mut sheet = [0; SHEET_BYTES];
-        let (checksum, text) = sheet.split_at_mut(CHECKSUM_BYTES);
-        postcard::to_slice(self, text).expect("a notice fits its sheet");
+    fn print(&self) -> Frame {
+        let mut frame = [0; FRAME_BYTES];
+        let (checksum, text) = frame.split_at_mut(CHECKSUM_BYTES);
+        postcard::to_slice(self, text).expect("a notice fits its frame");
         checksum.copy_from_slice(&xxh3_64(text).to_le_bytes());
-        sheet
+        frame
     }
 
-    /// None if the sheet was read while it was being written.
-    fn scan(sheet: &Sheet) -> Option<Self> {
-        let (checksum, text) = sheet.split_at(CHECKSUM_BYTES);
+    /// None if the frame was read while it was being written.
+    fn scan(frame: &Frame) -> Option<Self> {
+        let (checksum, text) = frame.split_at(CHECKSUM_BYTES);
         (checksum == xxh3_64(text).to_le_bytes()).then(|| postcard::from_bytes(text).ok())?
     }
 }
 
 /// The administrator's end.
-pub(crate) struct Herald {
+pub(crate) struct Publisher {
     latest: watch::Sender<Notice>,
     board: Option<File>,
 }
 
-impl Herald {
+impl Publisher {
     pub(crate) fn start(wards: u32, wire: TcpListener, board: Option<File>) -> Self {
         let (latest, listeners) = watch::channel(Notice::default());
         tokio::spawn(async move {
@@ -79,9 +79,9 @@ impl Herald {
                 tokio::spawn(tell(probe, listeners.clone()));
             }
         });
-        let herald = Self { latest, board };
-        herald.announce(|notice| notice.wards = wards);
-        herald
+        let publisher = Self { latest, board };
+        publisher.announce(|notice| notice.wards = wards);
+        publisher
     }
 
     pub(crate) fn latest(&self) -> Notice {
@@ -104,19 +104,19 @@ async fn tell(
 ) -> io::Result<()> {
     probe.set_nodelay(true)?;
     while latest.changed().await.is_ok() {
-        let sheet = latest.borrow_and_update().print();
-        probe.write_all(&sheet).await?;
+        let frame = latest.borrow_and_update().print();
+        probe.write_all(&frame).await?;
     }
     Ok(())
 }
 
 /// A probe's end.
-pub(crate) enum Ear {
+pub(crate) enum Subscriber {
     Board(File),
     Wire(Arc<Mutex<Notice>>),
 }
 
-impl Ear {
+impl Subscriber {
     pub(crate) fn on_board(path: &Path) -> io::Result<Self> {
         File::open(path).map(Self::Board)
     }
@@ -126,10 +126,10 @@ impl Ear {
         let latest = Arc::<Mutex<Notice>>::default();
         let (heard, asker) = (latest.clone(), thread::current());
         let listen = move || -> io::Result<()> {
-            let (mut wire, mut sheet) = (TcpStream::connect(administrator)?, [0; SHEET_BYTES]);
+            let (mut wire, mut frame) = (TcpStream::connect(administrator)?, [0; FRAME_BYTES]);
             loop {
-                wire.read_exact(&mut sheet)?;
-                let notice = Notice::scan(&sheet).ok_or(io::ErrorKind::InvalidData)?;
+                wire.read_exact(&mut frame)?;
+                let notice = Notice::scan(&frame).ok_or(io::ErrorKind::InvalidData)?;
                 let previous = std::mem::replace(&mut *heard.lock(), notice);
                 if notice.told() > previous.told() {
                     asker.unpark();
@@ -138,7 +138,7 @@ impl Ear {
         };
         thread::spawn(move || {
             while listen().is_err() {
-                thread::sleep(REDIAL_PAUSE);
+                thread::sleep(REDIAL_BACKOFF);
             }
         });
         Self::Wire(latest)
@@ -148,9 +148,9 @@ impl Ear {
         match self {
             Self::Wire(latest) => Ok(*latest.lock()),
             Self::Board(board) => loop {
-                let mut sheet = [0; SHEET_BYTES];
-                board.read_exact_at(&mut sheet, 0)?;
-                if let Some(notice) = Notice::scan(&sheet) {
+                let mut frame = [0; FRAME_BYTES];
+                board.read_exact_at(&mut frame, 0)?;
+                if let Some(notice) = Notice::scan(&frame) {
                     return Ok(notice);
                 }
             },

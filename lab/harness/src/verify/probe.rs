@@ -22,7 +22,7 @@ use rand::random_range;
 use crate::verify::{
     clock::Clock,
     names,
-    notice::{Ear, Notice},
+    notice::{Notice, Subscriber},
 };
 
 /// A probe that is killed loses the evidence of this long.
@@ -33,7 +33,7 @@ const LONGEST_BACKLOG: Duration = Duration::from_millis(100);
 #[derive(Debug, clap::Args)]
 #[group(id = "probe")]
 pub(crate) struct Args {
-    /// The folder to record in
+    /// The directory to record in
     #[arg(long)]
     records: PathBuf,
     /// The number of this server, for reports
@@ -83,8 +83,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
 fn probe(args: &Args, cache: &Cache) -> Result<()> {
     let ear = match &args.board {
-        Some(board) => Ear::on_board(board)?,
-        None => Ear::on_wire(args.administrator.context("no administrator")?),
+        Some(board) => Subscriber::on_board(board)?,
+        None => Subscriber::on_wire(args.administrator.context("no administrator")?),
     };
     let name = format!("server-{}-worker-{:012x}", args.server, rand::random::<u64>() >> 16);
     let handle = Handle { server: args.server as usize - 1, name };

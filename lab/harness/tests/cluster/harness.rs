@@ -49,7 +49,7 @@ impl Lab {
     /// Starts 3 nodes and this many servers.
     pub(crate) async fn cluster(&self, servers: usize) -> Fleet {
         let mut config = Config::new(inforce_binary(), self.dir.path());
-        (config.servers, config.patience) = (servers, TIMEOUT);
+        (config.servers, config.timeout) = (servers, TIMEOUT);
         config.server.lease = LEASE.try_into().unwrap();
         Fleet::start(config).await.unwrap()
     }

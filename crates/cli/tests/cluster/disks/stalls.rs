@@ -27,7 +27,7 @@ async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
         .await;
         let (code, problem) = reply(cluster.http(index, Method::GET, "/readyz")).await;
         assert!(code == 503 && problem.to_string().contains("has stalled"), "{problem}");
-        eventually("it logs the stall", async || hung.last_words().contains("has stalled")).await;
+        eventually("it logs the stall", async || hung.log_tail().contains("has stalled")).await;
         cluster.write([reader(format!("user-{dir}")).grant()]).await;
 
         syncs::set_hanging(&hung, None);

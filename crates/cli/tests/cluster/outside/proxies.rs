@@ -92,7 +92,7 @@ impl Proxy {
         let process = Process::new(argv, dir.path().join("log"));
         process.start().unwrap();
         eventually("the proxy listens", async || {
-            assert!(process.is_running(), "{}", process.last_words());
+            assert!(process.is_running(), "{}", process.log_tail());
             tokio::net::TcpStream::connect(port.address()).await.is_ok()
         })
         .await;
@@ -116,7 +116,7 @@ impl Proxy {
 
 impl Drop for Proxy {
     fn drop(&mut self) {
-        eprintln!("{}", self.process.last_words());
+        eprintln!("{}", self.process.log_tail());
         self.process.kill();
     }
 }

@@ -24,7 +24,7 @@ pub(crate) struct Answer {
     pub position: Position,
 }
 
-/// One worker's ring. Its answers are numbered from 0, through all its lives.
+/// One worker's ring. Its answers are numbered from 0, through all its runs.
 #[derive(Clone, Copy)]
 pub(crate) struct Ring<'a> {
     pub(super) words: &'a Words,

@@ -5,8 +5,8 @@ use foldhash::HashSet;
 use inforce_index::Delta;
 use inforce_protocol::Position;
 
+use crate::bench::index::baseline::{self, Baseline};
 use crate::bench::index::checks;
-use crate::bench::index::floor::{self, Floor};
 use crate::bench::index::hospital::{GIANT, Hospital, edge};
 use crate::bench::index::report::{Figure, Report, Times};
 use crate::bench::index::server::{Server, timed};
@@ -39,7 +39,11 @@ impl Victims {
     }
 }
 
-pub(crate) fn measure(server: &mut Server, floor: &mut Floor, report: &mut Report) -> Result<()> {
+pub(crate) fn measure(
+    server: &mut Server,
+    baseline: &mut Baseline,
+    report: &mut Report,
+) -> Result<()> {
     for (what, victims, count, rounds) in [
         ("applying 20,000 revocations, scattered", Victims::Scattered, BURST, 30),
         ("applying 20,000, all of the largest subject", Victims::Giant, BURST, 30),
@@ -57,7 +61,7 @@ pub(crate) fn measure(server: &mut Server, floor: &mut Floor, report: &mut Repor
             expect(server, &grants, false)?;
             Server::apply(&mut server.writer, &encode(&grants, true))?;
             expect(server, &grants, true)?;
-            bare.record(remove_and_restore(floor, server.hospital, &grants)?);
+            bare.record(remove_and_restore(baseline, server.hospital, &grants)?);
             (bytes, revocations) = (bytes + revoking.len(), revocations + grants.len());
         }
         let mut figures = indexed.figures();
@@ -100,15 +104,15 @@ fn expect(server: &Server, grants: &[Grant], allowed: bool) -> Result<()> {
 
 /// Says how long the removal took.
 fn remove_and_restore(
-    floor: &mut Floor,
+    baseline: &mut Baseline,
     hospital: Hospital,
     grants: &[Grant],
 ) -> Result<std::time::Duration> {
-    let keys: Vec<_> = grants.iter().map(|&grant| floor::key(&hospital.names(grant))).collect();
+    let keys: Vec<_> = grants.iter().map(|&grant| baseline::key(&hospital.names(grant))).collect();
     let mut removed = Vec::with_capacity(keys.len());
     let ((), time) =
-        timed(|| removed.extend(keys.iter().flat_map(|it| floor.0.take(it.as_bytes()))));
-    ensure!(removed.len() == keys.len(), "the floor lacks a grant");
-    floor.0.extend(removed);
+        timed(|| removed.extend(keys.iter().flat_map(|it| baseline.0.take(it.as_bytes()))));
+    ensure!(removed.len() == keys.len(), "the baseline lacks a grant");
+    baseline.0.extend(removed);
     Ok(time)
 }

@@ -9,16 +9,16 @@ use inforce_index::{Delta, Space, Writer};
 use inforce_protocol::Position;
 use inforce_worker::Cache;
 
-use crate::bench::index::floor::Floor;
+use crate::bench::index::baseline::Baseline;
 use crate::bench::index::report::{Figure, Report};
 use crate::bench::index::server::Server;
 use crate::bench::index::traffic::{Case, Mix, PAGE, Traffic, as_imported};
 
 const PAGES: usize = 1_000_000 / PAGE;
-/// The index and the floor take turns, so that a neighbour's noise falls on both alike.
+/// The index and the baseline take turns, so that a neighbour's noise falls on both alike.
 const TURNS: usize = 10;
 
-pub(crate) fn at_rest(server: &Server, floor: &Floor, report: &mut Report) -> Result<()> {
+pub(crate) fn at_rest(server: &Server, baseline: &Baseline, report: &mut Report) -> Result<()> {
     let ask = |traffic: &mut Traffic, cache: &Cache, pages| {
         (0..pages).try_for_each(|_| traffic.ask(cache, as_imported))
     };
@@ -36,7 +36,7 @@ pub(crate) fn at_rest(server: &Server, floor: &Floor, report: &mut Report) -> Re
         let (mut indexed, mut bare) = (traffic(mix), traffic(mix));
         for _ in 0..TURNS {
             ask(&mut indexed, &server.cache, PAGES / TURNS)?;
-            (0..PAGES / TURNS).try_for_each(|_| bare.ask_floor(floor))?;
+            (0..PAGES / TURNS).try_for_each(|_| bare.ask_baseline(baseline))?;
         }
         report.add(what, indexed.times.figures());
         report.add("  floor: a hash lookup and a clock read", bare.times.figures());

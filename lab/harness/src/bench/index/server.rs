@@ -22,15 +22,15 @@ pub(crate) struct Server {
     pub(crate) place: PathBuf,
     /// A worker's handle, with a mapping of its own.
     pub(crate) cache: Cache,
-    folder: TempDir,
+    directory: TempDir,
 }
 
 impl Server {
     pub(crate) fn import(hospital: Hospital, report: &mut Report) -> Result<Self> {
-        let folder = tempfile::Builder::new().prefix("inforce-index-").tempdir_in("/dev/shm")?;
-        let place = folder.path().join("cache");
+        let directory = tempfile::Builder::new().prefix("inforce-index-").tempdir_in("/dev/shm")?;
+        let place = directory.path().join("cache");
         let (writer, cache) = (new_writer(&place)?, Cache::open(&place));
-        let mut server = Self { hospital, writer, place, cache, folder };
+        let mut server = Self { hospital, writer, place, cache, directory };
         let time = server.feed(0..hospital.resources, Hospital::add_resource)?
             + server.feed(0..1, |hospital, delta, _| hospital.add_organization(delta))?
             + server.feed(0..hospital.subjects, Hospital::add_subject)?;
@@ -61,7 +61,7 @@ impl Server {
         loaded?;
         report.add("loading it", [Figure::time("time", loading), self.size("region")]);
 
-        let mut copy = tempfile::tempfile_in(self.folder.path())?;
+        let mut copy = tempfile::tempfile_in(self.directory.path())?;
         file.rewind()?;
         let (copied, copying) = timed(|| std::io::copy(&mut file, &mut copy));
         copied?;

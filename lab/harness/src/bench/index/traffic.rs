@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 
-use crate::bench::index::floor::{self, Floor};
+use crate::bench::index::baseline::{self, Baseline};
 use crate::bench::index::hospital::{ACTIONS, DEPARTMENTS, GIANT, Hospital, NESTED_EVERY, REVIEW};
 use crate::bench::index::report::Times;
 use crate::bench::index::server::timed;
@@ -20,7 +20,7 @@ const ALLOWED_SHARE: f64 = 0.8;
 /// Who asks, and about what.
 #[derive(Clone, Copy)]
 pub(crate) enum Mix {
-    /// Any subject about its own grants, so that nearly every check misses the processor's caches.
+    /// Any subject about its own grants, so that nearly every check misses the CPU's caches.
     Uniform,
     /// The same, with subjects drawn by Zipf's law.
     Zipf,
@@ -68,11 +68,11 @@ impl Traffic {
         Ok(())
     }
 
-    pub(crate) fn ask_floor(&mut self, floor: &Floor) -> Result<()> {
-        let page = self.page().into_iter().map(|(case, names)| (case, floor::key(&names)));
+    pub(crate) fn ask_baseline(&mut self, baseline: &Baseline) -> Result<()> {
+        let page = self.page().into_iter().map(|(case, names)| (case, baseline::key(&names)));
         for (case, key) in page.collect::<Vec<_>>() {
-            let (allowed, time) = timed(|| floor.check(&key));
-            ensure!(allowed == case.allowed, "the floor is wrong about {key:?}");
+            let (allowed, time) = timed(|| baseline.check(&key));
+            ensure!(allowed == case.allowed, "the baseline is wrong about {key:?}");
             self.times.record(time);
         }
         Ok(())

@@ -17,7 +17,7 @@ use crate::bench::data::Data;
 use crate::bench::news::{Audience, News};
 
 /// A change that takes longer than this, retries included, ends the run.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 
 /// What the administrator sends changes to.
@@ -32,7 +32,7 @@ pub(crate) trait Service: Send + Sync {
 
 impl Service for Client {
     fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>> {
-        let client = self.clone().with_timeout(PATIENCE);
+        let client = self.clone().with_timeout(TIMEOUT);
         Box::pin(async move { Ok(client.write(&draft.request).await?.position) })
     }
 
@@ -105,14 +105,14 @@ impl Admin {
     pub(super) async fn insist(&self, draft: Draft) -> Result<u64> {
         let (flight, began) = (self.flights.lock().depart(), Instant::now());
         let mut turned_away = 0;
-        while began.elapsed() < PATIENCE {
+        while began.elapsed() < TIMEOUT {
             if let Some(position) = self.service.offer(&draft).await.context("a change failed")? {
                 return self.announce(flight, draft, position).map(|()| turned_away);
             }
             turned_away += 1;
             tokio::time::sleep(BETWEEN_ATTEMPTS).await;
         }
-        bail!("a request was turned away for {PATIENCE:?}")
+        bail!("a request was turned away for {TIMEOUT:?}")
     }
 
     fn announce(&self, flight: u64, draft: Draft, position: Position) -> Result<()> {

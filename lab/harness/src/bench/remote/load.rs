@@ -14,7 +14,7 @@ use inforce_api::client::Client;
 use parking_lot::Mutex;
 
 use super::{Hello, Part, Results, Run, receive, send};
-use crate::bench::Programme;
+use crate::bench::Plan;
 use crate::bench::load::{Load, Service, Writes};
 use crate::bench::news::{Audience, News};
 use crate::bench::traffic::Traffic;
@@ -24,12 +24,12 @@ use crate::bench::traffic::Traffic;
 const BETWEEN_BULLETINS: Duration = Duration::from_millis(10);
 
 /// How long a machine may take to start its servers, or to get over a scenario.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    programme: Programme,
+    plan: Plan,
     /// Where the machines of servers come to hear what is in force
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -77,7 +77,7 @@ impl Bulletin {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let (run, runtime) = (Run::new(&args.programme)?, crate::bench::runtime()?);
+    let (run, runtime) = (Run::new(&args.plan)?, crate::bench::runtime()?);
     inforce_files::raise_open_file_limit()?;
     let bulletin = Arc::new(Bulletin::default());
     let (connect, handle) = (|| client(args), runtime.handle().clone());
@@ -113,8 +113,8 @@ fn gather(listen: SocketAddr, run: &Run) -> Result<Vec<TcpStream>> {
     while shares.iter().map(ExactSizeIterator::len).sum::<usize>() < run.size.servers {
         let (machine, _) = listener.accept()?;
         machine.set_nodelay(true)?;
-        machine.set_read_timeout(Some(PATIENCE))?;
-        machine.set_write_timeout(Some(PATIENCE))?;
+        machine.set_read_timeout(Some(TIMEOUT))?;
+        machine.set_write_timeout(Some(TIMEOUT))?;
         let hello: Hello = receive(&machine)?;
         run.ensure_same(&hello.run)?;
         machines.push(machine);

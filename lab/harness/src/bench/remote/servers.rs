@@ -14,15 +14,15 @@ use super::{Hello, Part, READY, Results, Run, receive, send};
 use crate::bench::clock::poll;
 use crate::bench::news::Audience;
 use crate::bench::servers::{Servers, Site};
-use crate::bench::{Machine, Programme};
+use crate::bench::{Machine, Plan};
 
 /// The load listens only after its import, which may be of 60 million grants.
-const PATIENCE: Duration = Duration::from_secs(1_800);
+const TIMEOUT: Duration = Duration::from_secs(1_800);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    programme: Programme,
+    plan: Plan,
     /// How many machines share the servers
     #[arg(long)]
     machines: usize,
@@ -38,7 +38,7 @@ pub(crate) struct Args {
     /// The cluster's certificate authority, with its key, to issue the servers' credentials
     #[arg(long, value_name = "DIR")]
     authority: PathBuf,
-    /// Where to write this part's results. Logs go into a folder beside it
+    /// Where to write this part's results. Logs go into a directory beside it
     #[arg(long, value_name = "FILE")]
     results: PathBuf,
     #[command(flatten)]
@@ -46,7 +46,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let run = Run::new(&args.programme)?;
+    let run = Run::new(&args.plan)?;
     let edge = |machine| run.size.servers * machine / args.machines.max(1);
     let share = edge(args.number)..edge(args.number + 1);
     ensure!(args.number < args.machines && !share.is_empty(), "this machine has no servers");
@@ -87,7 +87,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
 fn connect(load: &str) -> Result<TcpStream> {
     let mut stream = TcpStream::connect(load);
-    poll(PATIENCE, || {
+    poll(TIMEOUT, || {
         if stream.is_err() {
             stream = TcpStream::connect(load);
         }

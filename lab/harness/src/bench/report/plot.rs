@@ -9,7 +9,7 @@ use plotters::prelude::*;
 
 use super::figures::milliseconds;
 use crate::bench::load::{Wait, Writes};
-use crate::bench::scenario::{Fault, Harm};
+use crate::bench::scenario::{Fault, FaultKind};
 use crate::bench::servers::{Checks, Counts, SLOT};
 
 const WIDTH: u32 = 960;
@@ -60,10 +60,10 @@ pub(super) fn draw(
 fn marks(faults: &[Fault], writes: &Writes) -> Vec<Mark> {
     let faults = faults.iter().step_by(faults.len().div_ceil(MAX_MARKS).max(1)).map(|fault| {
         let (name, colour) = match fault.harm {
-            Harm::Freeze => ("frozen", RGBColor(86, 180, 233)),
-            Harm::Kill => ("killed", RGBColor(213, 94, 0)),
-            Harm::CutOff => ("cut off", RGBColor(204, 121, 167)),
-            Harm::Stop | Harm::StopAndEmptyDisk => ("restarted", RGBColor(230, 159, 0)),
+            FaultKind::Freeze => ("frozen", RGBColor(86, 180, 233)),
+            FaultKind::Kill => ("killed", RGBColor(213, 94, 0)),
+            FaultKind::CutOff => ("cut off", RGBColor(204, 121, 167)),
+            FaultKind::Stop | FaultKind::StopAndEmptyDisk => ("restarted", RGBColor(230, 159, 0)),
         };
         Mark { name, colour, at: fault.at, lasts: fault.lasts }
     });

@@ -11,8 +11,8 @@ use inforce_worker::Cache;
 use serde::Serialize;
 use tokio::time::sleep;
 
-const WRITE_PAUSE: Duration = Duration::from_millis(5);
-const CHECK_PAUSE: Duration = Duration::from_millis(1);
+const WRITE_INTERVAL: Duration = Duration::from_millis(5);
+const CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct Canary {
     client: Client,
@@ -23,7 +23,7 @@ pub(super) struct Canary {
 /// What a phase did to the canary. It writes one change at a time, so a stall shows in the
 /// longest wait, and hardly in any percentile.
 #[derive(Serialize)]
-pub(super) struct Felt {
+pub(super) struct Stalls {
     pub write_p50_ms: u64,
     pub longest_write_ms: u64,
     pub refused_checks: u64,
@@ -38,14 +38,14 @@ impl Canary {
     pub(super) async fn during<T>(
         &self,
         work: impl Future<Output = Result<T>>,
-    ) -> Result<(T, Felt)> {
+    ) -> Result<(T, Stalls)> {
         let done = Cell::new(false);
         let work = async { work.await.inspect(|_| done.set(true)) };
         let (outcome, mut waits, refused_checks) =
             tokio::try_join!(work, self.write(&done), self.check(&done))?;
         waits.sort_unstable();
         let (write_p50_ms, longest_write_ms) = (waits[waits.len() / 2], waits[waits.len() - 1]);
-        Ok((outcome, Felt { write_p50_ms, longest_write_ms, refused_checks }))
+        Ok((outcome, Stalls { write_p50_ms, longest_write_ms, refused_checks }))
     }
 
     async fn write(&self, done: &Cell<bool>) -> Result<Vec<u64>> {
@@ -60,7 +60,7 @@ impl Canary {
                 self.client.write(&WriteRequest::new(vec![change])).await?;
                 waits.push(sent.elapsed().as_millis() as u64);
                 ensure!(self.answer() != Some(!allowed), "the canary got a stale answer");
-                sleep(WRITE_PAUSE).await;
+                sleep(WRITE_INTERVAL).await;
             }
         }
         Ok(waits)
@@ -70,7 +70,7 @@ impl Canary {
         let mut refused = 0;
         while !done.get() {
             refused += u64::from(self.answer().is_none());
-            sleep(CHECK_PAUSE).await;
+            sleep(CHECK_INTERVAL).await;
         }
         Ok(refused)
     }

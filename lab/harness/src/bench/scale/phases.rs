@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use crate::bench::data::{Data, Key, Names, Question, SHUFFLE};
 
-const PATIENCE: Duration = Duration::from_secs(1_200);
+const TIMEOUT: Duration = Duration::from_secs(1_200);
 const POLL: Duration = Duration::from_millis(10);
 const EXPIRING: u64 = 20_000;
 const LIFETIME: Duration = Duration::from_secs(3);
@@ -68,8 +68,8 @@ impl<'a> Phases<'a> {
         if self.share_allowed(&worker) < 1.0 {
             import.edit_argv(|argv| argv.push("--resume".into()));
             import.start()?;
-            let status = import.ended_by(Instant::now() + PATIENCE).await;
-            ensure!(status.is_some_and(|it| it.success()), "{}", import.last_words());
+            let status = import.ended_by(Instant::now() + TIMEOUT).await;
+            ensure!(status.is_some_and(|it| it.success()), "{}", import.log_tail());
         }
         let file = self.file.clone();
         spawn_blocking(|| fs::remove_file(file));
@@ -226,9 +226,9 @@ fn grant(data: Data, key: Key) -> Grant {
 }
 
 async fn until(condition: impl Fn() -> bool) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !condition() {
-        ensure!(Instant::now() < deadline, "nothing happened for {PATIENCE:?}");
+        ensure!(Instant::now() < deadline, "nothing happened for {TIMEOUT:?}");
         sleep(POLL).await;
     }
     Ok(())

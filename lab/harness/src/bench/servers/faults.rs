@@ -10,16 +10,16 @@ use inforce_protocol::Moment;
 use rustix::process::Signal;
 
 use super::server::Server;
-use super::{PATIENCE, Servers};
+use super::{Servers, TIMEOUT};
 use crate::bench::board::Mark;
 use crate::bench::clock::{self, poll, sleep_until};
-use crate::bench::scenario::{Fault, Harm, Victim};
+use crate::bench::scenario::{Fault, FaultKind, Victim};
 
 /// A server counts as healthy again this long after its fault has ended.
 const GRACE: Duration = Duration::from_secs(5);
 
 /// A fault whose victim is on this machine.
-pub(super) struct Blow<'a> {
+pub(super) struct LocalFault<'a> {
     fault: Fault,
     server: Option<&'a Server>,
     processes: &'a [Process],
@@ -32,10 +32,10 @@ impl Servers {
         &'a self,
         faults: &[Fault],
         leader: Option<&'a Process>,
-    ) -> Vec<Blow<'a>> {
+    ) -> Vec<LocalFault<'a>> {
         let workers = self.size.workers;
-        let blow = |&fault: &Fault| match fault.victim {
-            Victim::Server(number) => self.server(number).map(|server| Blow {
+        let local = |&fault: &Fault| match fault.victim {
+            Victim::Server(number) => self.server(number).map(|server| LocalFault {
                 fault,
                 server: Some(server),
                 processes: server.lease_holders(),
@@ -44,40 +44,41 @@ impl Servers {
             Victim::Worker(number) => self.server(number / workers).map(|server| {
                 let tally = server.first_tally + number % workers;
                 let processes = slice::from_ref(&server.workers[number % workers]);
-                Blow { fault, server: None, processes, excused_tallies: tally..tally + 1 }
+                LocalFault { fault, server: None, processes, excused_tallies: tally..tally + 1 }
             }),
             Victim::Leader => {
                 let processes = slice::from_ref(leader.expect("the nodes are on this machine"));
-                Some(Blow { fault, server: None, processes, excused_tallies: 0..0 })
+                Some(LocalFault { fault, server: None, processes, excused_tallies: 0..0 })
             }
         };
-        faults.iter().filter_map(blow).collect()
+        faults.iter().filter_map(local).collect()
     }
 
     /// Returns once the last fault has ended.
-    pub(super) fn inject(&self, blows: &[Blow<'_>], begin: Instant) -> Result<()> {
-        let starts = blows.iter().map(|blow| (blow.fault.at, false, blow));
-        let ends = blows.iter().map(|blow| (blow.fault.at + blow.fault.lasts, true, blow));
+    pub(super) fn inject(&self, local_faults: &[LocalFault<'_>], begin: Instant) -> Result<()> {
+        let starts = local_faults.iter().map(|local| (local.fault.at, false, local));
+        let ends =
+            local_faults.iter().map(|local| (local.fault.at + local.fault.lasts, true, local));
         let mut events: Vec<_> = starts.chain(ends).collect();
         // A whole wave goes down before any of it comes back.
         events.sort_by_key(|&(at, is_end, _)| (at, is_end));
-        for (at, is_end, blow) in events {
+        for (at, is_end, local) in events {
             sleep_until(begin + at);
             if is_end {
-                blow.end()?;
-                self.excuse(blow, clock::now() + GRACE);
+                local.end()?;
+                self.excuse(local, clock::now() + GRACE);
             } else {
-                self.excuse(blow, Moment(u64::MAX));
-                blow.start();
+                self.excuse(local, Moment(u64::MAX));
+                local.start();
             }
         }
         Ok(())
     }
 
     /// The longest that a victim refused after its last fault was due to end.
-    pub(super) fn recovery(&self, blows: &[Blow<'_>], begin: Moment) -> Duration {
+    pub(super) fn recovery(&self, local_faults: &[LocalFault<'_>], begin: Moment) -> Duration {
         let mut ended = vec![None; self.board.tallies.workers()];
-        for Blow { fault, excused_tallies, .. } in blows {
+        for LocalFault { fault, excused_tallies, .. } in local_faults {
             ended[excused_tallies.clone()].fill(Some(begin + fault.at + fault.lasts));
         }
         let victims = self.board.tallies.all().zip(ended);
@@ -86,38 +87,38 @@ impl Servers {
         spans.max().unwrap_or_default()
     }
 
-    fn excuse(&self, blow: &Blow<'_>, until: Moment) {
-        for tally in blow.excused_tallies.clone() {
+    fn excuse(&self, local: &LocalFault<'_>, until: Moment) {
+        for tally in local.excused_tallies.clone() {
             self.board.tallies.of(tally).set(Mark::ExcusedUntil, until);
         }
     }
 }
 
-impl Blow<'_> {
+impl LocalFault<'_> {
     /// Waits for nothing, so that the faults of a wave fall together.
     fn start(&self) {
         let signal = match self.fault.harm {
-            Harm::CutOff => return self.server().set_flow(Flow::Cut),
-            Harm::Freeze => Signal::STOP,
-            Harm::Kill => Signal::KILL,
-            Harm::Stop | Harm::StopAndEmptyDisk => Signal::TERM,
+            FaultKind::CutOff => return self.server().set_flow(Flow::Cut),
+            FaultKind::Freeze => Signal::STOP,
+            FaultKind::Kill => Signal::KILL,
+            FaultKind::Stop | FaultKind::StopAndEmptyDisk => Signal::TERM,
         };
         self.processes.iter().for_each(|process| process.signal(signal));
     }
 
     fn end(&self) -> Result<()> {
         match self.fault.harm {
-            Harm::CutOff => self.server().set_flow(Flow::Open),
-            Harm::Freeze => self.processes.iter().for_each(Process::thaw),
-            Harm::Kill | Harm::Stop | Harm::StopAndEmptyDisk => self.restart()?,
+            FaultKind::CutOff => self.server().set_flow(Flow::Open),
+            FaultKind::Freeze => self.processes.iter().for_each(Process::thaw),
+            FaultKind::Kill | FaultKind::Stop | FaultKind::StopAndEmptyDisk => self.restart()?,
         }
         Ok(())
     }
 
     fn restart(&self) -> Result<()> {
-        let stopped = poll(PATIENCE, || !self.processes.iter().any(Process::is_running));
+        let stopped = poll(TIMEOUT, || !self.processes.iter().any(Process::is_running));
         ensure!(stopped, "{:?} does not stop", self.fault.victim);
-        if self.fault.harm == Harm::StopAndEmptyDisk {
+        if self.fault.harm == FaultKind::StopAndEmptyDisk {
             self.server().empty_disk().context("cannot empty a server's disk")?;
         }
         self.processes.iter().try_for_each(Process::start)

@@ -13,15 +13,15 @@ use crate::verify::names;
 
 impl Administrator {
     pub(super) async fn export(&self) -> Result<()> {
-        let told = self.herald.latest().told();
+        let told = self.publisher.latest().told();
         let mut download = self.any_node().export().await?;
         let mut csv = Vec::new();
         while let Some(chunk) = download.chunk().await? {
             csv.extend(chunk);
         }
-        let (position, scribe) = (download.position.0, self.scribe.clone());
+        let (position, event_log) = (download.position.0, self.event_log.clone());
         let record = move || {
-            read_export(told, position, &csv).map(|export| scribe.record(&Event::Export(export)))
+            read_export(told, position, &csv).map(|export| event_log.record(&Event::Export(export)))
         };
         // The node's one connection may be queued behind this task, where no other thread can take
         // it. Parsing here would hold up every write to that node, and the node would be blamed.
@@ -30,7 +30,7 @@ impl Administrator {
 
     /// Asks one of the three questions about the change that was acknowledged last.
     pub(super) async fn inquire(&self) -> Result<()> {
-        let (notice, node) = (self.herald.latest(), self.any_node());
+        let (notice, node) = (self.publisher.latest(), self.any_node());
         let (told, (ward, aim)) = (notice.told(), notice.acknowledged);
         let check = names::grant(ward, aim);
         let (action, after, limit) = (None, None, PageSize::MAX);
@@ -56,7 +56,7 @@ impl Administrator {
         };
         let in_ward = |row| names::recognise(row).filter(|it| it.0 == ward).map(|it| it.1);
         let (position, allowed) = (position.0, rows.iter().map(in_ward).collect());
-        self.scribe.record(&Event::Inquiry(Inquiry { told, position, ward, asked, allowed }));
+        self.event_log.record(&Event::Inquiry(Inquiry { told, position, ward, asked, allowed }));
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use super::{Administrator, Load};
 use crate::verify::workload::Workload;
 
 /// With this many seconds' worth of requests waiting, the next wait their turn. It is twice what
-/// any cache may delay a write, so only trouble among the nodes holds a request back.
+/// any cache may delay a write, so only a fault among the nodes holds a request back.
 const SECONDS_IN_FLIGHT: usize = 4;
 /// However low the rate, this many may wait.
 const LEAST_IN_FLIGHT: usize = 1_000;
@@ -22,7 +22,7 @@ const BURST_EVERY: Duration = Duration::from_secs(7);
 const EXPORT_EVERY: Duration = Duration::from_secs(2);
 
 impl Administrator {
-    /// Records how much of the load was offered, and returns the errands that are still under way.
+    /// Records how much of the load was offered, and returns the tasks that are still under way.
     pub(super) async fn keep_schedule(
         self: Arc<Self>,
         load: Load,
@@ -30,38 +30,38 @@ impl Administrator {
         timed: bool,
         mut stopped: oneshot::Receiver<()>,
     ) -> JoinSet<()> {
-        let (mut workload, mut errands) = (Workload::new(seed, load.wards), JoinSet::new());
+        let (mut workload, mut tasks) = (Workload::new(seed, load.wards), JoinSet::new());
         let most_in_flight = (load.writes as usize * SECONDS_IN_FLIGHT).max(LEAST_IN_FLIGHT);
         let (began, mut offer) = (Instant::now(), Offer::default());
         let periods = [Duration::from_secs(1) / load.writes, BURST_EVERY, EXPORT_EVERY];
         let [mut writes, mut bursts, mut exports] = periods.map(interval);
         loop {
-            let room = errands.len() < most_in_flight;
+            let room = tasks.len() < most_in_flight;
             tokio::select! {
                 _ = &mut stopped => break,
-                Some(errand) = errands.join_next() => errand.expect("an errand panicked"),
+                Some(task) = tasks.join_next() => task.expect("a task panicked"),
                 due = writes.tick(), if room => {
                     offer.sent += 1;
                     offer.late += u64::from(due.elapsed() > PUNCTUAL);
                     let request = workload.request(timed.then(|| self.clock.now()));
-                    errands.spawn(self.clone().pursue(request));
+                    tasks.spawn(self.clone().pursue(request));
                     if random_ratio(1, 10) {
-                        errands.spawn(self.clone().repeat());
+                        tasks.spawn(self.clone().repeat());
                         let this = self.clone();
-                        errands.spawn(async move { drop(this.inquire().await) });
+                        tasks.spawn(async move { drop(this.inquire().await) });
                     }
                 }
                 _ = bursts.tick(), if room => {
-                    errands.spawn(self.clone().pursue(workload.burst(load.burst)));
+                    tasks.spawn(self.clone().pursue(workload.burst(load.burst)));
                 }
                 _ = exports.tick(), if room => {
                     let this = self.clone();
-                    errands.spawn(async move { drop(this.export().await) });
+                    tasks.spawn(async move { drop(this.export().await) });
                 }
             }
         }
         offer.due = began.elapsed().div_duration_f64(writes.period()).ceil() as u64;
-        self.scribe.record(&Event::Offer(offer));
-        errands
+        self.event_log.record(&Event::Offer(offer));
+        tasks
     }
 }

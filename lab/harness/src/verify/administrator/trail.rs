@@ -8,7 +8,7 @@ use inforce_checker::history::{Event, Trail};
 use inforce_protocol::Position;
 use tokio::time::{Instant, sleep};
 
-use super::{Administrator, CLOSING_TIME, RETRY_PAUSE};
+use super::{Administrator, CLOSING_TIME, RETRY_BACKOFF};
 use crate::verify::names;
 
 /// Asking this many, round and round, reaches every node.
@@ -17,7 +17,7 @@ const MOST_NODES: usize = 5;
 impl Administrator {
     pub(super) async fn watch(self: Arc<Self>) {
         while self.watch_one_node().await.is_err() {
-            sleep(RETRY_PAUSE).await;
+            sleep(RETRY_BACKOFF).await;
         }
     }
 
@@ -37,14 +37,15 @@ impl Administrator {
     /// Gives the watch time to reach the last write, and the nodes time to fetch what they lost.
     pub(super) async fn close_trail(&self) {
         let (end, deadline) =
-            (Position(self.herald.latest().told()), Instant::now() + CLOSING_TIME);
+            (Position(self.publisher.latest().told()), Instant::now() + CLOSING_TIME);
         while self.last_watched() < end && Instant::now() < deadline {
-            sleep(RETRY_PAUSE).await;
+            sleep(RETRY_BACKOFF).await;
         }
         let client = self.client.lock().clone();
         let hashes =
             join_all((0..MOST_NODES).map(|node| hash(client.only(node), end, deadline))).await;
-        self.scribe.record(&Event::Trail(Trail { watched: self.watched.lock().clone(), hashes }));
+        self.event_log
+            .record(&Event::Trail(Trail { watched: self.watched.lock().clone(), hashes }));
     }
 }
 
@@ -58,6 +59,6 @@ async fn hash(node: Client, through: Position, deadline: Instant) -> Result<Stri
         if Instant::now() >= deadline {
             return Err(fault);
         }
-        sleep(RETRY_PAUSE).await;
+        sleep(RETRY_BACKOFF).await;
     }
 }

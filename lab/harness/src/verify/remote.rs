@@ -9,12 +9,12 @@ use tokio::{net::TcpListener, time::sleep};
 use crate::verify::{
     administrator::{Administrator, Load},
     clock::Clock,
-    notice::Herald,
-    scribe::Scribe,
+    event_log::EventLog,
+    notice::Publisher,
 };
 
 /// How long probes that are cut off have to hear that the run is over.
-const FAREWELL: Duration = Duration::from_secs(2);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 #[group(id = "administer")]
@@ -31,7 +31,7 @@ pub(crate) struct Args {
     /// Where probes connect, to be told what has been acknowledged
     #[arg(long)]
     listen: SocketAddr,
-    /// The folder to record in
+    /// The directory to record in
     #[arg(long)]
     records: PathBuf,
     /// How long to write
@@ -48,11 +48,11 @@ pub(crate) async fn administer(args: Args) -> Result<()> {
     let token = fs::read_to_string(&args.token_file).context("cannot read the token")?;
     let authority = args.ca_file.map(fs::read).transpose().context("cannot read the authority")?;
     let client = Client::with_authority(&args.url, &token, authority.as_deref())?;
-    let herald = Herald::start(args.load.wards, TcpListener::bind(args.listen).await?, None);
-    let scribe = Scribe::create(&args.records)?;
-    let administrator = Administrator::new(client, herald, Clock::start(), scribe.clone());
+    let publisher = Publisher::start(args.load.wards, TcpListener::bind(args.listen).await?, None);
+    let event_log = EventLog::create(&args.records)?;
+    let administrator = Administrator::new(client, publisher, Clock::start(), event_log.clone());
     administrator.work(args.load, args.seed, false, sleep(args.duration)).await;
-    scribe.finish()?;
-    sleep(FAREWELL).await;
+    event_log.finish()?;
+    sleep(SHUTDOWN_GRACE).await;
     Ok(())
 }

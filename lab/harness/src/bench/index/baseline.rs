@@ -1,4 +1,4 @@
-//! The bare floor: every grant as one key in a plain hash table, with a fast unkeyed hash.
+//! The bare baseline: every grant as one key in a plain hash table, with a fast unkeyed hash.
 //!
 //! It knows no groups, positions or other processes, and takes about ten times the memory.
 
@@ -7,9 +7,9 @@ use inforce_index::{Space, boottime};
 
 use crate::bench::index::hospital::Hospital;
 
-pub(crate) struct Floor<'a>(pub(crate) HashSet<&'a [u8]>);
+pub(crate) struct Baseline<'a>(pub(crate) HashSet<&'a [u8]>);
 
-impl<'a> Floor<'a> {
+impl<'a> Baseline<'a> {
     /// Every subject's grants, a line each.
     pub(crate) fn keys(hospital: Hospital) -> String {
         let mut keys = String::new();
@@ -38,7 +38,7 @@ impl<'a> Floor<'a> {
     }
 }
 
-/// The key of a grant. It is put together before the floor's time is taken.
+/// The key of a grant. It is put together before the baseline's time is taken.
 pub(crate) fn key(names: &[String; 3]) -> String {
     names.join("\0")
 }

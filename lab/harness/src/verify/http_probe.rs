@@ -13,9 +13,9 @@ use tokio::time::sleep;
 use crate::verify::{administrator::Administrator, clock::Clock, names, probe};
 
 const PAUSE: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(crate) struct Caller {
+pub(crate) struct HttpProbe {
     pub(crate) server: Server,
     pub(crate) url: String,
     pub(crate) records: PathBuf,
@@ -23,16 +23,16 @@ pub(crate) struct Caller {
     pub(crate) administrator: Arc<Administrator>,
 }
 
-impl Caller {
+impl HttpProbe {
     /// Asks about each latest change until the run is over.
     pub(crate) async fn run(self) -> anyhow::Result<()> {
         let handle =
             Handle { server: self.server, name: format!("server-{}-http", self.server + 1) };
         let mut recorder = Recorder::of_rounds(&self.records, &handle)?;
         let http =
-            reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build()?;
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build()?;
         loop {
-            let notice = self.administrator.herald.latest();
+            let notice = self.administrator.publisher.latest();
             if notice.over {
                 return Ok(recorder.flush()?);
             }

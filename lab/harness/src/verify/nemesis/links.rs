@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 /// What happens to the bytes between some members and others.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Trouble {
+pub(super) enum LinkFault {
     Cut,
     /// They are not heard, but hear.
     Mute,
@@ -21,23 +21,23 @@ pub(super) enum Trouble {
 }
 
 #[derive(Clone, PartialEq, Eq)]
-pub(super) struct Obstacle {
+pub(super) struct Partition {
     pub(super) victims: Vec<String>,
     pub(super) others: Vec<String>,
-    pub(super) trouble: Trouble,
+    pub(super) fault: LinkFault,
 }
 
-impl Obstacle {
+impl Partition {
     fn flow(&self, sender: &str, receiver: &str) -> Flow {
         let among = |names: &[String], name| names.iter().any(|it| it == name);
         let outward = among(&self.victims, sender) && among(&self.others, receiver);
         let inward = among(&self.others, sender) && among(&self.victims, receiver);
-        match self.trouble {
-            Trouble::Cut | Trouble::Mute if outward => Flow::Cut,
-            Trouble::Cut | Trouble::Deaf if inward => Flow::Cut,
-            Trouble::Slow(delay) if outward || inward => Flow::Delayed(delay),
-            Trouble::Choked(bytes) if inward => Flow::Choked(bytes),
-            Trouble::Refused if outward || inward => Flow::Refused,
+        match self.fault {
+            LinkFault::Cut | LinkFault::Mute if outward => Flow::Cut,
+            LinkFault::Cut | LinkFault::Deaf if inward => Flow::Cut,
+            LinkFault::Slow(delay) if outward || inward => Flow::Delayed(delay),
+            LinkFault::Choked(bytes) if inward => Flow::Choked(bytes),
+            LinkFault::Refused if outward || inward => Flow::Refused,
             _ => Flow::Open,
         }
     }
@@ -45,32 +45,32 @@ impl Obstacle {
 
 pub(super) struct Links<'a> {
     network: &'a Network,
-    obstacles: Mutex<Vec<Obstacle>>,
+    partitions: Mutex<Vec<Partition>>,
 }
 
 impl<'a> Links<'a> {
     pub(super) fn new(network: &'a Network) -> Self {
-        Self { network, obstacles: Mutex::default() }
+        Self { network, partitions: Mutex::default() }
     }
 
-    pub(super) fn raise(&self, obstacle: &Obstacle) {
-        self.obstacles.lock().push(obstacle.clone());
-        self.update(obstacle);
+    pub(super) fn raise(&self, partition: &Partition) {
+        self.partitions.lock().push(partition.clone());
+        self.update(partition);
     }
 
-    pub(super) fn lift(&self, obstacle: &Obstacle) {
-        // Only one: another lane may have raised its twin.
-        self.obstacles.lock().extract_if(.., |it| it == obstacle).next();
-        self.update(obstacle);
+    pub(super) fn lift(&self, partition: &Partition) {
+        // Only one: another lane may have raised an equal one.
+        self.partitions.lock().extract_if(.., |it| it == partition).next();
+        self.update(partition);
     }
 
-    /// Sets each link that `changed` touches to the worst flow that any obstacle gives it.
-    fn update(&self, changed: &Obstacle) {
-        let obstacles = self.obstacles.lock();
+    /// Sets each link that `changed` touches to the worst flow that any partition gives it.
+    fn update(&self, changed: &Partition) {
+        let partitions = self.partitions.lock();
         for victim in &changed.victims {
             for other in changed.others.iter().filter(|&other| other != victim) {
                 for (sender, receiver) in [(victim, other), (other, victim)] {
-                    let flows = obstacles.iter().map(|it| it.flow(sender, receiver));
+                    let flows = partitions.iter().map(|it| it.flow(sender, receiver));
                     self.network.set(sender, receiver, flows.max().unwrap_or_default());
                 }
             }

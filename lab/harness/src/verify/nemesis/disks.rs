@@ -10,7 +10,7 @@ use inforce_local::Process;
 use rand::{RngExt, rngs::StdRng};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Damage {
+pub(super) enum DiskFault {
     None,
     Wipe,
     /// Puts back the last backup.
@@ -18,9 +18,9 @@ pub(super) enum Damage {
     Corrupt,
 }
 
-impl Damage {
+impl DiskFault {
     /// Returns whether there was something to damage.
-    pub(super) fn inflict(self, data: &Path, random: &mut StdRng) -> Result<bool> {
+    pub(super) fn inject(self, data: &Path, random: &mut StdRng) -> Result<bool> {
         if self == Self::None {
             return Ok(true);
         }
@@ -52,7 +52,7 @@ fn backup(data: &Path) -> PathBuf {
     data.with_extension("backup")
 }
 
-/// Every file below a folder, by its path from there.
+/// Every file below a directory, by its path from there.
 type Files = Vec<(PathBuf, Vec<u8>)>;
 
 /// Garbles, cuts short or loses the largest file, and some of the others.
@@ -74,9 +74,9 @@ fn corrupt(mut files: Files, random: &mut StdRng) -> Files {
     files
 }
 
-fn read(folder: &Path) -> io::Result<Files> {
+fn read(directory: &Path) -> io::Result<Files> {
     let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
+    for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = PathBuf::from(entry.file_name());
         if entry.file_type()?.is_dir() {
@@ -89,14 +89,14 @@ fn read(folder: &Path) -> io::Result<Files> {
     Ok(files)
 }
 
-fn write(folder: &Path, files: &Files) -> io::Result<()> {
-    if folder.exists() {
-        fs::remove_dir_all(folder)?;
+fn write(directory: &Path, files: &Files) -> io::Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory)?;
     }
-    fs::create_dir(folder)?;
+    fs::create_dir(directory)?;
     files.iter().try_for_each(|(path, bytes)| {
-        let path = folder.join(path);
-        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        let path = directory.join(path);
+        fs::create_dir_all(path.parent().unwrap_or(directory))?;
         fs::write(path, bytes)
     })
 }

@@ -10,30 +10,34 @@ use std::{
     time::Duration,
 };
 
-use inforce_checker::history::{Bystander, Event};
+use inforce_checker::history::{Event, StallMonitor};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::verify::{clock::Clock, scribe::Scribe};
+use crate::verify::{clock::Clock, event_log::EventLog};
 
-/// How long a bystander sleeps between two measurements.
+/// How long a stall monitor sleeps between two measurements.
 const NAP: Duration = Duration::from_millis(5);
 /// Waking this late, or syncing for this long, is a stall.
 const STALL: Duration = Duration::from_millis(10);
 
-/// The bystanders go home when this is dropped.
-pub(crate) struct Bystanders {
+/// The stall monitors go home when this is dropped.
+pub(crate) struct StallMonitors {
     _needed: Arc<()>,
 }
 
-impl Bystanders {
-    /// Starts one on each core, and one on the disk that holds `folder`.
-    pub(crate) fn start(folder: &Path, clock: Clock, scribe: &Scribe) -> io::Result<Self> {
+impl StallMonitors {
+    /// Starts one on each core, and one on the disk that holds `directory`.
+    pub(crate) fn start(directory: &Path, clock: Clock, event_log: &EventLog) -> io::Result<Self> {
         let needed = Arc::new(());
-        let post =
-            |who| Post { who, clock, scribe: scribe.clone(), needed: Arc::downgrade(&needed) };
+        let post = |who| Post {
+            who,
+            clock,
+            event_log: event_log.clone(),
+            needed: Arc::downgrade(&needed),
+        };
         let allowed = sched_getaffinity(None)?;
         for core in (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)) {
-            let post = post(Bystander::Core(core));
+            let post = post(StallMonitor::Core(core));
             thread::spawn(move || {
                 let mut only = CpuSet::new();
                 only.set(core);
@@ -41,7 +45,7 @@ impl Bystanders {
                 post.keep(|| Ok(()))
             });
         }
-        let (file, post) = (File::create(folder.join("bystander"))?, post(Bystander::Disk));
+        let (file, post) = (File::create(directory.join("bystander"))?, post(StallMonitor::Disk));
         thread::spawn(move || {
             post.keep(|| file.write_all_at(b".", 0).and_then(|()| file.sync_all()))
         });
@@ -50,24 +54,24 @@ impl Bystanders {
 }
 
 struct Post {
-    who: Bystander,
+    who: StallMonitor,
     clock: Clock,
-    scribe: Scribe,
+    event_log: EventLog,
     needed: Weak<()>,
 }
 
 impl Post {
-    /// A bystander that fails excuses nothing more, which only makes the run stricter.
+    /// A stall monitor that fails excuses nothing more, which only makes the run stricter.
     fn keep(self, chore: impl Fn() -> io::Result<()>) -> io::Result<()> {
         while self.needed.strong_count() > 0 {
             let due = self.clock.now() + NAP;
             thread::sleep(NAP);
             // The disk is not to blame for a late start.
-            let from = if self.who == Bystander::Disk { self.clock.now() } else { due };
+            let from = if self.who == StallMonitor::Disk { self.clock.now() } else { due };
             chore()?;
             let lost = self.clock.until_now(from);
             if lost.length() >= STALL {
-                self.scribe.record(&Event::Stall(self.who, lost));
+                self.event_log.record(&Event::Stall(self.who, lost));
             }
         }
         Ok(())

@@ -1,10 +1,10 @@
-//! The saboteur: three lanes of faults side by side, on nodes, on servers and on workers.
+//! The nemesis: three lanes of faults side by side, on nodes, on servers and on workers.
 //!
 //! Each lane deals its faults from a shuffled deck, so that every kind comes up once before any
 //! comes up again. It does one at a time, which keeps the nodes within the fault assumption.
 
+mod active_fault;
 mod disks;
-mod injury;
 mod links;
 mod nodes;
 mod servers;
@@ -16,20 +16,20 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tokio::time::{Instant, sleep};
 
 use self::links::Links;
-use crate::verify::stage::Stage;
+use crate::verify::testbed::Testbed;
 
 const POLL: Duration = Duration::from_millis(20);
 
-pub(crate) async fn rampage(
-    stage: &Stage,
+pub(crate) async fn run(
+    testbed: &Testbed,
     seed: u64,
     duration: Duration,
     only: &str,
 ) -> Result<()> {
-    let (links, until) = (Links::new(stage.fleet.network()), Instant::now() + duration);
+    let (links, until) = (Links::new(testbed.fleet.network()), Instant::now() + duration);
     let lane = |number: u64| {
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
-        Lane { stage, links: &links, random, only, until }
+        Lane { testbed, links: &links, random, only, until }
     };
     tokio::try_join!(nodes::lane(lane(1)), servers::lane(lane(2)), servers::worker_lane(lane(3)))?;
     tokio::time::sleep_until(until).await;
@@ -37,7 +37,7 @@ pub(crate) async fn rampage(
 }
 
 struct Lane<'a> {
-    stage: &'a Stage,
+    testbed: &'a Testbed,
     links: &'a Links<'a>,
     random: StdRng,
     only: &'a str,

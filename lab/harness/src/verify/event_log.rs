@@ -5,11 +5,11 @@ use std::{io, path::Path, sync::Arc};
 use inforce_checker::{history::Event, record::Recorder};
 use parking_lot::Mutex;
 
-/// Keeps its first error until [`Scribe::finish`], since a record with a hole must not be judged.
+/// Keeps its first error until [`EventLog::finish`], since a record with a hole must not be judged.
 #[derive(Clone)]
-pub(crate) struct Scribe(Arc<Mutex<io::Result<Recorder<Event>>>>);
+pub(crate) struct EventLog(Arc<Mutex<io::Result<Recorder<Event>>>>);
 
-impl Scribe {
+impl EventLog {
     pub(crate) fn create(records: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(records)?;
         Ok(Self(Arc::new(Mutex::new(Ok(Recorder::of_events(records, "administrator")?)))))

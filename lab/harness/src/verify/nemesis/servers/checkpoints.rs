@@ -1,4 +1,4 @@
-//! Damage to an agent's checkpoint, which the agent may discard at any moment to load afresh.
+//! DiskFault to an agent's checkpoint, which the agent may discard at any moment to load afresh.
 //!
 //! If it does so just as it is stopped, there is nothing to damage. That stop is then a fault of
 //! its own, and the damage is tried again once the server has recovered. Only the agent's word that
@@ -11,8 +11,8 @@ use inforce_checker::history::Reach;
 use inforce_local::Process;
 use tokio::time::{sleep, timeout};
 
-use super::{Blow, Damage, Injury, Lane, OUTAGE};
-use crate::verify::saboteur::{POLL, disks};
+use super::{ActiveFault, DiskFault, Lane, OUTAGE, ProcessFault};
+use crate::verify::nemesis::{POLL, disks};
 
 const CHECKPOINT: &str = "checkpoint";
 /// What an agent logs just before it discards its checkpoint.
@@ -20,7 +20,7 @@ const RELOADING: &str = "loading the state again";
 /// What it logs when a load of either kind has ended.
 const LOADED: [&str; 2] = ["downloaded a snapshot", "loaded the checkpoint"];
 /// How long an agent may be without a checkpoint when one is to be damaged.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const TRIES: usize = 3;
 /// How often an agent is sent for a snapshot, in the hope of a newer one.
 const FETCHES: usize = 10;
@@ -30,42 +30,43 @@ impl<'a> Lane<'a> {
         &mut self,
         kind: &str,
         host: usize,
-        damage: Damage,
+        damage: DiskFault,
     ) -> Result<()> {
-        let (stage, server) = (self.stage, &self.stage.hosts[host].server);
+        let (testbed, server) = (self.testbed, &self.testbed.hosts[host].server);
         for tries_left in (0..TRIES).rev() {
-            let mut sighting = Sighting::awaited(server, &server.data).await?;
-            let mut injury = Injury::begin(stage, kind, Reach::Silenced(vec![host]), &server.name);
-            if damage == Damage::RollBack {
-                disks::back_up_file(&server.data, CHECKPOINT, sighting.checkpoint.clone())?;
-                sighting = self.renew_checkpoint(host, &sighting.checkpoint).await?;
+            let mut observation = Observation::awaited(server, &server.data).await?;
+            let mut fault =
+                ActiveFault::begin(testbed, kind, Reach::Silenced(vec![host]), &server.name);
+            if damage == DiskFault::RollBack {
+                disks::back_up_file(&server.data, CHECKPOINT, observation.checkpoint.clone())?;
+                observation = self.renew_checkpoint(host, &observation.checkpoint).await?;
             }
-            let stopped = Blow::Stop.deal(&[server]).await;
-            let fate = sighting.fate()?;
+            let stopped = ProcessFault::Stop.deal(&[server]).await;
+            let fate = observation.fate()?;
             let try_again = fate == Fate::Discarded && tries_left > 0;
             if try_again {
-                injury.rename("stop a cache as it reloads");
-                injury.hold(stopped, async {}).await;
+                fault.rename("stop a cache as it reloads");
+                fault.hold(stopped, async {}).await;
             } else {
                 let fired = stopped
                     && fate == Fate::Kept
-                    && damage.inflict(&server.data, &mut self.random)?;
-                injury.hold(fired, self.pause(OUTAGE)).await;
+                    && damage.inject(&server.data, &mut self.random)?;
+                fault.hold(fired, self.pause(OUTAGE)).await;
             }
             server.start()?;
-            injury.over();
+            fault.over();
             if !try_again {
                 break;
             }
-            stage.fleet.wait_for_servers(slice::from_ref(server)).await?;
+            testbed.fleet.wait_for_servers(slice::from_ref(server)).await?;
         }
         Ok(())
     }
 
     /// An agent seldom writes a checkpoint unless it has none, and then it may be handed the very
     /// snapshot that it had before.
-    async fn renew_checkpoint(&mut self, host: usize, old: &[u8]) -> Result<Sighting<'a>> {
-        let (fleet, server) = (&self.stage.fleet, &self.stage.hosts[host].server);
+    async fn renew_checkpoint(&mut self, host: usize, old: &[u8]) -> Result<Observation<'a>> {
+        let (fleet, server) = (&self.testbed.fleet, &self.testbed.hosts[host].server);
         for _ in 0..FETCHES {
             server.kill();
             server.wipe()?;
@@ -73,10 +74,10 @@ impl<'a> Lane<'a> {
             fleet.wait_for_servers(slice::from_ref(server)).await?;
             self.pause(500..1_000).await;
             // No waiting here: the fault is open, so the server's refusals are excused.
-            if let Some(sighting) = Sighting::now(server, &server.data)?
-                && sighting.checkpoint != old
+            if let Some(observation) = Observation::now(server, &server.data)?
+                && observation.checkpoint != old
             {
-                return Ok(sighting);
+                return Ok(observation);
             }
         }
         bail!("{} had no newer checkpoint after {FETCHES} loads", server.name)
@@ -84,7 +85,7 @@ impl<'a> Lane<'a> {
 }
 
 /// A look at a running agent's checkpoint.
-struct Sighting<'a> {
+struct Observation<'a> {
     agent: &'a Process,
     data: &'a Path,
     checkpoint: Vec<u8>,
@@ -102,7 +103,7 @@ enum Fate {
     Lost,
 }
 
-impl<'a> Sighting<'a> {
+impl<'a> Observation<'a> {
     /// None while the agent loads: it then has no checkpoint, a draft, or one that is about to go.
     fn now(agent: &'a Process, data: &'a Path) -> Result<Option<Self>> {
         let log = log(agent)?;
@@ -116,12 +117,12 @@ impl<'a> Sighting<'a> {
         let look = async {
             loop {
                 match Self::now(agent, data)? {
-                    Some(sighting) => return Ok(sighting),
+                    Some(observation) => return Ok(observation),
                     None => sleep(POLL).await,
                 }
             }
         };
-        timeout(PATIENCE, look).await.with_context(|| format!("no checkpoint came to {data:?}"))?
+        timeout(TIMEOUT, look).await.with_context(|| format!("no checkpoint came to {data:?}"))?
     }
 
     /// To be asked once the agent has stopped.
@@ -144,9 +145,9 @@ fn log(agent: &Process) -> Result<String> {
 mod tests {
     use super::*;
 
-    /// Looks at a stand-in for an agent and stops it. It runs a script at each end of its life.
+    /// Looks at a stand-in for an agent and stops it. It runs a script at each end of its run.
     async fn fate(at_start: &str, at_stop: &str) -> Fate {
-        let folder = tempfile::tempdir().unwrap();
+        let directory = tempfile::tempdir().unwrap();
         let script = format!(
             "cd {:?}
             discard() {{ echo {RELOADING}; sleep 0.1; rm checkpoint; }}
@@ -154,14 +155,15 @@ mod tests {
             trap '{at_stop}; exit' TERM
             {at_start}
             while :; do sleep 0.01; done",
-            folder.path(),
+            directory.path(),
             LOADED[0]
         );
-        let agent = Process::new(vec!["sh".into(), "-c".into(), script], folder.path().join("log"));
+        let agent =
+            Process::new(vec!["sh".into(), "-c".into(), script], directory.path().join("log"));
         agent.start().unwrap();
-        let sighting = Sighting::awaited(&agent, folder.path()).await.unwrap();
-        assert!(Blow::Stop.deal(&[&agent]).await);
-        sighting.fate().unwrap()
+        let observation = Observation::awaited(&agent, directory.path()).await.unwrap();
+        assert!(ProcessFault::Stop.deal(&[&agent]).await);
+        observation.fate().unwrap()
     }
 
     #[tokio::test]

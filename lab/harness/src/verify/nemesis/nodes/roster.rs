@@ -8,7 +8,7 @@ use inforce_checker::history::Reach;
 use inforce_local::Node;
 use tokio::time::{sleep, timeout};
 
-use super::{Blow, HANG, Injury, NodeLane, POLL, a_while};
+use super::{ActiveFault, HANG, NodeLane, POLL, ProcessFault, a_while};
 
 #[derive(Clone, Copy)]
 pub(super) enum Operation {
@@ -20,11 +20,16 @@ pub(super) enum Operation {
 
 impl<'a> NodeLane<'a> {
     /// A node that has left the roster is killed at once and wiped, and is the next to join.
-    pub(super) async fn operate(&mut self, kind: &str, operation: Operation) -> Result<Injury<'a>> {
-        let (stage, old) = (self.lane.stage, self.roster[0].clone());
+    pub(super) async fn operate(
+        &mut self,
+        kind: &str,
+        operation: Operation,
+    ) -> Result<ActiveFault<'a>> {
+        let (testbed, old) = (self.lane.testbed, self.roster[0].clone());
         let on_roster = |node: &Node| self.roster.iter().any(|it| it.name == node.name);
-        let spare = stage.fleet.nodes().iter().find(|node| !on_roster(node)).context("no spare")?;
-        let mut injury = Injury::begin(stage, kind, Reach::Minority, &old.name);
+        let spare =
+            testbed.fleet.nodes().iter().find(|node| !on_roster(node)).context("no spare")?;
+        let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, &old.name);
         match operation {
             Operation::Replace => self.change(Some(spare), Some(&old)).await?,
             Operation::ReplaceDead => {
@@ -40,18 +45,20 @@ impl<'a> NodeLane<'a> {
                 let (client, drain) =
                     (self.client()?, Drain { node: old.address.name, force: false });
                 complete(async || client.drain(&drain).await).await?;
-                Blow::Stop.deal(&[&old]).await;
+                ProcessFault::Stop.deal(&[&old]).await;
             }
         }
-        injury.hold(!old.is_running(), a_while(stage, self.lane.some_time(200..1_000), true)).await;
+        fault
+            .hold(!old.is_running(), a_while(testbed, self.lane.some_time(200..1_000), true))
+            .await;
         if let Operation::Drain = operation {
             old.start()?;
         }
-        Ok(injury)
+        Ok(fault)
     }
 
     async fn change(&mut self, add: Option<&Arc<Node>>, remove: Option<&Arc<Node>>) -> Result<()> {
-        let administrator = &self.lane.stage.administrator;
+        let administrator = &self.lane.testbed.administrator;
         if let Some(node) = add {
             node.start()?;
             self.roster.push(node.clone());

@@ -3,10 +3,10 @@
 use std::{fs, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
-use inforce_checker::{CONVALESCENCE, history::Event};
+use inforce_checker::{RECOVERY_TIME, history::Event};
 use tokio::time::sleep;
 
-use crate::verify::{flags::Args, saboteur, stage::Stage};
+use crate::verify::{flags::Args, nemesis, testbed::Testbed};
 
 pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     ensure!(matches!(args.nodes, 3 | 5), "a cluster has 3 or 5 nodes");
@@ -28,22 +28,22 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
 }
 
 async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
-    let stage = Stage::set(args, dir).await?;
+    let testbed = Testbed::set(args, dir).await?;
     let play = async {
-        saboteur::rampage(&stage, seed, args.duration, &args.only).await?;
+        nemesis::run(&testbed, seed, args.duration, &args.only).await?;
         // Long enough for every server to owe answers again.
-        sleep(CONVALESCENCE + Duration::from_secs(1)).await;
+        sleep(RECOVERY_TIME + Duration::from_secs(1)).await;
         Ok(())
     };
     let watched_play = async {
         tokio::select! {
             ending = play => ending,
-            death = stage.unbidden_death() => Err(death),
+            death = testbed.unexpected_exit() => Err(death),
         }
     };
-    let ending = stage.administrator.work(args.load, seed, true, watched_play).await;
-    for error in [ending, stage.clear().await].into_iter().filter_map(Result::err) {
-        stage.scribe.record(&Event::Casualty(stage.clock.now(), format!("{error:#}")));
+    let ending = testbed.administrator.work(args.load, seed, true, watched_play).await;
+    for error in [ending, testbed.clear().await].into_iter().filter_map(Result::err) {
+        testbed.event_log.record(&Event::Failure(testbed.clock.now(), format!("{error:#}")));
     }
-    Ok(stage.scribe.finish()?)
+    Ok(testbed.event_log.finish()?)
 }

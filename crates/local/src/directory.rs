@@ -1,4 +1,4 @@
-//! A fleet's folder, and what it remembers in order to be resumed.
+//! A fleet's directory, and what it remembers in order to be resumed.
 //!
 //! ```text
 //! ca/  tls/NAME/  data/NAME/  logs/NAME.log  token  fleet.json  cluster.json
@@ -15,13 +15,13 @@ use inforce_files::{create_dir, lock_dir};
 use inforce_link::{Authority, CA_FILE, Identity};
 use serde::{Deserialize, Serialize};
 
-use crate::sentry::Sentry;
+use crate::cleanup::Watchdog;
 use crate::{ClusterFile, Port};
 
 const MEMORY_FILE: &str = "fleet.json";
 const TOKEN_FILE: &str = "token";
 
-/// How long the previous owner of the folder may take to finish dying.
+/// How long the previous owner of the directory may take to finish dying.
 const HANDOVER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,17 +33,17 @@ struct Memory {
     ports: BTreeMap<String, u16>,
 }
 
-/// A folder that this process alone runs a fleet in.
+/// A directory that this process alone runs a fleet in.
 #[derive(Debug)]
-pub(crate) struct Folder {
+pub(crate) struct Directory {
     path: PathBuf,
     memory: Memory,
     authority: Authority,
     ports: Vec<Port>,
-    _regions: Sentry,
+    _regions: Watchdog,
 }
 
-impl Folder {
+impl Directory {
     pub(crate) fn open(path: &Path, nodes: usize) -> Result<Self> {
         create_dir(&path.join("logs"))
             .with_context(|| format!("cannot make {}", path.display()))?;
@@ -55,7 +55,7 @@ impl Folder {
             fs::remove_file(path.join(ClusterFile::NAME))?;
         }
         fs::create_dir_all(&memory.regions).context("cannot use shared memory")?;
-        let _regions = Sentry::remove(&memory.regions, lock)?;
+        let _regions = Watchdog::remove(&memory.regions, lock)?;
         let ca = path.join("ca");
         let open = if ca.join(CA_FILE).exists() { Authority::open } else { Authority::create };
         let authority = open(&ca)?;
@@ -98,7 +98,7 @@ impl Folder {
     /// A node's own address is in the log, so it must be the same as before.
     pub(crate) fn link_port(&mut self, name: &str) -> Result<SocketAddr> {
         let port = match self.memory.ports.get(name) {
-            Some(&number) => with_patience(|| Port::claim(number))
+            Some(&number) => with_timeout(|| Port::claim(number))
                 .with_context(|| format!("cannot resume {name}; is it still running?"))?,
             None => Port::any()?,
         };
@@ -135,8 +135,8 @@ impl Folder {
 }
 
 impl Memory {
-    fn read(folder: &Path, nodes: usize) -> Result<Self> {
-        let path = folder.join(MEMORY_FILE);
+    fn read(directory: &Path, nodes: usize) -> Result<Self> {
+        let path = directory.join(MEMORY_FILE);
         if path.exists() {
             let memory = serde_json::from_slice(&fs::read(&path)?);
             return memory.with_context(|| format!("{} is damaged", path.display()));
@@ -146,7 +146,7 @@ impl Memory {
     }
 }
 
-fn with_patience<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
+fn with_timeout<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
     let deadline = Instant::now() + HANDOVER;
     loop {
         match attempt() {

@@ -1,6 +1,6 @@
 //! Tidying up after this process, even if it is killed.
 //!
-//! A sentry is a shell that waits for the end of a pipe that only this process can write to. The
+//! A watchdog is a shell that waits for the end of a pipe that only this process can write to. The
 //! kernel's own signal on a parent's death would not do: it follows the thread, not the process.
 
 use std::fs::File;
@@ -12,7 +12,7 @@ use std::process::{Child, Command, Stdio};
 use parking_lot::Mutex;
 
 /// Leads the process group of every tethered child.
-static GROUP_LEADER: Mutex<Option<Sentry>> = Mutex::new(None);
+static GROUP_LEADER: Mutex<Option<Watchdog>> = Mutex::new(None);
 
 /// Has the command's process killed when this one ends, however that happens. It is also out of
 /// reach of the terminal's Ctrl-C, so that its owner can stop things in the right order.
@@ -20,26 +20,26 @@ pub fn tether(command: &mut Command) -> io::Result<&mut Command> {
     let mut leader = GROUP_LEADER.lock();
     let leader = match &mut *leader {
         Some(leader) => leader,
-        none => none.insert(Sentry(shell("kill -KILL 0").stdout(Stdio::null()).spawn()?)),
+        none => none.insert(Watchdog(shell("kill -KILL 0").stdout(Stdio::null()).spawn()?)),
     };
     Ok(command.process_group(leader.0.id().cast_signed()))
 }
 
-/// A new folder that is removed when this is dropped, or when this process ends in any way.
+/// A new directory that is removed when this is dropped, or when this process ends in any way.
 #[derive(Debug)]
 pub struct Scratch {
     path: PathBuf,
-    _sentry: Sentry,
+    _watchdog: Watchdog,
 }
 
 impl Scratch {
-    /// Makes the folder in `parent`.
+    /// Makes the directory in `parent`.
     pub fn new(parent: &Path) -> io::Result<Self> {
         let path = path::absolute(tempfile::TempDir::with_prefix_in("inforce-", parent)?.keep())?;
         // Tethered children that are being killed may write there for a moment yet.
         let mut remove = shell(r#"rm -rf -- "$0" || { sleep 2; rm -rf -- "$0"; }"#);
-        let _sentry = Sentry(remove.arg(&path).stdout(Stdio::null()).spawn()?);
-        Ok(Self { path, _sentry })
+        let _watchdog = Watchdog(remove.arg(&path).stdout(Stdio::null()).spawn()?);
+        Ok(Self { path, _watchdog })
     }
 
     /// Where it is.
@@ -48,28 +48,28 @@ impl Scratch {
     }
 }
 
-/// Does its deed when it is dropped, or when this process ends.
+/// Does its script when it is dropped, or when this process ends.
 #[derive(Debug)]
-pub(crate) struct Sentry(Child);
+pub(crate) struct Watchdog(Child);
 
-impl Sentry {
-    /// Will remove `folder`, and keeps `lock` until then, so that it removes no successor's.
-    pub(crate) fn remove(folder: &Path, lock: File) -> io::Result<Self> {
-        shell(r#"rm -rf -- "$0""#).arg(folder).stdout(lock).spawn().map(Self)
+impl Watchdog {
+    /// Will remove `directory`, and keeps `lock` until then, so that it removes no successor's.
+    pub(crate) fn remove(directory: &Path, lock: File) -> io::Result<Self> {
+        shell(r#"rm -rf -- "$0""#).arg(directory).stdout(lock).spawn().map(Self)
     }
 }
 
-impl Drop for Sentry {
+impl Drop for Watchdog {
     fn drop(&mut self) {
-        // Waiting closes the pipe first. If it fails, the sentry is gone already.
+        // Waiting closes the pipe first. If it fails, the watchdog is gone already.
         let _ = self.0.wait();
     }
 }
 
-fn shell(deed: &str) -> Command {
+fn shell(script: &str) -> Command {
     let mut shell = Command::new("/bin/sh");
     // A group that is orphaned while one of its members is frozen gets SIGHUP.
-    shell.arg("-c").arg(format!("trap '' HUP INT TERM; read _; {deed}"));
+    shell.arg("-c").arg(format!("trap '' HUP INT TERM; read _; {script}"));
     shell.stdin(Stdio::piped()).stderr(Stdio::null()).process_group(0);
     shell
 }

@@ -25,7 +25,7 @@ pub(crate) fn make_room_for_nodes(fleet: &Fleet, size: &Size) {
             .try_for_each(|pid| raise(pid, steps))
         {
             Ok(()) => eprintln!("the nodes' priority is raised by {steps} steps"),
-            Err(error) => eprintln!("the caches may starve the nodes of processor time: {error}"),
+            Err(error) => eprintln!("the caches may starve the nodes of CPU time: {error}"),
         }
     }
 }

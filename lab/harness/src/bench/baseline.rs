@@ -19,24 +19,24 @@ const SENDING_THREADS: usize = 4;
 /// On a busy machine a start is mostly waiting for a turn: one after another, each takes 8 ms.
 const STARTING_THREADS: usize = 32;
 
-pub(crate) struct Floor {
+pub(crate) struct Baseline {
     links: Vec<TcpStream>,
     echoes: Vec<Child>,
 }
 
-impl Floor {
+impl Baseline {
     pub(crate) fn start(processes: usize) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let floor = Mutex::new(Self { links: Vec::new(), echoes: Vec::new() });
+        let baseline = Mutex::new(Self { links: Vec::new(), echoes: Vec::new() });
         let start = |_| {
             let mut echo = Command::new(std::env::current_exe()?);
             echo.args(["bench", "echo", &listener.local_addr()?.to_string()]);
             let echo = echo.spawn().context("cannot start a bare process")?;
             let (link, _) = listener.accept()?;
             link.set_nodelay(true)?;
-            let mut floor = floor.lock();
-            floor.echoes.push(echo);
-            floor.links.push(link);
+            let mut baseline = baseline.lock();
+            baseline.echoes.push(echo);
+            baseline.links.push(link);
             anyhow::Ok(())
         };
         thread::scope(|scope| {
@@ -45,7 +45,7 @@ impl Floor {
                 (0..STARTING_THREADS).map(|first| scope.spawn(move || share(first))).collect();
             starters.into_iter().try_for_each(|starter| starter.join().expect("it does not panic"))
         })?;
-        Ok(floor.into_inner())
+        Ok(baseline.into_inner())
     }
 
     pub(crate) fn round(&self) -> io::Result<Duration> {
@@ -59,7 +59,7 @@ impl Floor {
     }
 }
 
-impl Drop for Floor {
+impl Drop for Baseline {
     fn drop(&mut self) {
         // A bare process ends when its link closes.
         self.links.clear();
@@ -74,7 +74,7 @@ fn exchange(links: &[TcpStream]) -> io::Result<()> {
     links.iter().try_for_each(|mut link| link.read_exact(&mut [0; REPLY_BYTES]))
 }
 
-/// The whole life of a bare process.
+/// The main loop of a bare process.
 pub(crate) fn echo(sender: SocketAddr) -> Result<()> {
     let mut link = TcpStream::connect(sender)?;
     link.set_nodelay(true)?;

@@ -1,4 +1,4 @@
-//! The fleet of a run on one machine, with its probes, its administrator and its bystanders.
+//! The fleet of a run on one machine, with its probes, its administrator and its stall monitors.
 
 use std::{
     fs::File,
@@ -24,15 +24,15 @@ use tokio::{
 use crate::build::Build;
 use crate::verify::{
     administrator::Administrator,
-    bystanders::Bystanders,
-    caller::Caller,
     clock::Clock,
+    event_log::EventLog,
     flags::{Args, Layout},
-    notice::Herald,
-    scribe::Scribe,
+    http_probe::HttpProbe,
+    notice::Publisher,
+    stall_monitors::StallMonitors,
 };
 
-/// This many servers have links that can be cut, a probe on the wire and a caller over HTTP.
+/// This many servers have links that can be cut, a probe on the wire and a probe over HTTP.
 /// All of those live in one process, which could not carry a whole fleet's.
 pub(crate) const WIRED_SERVERS: usize = 8;
 /// One agent in this many does not `--share`, so that both ways of loading are tested.
@@ -48,20 +48,20 @@ pub(crate) struct Host {
     pub(crate) workers: Vec<Process>,
 }
 
-pub(crate) struct Stage {
+pub(crate) struct Testbed {
     pub(crate) hosts: Vec<Host>,
     pub(crate) fleet: Fleet,
     pub(crate) layout: Layout,
     pub(crate) lease: Duration,
     pub(crate) administrator: Arc<Administrator>,
     pub(crate) clock: Clock,
-    pub(crate) scribe: Scribe,
+    pub(crate) event_log: EventLog,
     callers: Mutex<JoinSet<Result<()>>>,
-    _bystanders: Bystanders,
+    _stall_monitors: StallMonitors,
 }
 
 /// What every probe is told on its command line.
-struct Briefing<'a> {
+struct ProbeFlags<'a> {
     args: &'a Args,
     worker: PathBuf,
     fleet: &'a Fleet,
@@ -71,14 +71,14 @@ struct Briefing<'a> {
     clock: Clock,
 }
 
-impl Stage {
+impl Testbed {
     /// Returns once every server answers.
     pub(crate) async fn set(args: &Args, dir: &Path) -> Result<Self> {
         let Build { inforce, worker } = Build::find(args.binary.as_deref())?;
         let (clock, records) = (Clock::start(), dir.join("records"));
         println!("times count from {:.3}", clock.on_the_wall(history::Moment(0)));
-        let scribe = Scribe::create(&records)?;
-        let _bystanders = Bystanders::start(dir, clock, &scribe)?;
+        let event_log = EventLog::create(&records)?;
+        let _stall_monitors = StallMonitors::start(dir, clock, &event_log)?;
         let fleet = Fleet::start(Config {
             nodes: args.nodes,
             spare_nodes: 1,
@@ -91,46 +91,54 @@ impl Stage {
         let (listener, board) =
             (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, fleet.regions().join("board"));
         let wire = listener.local_addr()?;
-        let herald = Herald::start(args.load.wards, listener, Some(File::create(&board)?));
-        let administrator = Administrator::new(fleet.client(), herald, clock, scribe.clone());
-        let briefing =
-            Briefing { args, worker, fleet: &fleet, records: records.clone(), board, wire, clock };
-        let hosts = (0..args.servers).map(|index| briefing.host(index)).collect::<Result<_>>()?;
+        let publisher = Publisher::start(args.load.wards, listener, Some(File::create(&board)?));
+        let administrator = Administrator::new(fleet.client(), publisher, clock, event_log.clone());
+        let probe_flags = ProbeFlags {
+            args,
+            worker,
+            fleet: &fleet,
+            records: records.clone(),
+            board,
+            wire,
+            clock,
+        };
+        let hosts =
+            (0..args.servers).map(|index| probe_flags.host(index)).collect::<Result<_>>()?;
 
         let (layout, lease, callers) = (args.layout, args.lease.get(), Mutex::default());
-        let stage = Self {
+        let testbed = Self {
             hosts,
             fleet,
             layout,
             lease,
             administrator,
             clock,
-            scribe,
+            event_log,
             callers,
-            _bystanders,
+            _stall_monitors,
         };
         let setting = history::Stage { lease, servers: args.servers };
-        stage.scribe.record(&Event::Staged(setting));
-        stage.open(&records).await?;
-        Ok(stage)
+        testbed.event_log.record(&Event::Staged(setting));
+        testbed.open(&records).await?;
+        Ok(testbed)
     }
 
     async fn open(&self, records: &Path) -> Result<()> {
         let began = self.clock.now();
         let hosts = 0..self.hosts.len();
         hosts.clone().flat_map(|host| self.processes(host)).try_for_each(Process::start)?;
-        timeout(self.fleet.config().patience, self.all_current())
+        timeout(self.fleet.config().timeout, self.all_current())
             .await
             .context("the caches did not all start")?;
         let (span, reach) = (self.clock.until_now(began), Reach::Hampered(hosts.collect()));
         let start =
             Fault { kind: "start every server".into(), reach, span, held: span, fired: true };
-        self.scribe.record(&Event::Fault(start));
+        self.event_log.record(&Event::Fault(start));
 
         for (server, host) in self.hosts.iter().enumerate() {
             if let Some(url) = host.server.url.clone() {
                 let (records, administrator) = (records.to_owned(), self.administrator.clone());
-                let caller = Caller { server, url, records, clock: self.clock, administrator };
+                let caller = HttpProbe { server, url, records, clock: self.clock, administrator };
                 self.callers.lock().spawn(caller.run());
             }
         }
@@ -168,16 +176,16 @@ impl Stage {
         (0..self.hosts.len().min(WIRED_SERVERS)).filter(|&host| shares(self.layout, host))
     }
 
-    /// Completes if a process ends in a way that the saboteur never asks for.
-    pub(crate) async fn unbidden_death(&self) -> anyhow::Error {
-        let bidden = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
+    /// Completes if a process ends in a way that the nemesis never asks for.
+    pub(crate) async fn unexpected_exit(&self) -> anyhow::Error {
+        let expected = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
         loop {
             let nodes = self.fleet.nodes().iter().map(|node| -> &Process { node });
             for process in nodes.chain((0..self.hosts.len()).flat_map(|it| self.processes(it))) {
                 if let Some(status) = process.exit_status()
-                    && !(status.success() || bidden.contains(&status.signal()))
+                    && !(status.success() || expected.contains(&status.signal()))
                 {
-                    let (log, words) = (process.log().display(), process.last_words());
+                    let (log, words) = (process.log().display(), process.log_tail());
                     return anyhow!("a process ended with {status}; {log} ends:\n{words}");
                 }
             }
@@ -185,7 +193,7 @@ impl Stage {
         }
     }
 
-    /// Waits for the probes and callers, which leave when the administrator says it is over.
+    /// Waits for the probes and HTTP probes, which leave when the administrator says it is over.
     pub(crate) async fn clear(&self) -> Result<()> {
         let callers = std::mem::take(&mut *self.callers.lock());
         callers.join_all().await.into_iter().collect::<Result<()>>()?;
@@ -203,7 +211,7 @@ fn shares(layout: Layout, host: usize) -> bool {
     layout == Layout::Shared && !host.is_multiple_of(LOADS_ALONE)
 }
 
-impl Briefing<'_> {
+impl ProbeFlags<'_> {
     fn host(&self, index: usize) -> Result<Host> {
         let wired = index < WIRED_SERVERS;
         let http = wired && self.args.layout == Layout::Shared;

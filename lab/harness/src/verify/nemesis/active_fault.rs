@@ -1,4 +1,4 @@
-//! The record of one fault, and the blows that can be dealt to processes.
+//! The record of one fault, and the faults that can be dealt to processes.
 
 use std::{fs, time::Duration};
 
@@ -6,31 +6,31 @@ use anyhow::Result;
 use inforce_checker::history::{Event, Fault, Reach, Span};
 use inforce_local::Process;
 
-use crate::verify::stage::Stage;
+use crate::verify::testbed::Testbed;
 
 /// A fault under way. It is recorded when dropped, as endless unless it was [`over`](Self::over).
-pub(super) struct Injury<'a> {
-    stage: &'a Stage,
+pub(super) struct ActiveFault<'a> {
+    testbed: &'a Testbed,
     fault: Fault,
 }
 
-impl<'a> Injury<'a> {
-    /// To be called before the first blow.
-    pub(super) fn begin(stage: &'a Stage, kind: &str, reach: Reach, victims: &str) -> Self {
-        let now = stage.clock.now();
+impl<'a> ActiveFault<'a> {
+    /// To be called before the fault was injected.
+    pub(super) fn begin(testbed: &'a Testbed, kind: &str, reach: Reach, victims: &str) -> Self {
+        let now = testbed.clock.now();
         if reach != Reach::Workers {
             println!("{:>10}  {kind}: {victims}", now.to_string());
         }
         let span = Span { from: now, to: now + Duration::from_hours(24) };
         let held = Span { from: now, to: now };
-        Self { stage, fault: Fault { kind: kind.into(), reach, span, held, fired: false } }
+        Self { testbed, fault: Fault { kind: kind.into(), reach, span, held, fired: false } }
     }
 
-    /// Notes that the blows have landed, and runs `meanwhile` before anything is undone.
+    /// Notes that the faults have landed, and runs `meanwhile` before anything is undone.
     pub(super) async fn hold<T>(&mut self, fired: bool, meanwhile: impl Future<Output = T>) -> T {
-        let from = self.stage.clock.now();
+        let from = self.testbed.clock.now();
         let outcome = meanwhile.await;
-        (self.fault.fired, self.fault.held) = (fired, self.stage.clock.until_now(from));
+        (self.fault.fired, self.fault.held) = (fired, self.testbed.clock.until_now(from));
         outcome
     }
 
@@ -42,30 +42,30 @@ impl<'a> Injury<'a> {
 
     /// For a fault that has turned out to be another.
     pub(super) fn rename(&mut self, kind: &str) {
-        println!("{:>10}  which came to: {kind}", self.stage.clock.now().to_string());
+        println!("{:>10}  which came to: {kind}", self.testbed.clock.now().to_string());
         self.fault.kind = kind.into();
     }
 
     pub(super) fn over(mut self) {
-        self.fault.span.to = self.stage.clock.now();
+        self.fault.span.to = self.testbed.clock.now();
     }
 }
 
-impl Drop for Injury<'_> {
+impl Drop for ActiveFault<'_> {
     fn drop(&mut self) {
-        self.stage.scribe.record(&Event::Fault(self.fault.clone()));
+        self.testbed.event_log.record(&Event::Fault(self.fault.clone()));
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Blow {
+pub(super) enum ProcessFault {
     Freeze,
     Kill,
     /// Asks politely.
     Stop,
 }
 
-impl Blow {
+impl ProcessFault {
     /// Returns whether all were alive before, and are out of action now.
     pub(super) async fn deal(self, victims: &[&Process]) -> bool {
         let were_alive = victims.iter().all(|victim| victim.is_running());

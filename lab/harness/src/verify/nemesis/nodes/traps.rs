@@ -1,0 +1,85 @@
+//! Sequences of faults that one rule alone stands against, and that chance would hardly ever make.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use inforce_checker::history::Reach;
+use rand::RngExt;
+use tokio::time::sleep;
+
+use super::{
+    ActiveFault, Beyond::Nodes, DiskFault, LinkFault, NodeLane, Partition, ProcessFault, a_while,
+    names, processes,
+};
+use crate::verify::testbed::WIRED_SERVERS;
+
+impl<'a> NodeLane<'a> {
+    /// The case that repair exists for (D1). A minority misses some acknowledged writes. All the
+    /// others die, and one comes back having forgotten those writes. Together they are a majority
+    /// that has never heard of them, and must not elect a leader.
+    pub(super) async fn tempt_to_vote(
+        &mut self,
+        kind: &str,
+        damage: DiskFault,
+    ) -> Result<ActiveFault<'a>> {
+        let testbed = self.lane.testbed;
+        let roster = self.roster.clone();
+        let (knowing, behind) = roster.split_at(roster.len() / 2 + 1);
+        let (witnesses, forgetful) = knowing.split_at(knowing.len() - 1);
+
+        let names_behind = names(behind).join(", ");
+        let mut lag =
+            ActiveFault::begin(testbed, "leave nodes behind", Reach::Minority, &names_behind);
+        self.prepare(damage, forgetful).await?;
+        let partition = self.partition(behind, LinkFault::Cut, Nodes);
+        self.lane.links.raise(&partition);
+        lag.hold(true, a_while(testbed, Duration::from_secs(1), true)).await;
+
+        let mut fault = ActiveFault::begin(testbed, kind, Reach::Outage, &forgetful[0].name);
+        lag.over();
+        let fired =
+            ProcessFault::Kill.deal(&processes(knowing)).await && self.damage(damage, forgetful)?;
+        // What the cut held back would otherwise arrive after all.
+        behind.iter().for_each(|node| testbed.fleet.network().reset(&node.name));
+        self.lane.pause(100..200).await;
+        self.lane.links.lift(&partition);
+        ProcessFault::Kill.undo(&processes(forgetful)).await?;
+        fault.hold(fired, self.lane.pause(3_500..4_500)).await;
+        ProcessFault::Kill.undo(&processes(witnesses)).await?;
+        Ok(fault)
+    }
+
+    /// The case that a node's silence after a start exists for (N4). A server comes to rely on a
+    /// bare majority, and is then cut off just as one of that majority restarts and forgets its
+    /// lease. With the nodes that never had one, it could put a write in force too early.
+    pub(super) async fn tempt_to_vouch(&mut self, kind: &str) -> Result<ActiveFault<'a>> {
+        let (testbed, links) = (self.lane.testbed, self.lane.links);
+        let (relied_on, spurned) = self.roster.split_at(self.roster.len() / 2 + 1);
+        let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
+        let server = &testbed.hosts[host].server.name;
+        let [first_cut, second_cut] = [spurned, relied_on].map(|nodes| Partition {
+            victims: vec![server.clone()],
+            others: names(nodes),
+            fault: LinkFault::Cut,
+        });
+
+        let mut isolation = ActiveFault::begin(
+            testbed,
+            "cut off a server in two steps",
+            Reach::Hampered(vec![host]),
+            server,
+        );
+        links.raise(&first_cut);
+        isolation.hold(true, sleep(testbed.lease + Duration::from_secs(1))).await;
+
+        let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, &relied_on[0].name);
+        links.raise(&second_cut);
+        let forgetful = processes(&relied_on[..1]);
+        let fired = ProcessFault::Kill.deal(&forgetful).await;
+        ProcessFault::Kill.undo(&forgetful).await?;
+        fault.hold(fired, a_while(testbed, testbed.lease, true)).await;
+        [first_cut, second_cut].iter().for_each(|cut| links.lift(cut));
+        isolation.over();
+        Ok(fault)
+    }
+}
