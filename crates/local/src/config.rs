@@ -1,9 +1,18 @@
 //! The shape of a fleet.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_protocol::LeaseLength;
+use inforce_link::NodeAddress;
+use inforce_protocol::{LeaseLength, NodeName};
+
+/// Lets a fault test put a proxy into a link.
+pub trait Router: std::fmt::Debug + Send + Sync {
+    /// The address that `dialer` must dial to reach `node`, which listens at `to`.
+    fn route(&self, dialer: &str, node: NodeName, to: SocketAddr) -> std::io::Result<NodeAddress>;
+}
 
 /// The shape of a fleet.
 #[derive(Clone, Debug)]
@@ -18,7 +27,9 @@ pub struct Config {
     pub spare_nodes: usize,
     /// Appended to each node's command line.
     pub node_args: Vec<String>,
-    /// Whether the links between nodes run through the [`Network`](crate::Network).
+    /// Required if any member is proxied.
+    pub router: Option<Arc<dyn Router>>,
+    /// Whether the links between nodes run through the [`Router`].
     pub proxied_nodes: bool,
     /// The servers to start at once. More can be added later.
     pub servers: usize,
@@ -37,6 +48,7 @@ impl Config {
             nodes: 3,
             spare_nodes: 0,
             node_args: Vec::new(),
+            router: None,
             proxied_nodes: false,
             servers: 0,
             server: ServerConfig::default(),
@@ -52,7 +64,7 @@ pub struct ServerConfig {
     pub lease: LeaseLength,
     /// Whether its agent answers checks over HTTP as well.
     pub http: bool,
-    /// Whether its links run through the [`Network`](crate::Network).
+    /// Whether its links run through the [`Router`].
     pub proxied: bool,
     /// Appended to its agent's command line.
     pub args: Vec<String>,

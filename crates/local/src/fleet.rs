@@ -13,14 +13,13 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use crate::directory::Directory;
-use crate::{Config, Network, Node, Process, Server, ServerConfig};
+use crate::{Config, Node, Process, Server, ServerConfig};
 
 /// A running cluster. Dropping it kills every member and removes their regions.
 pub struct Fleet {
     // The members come first, so that they are dead before the directory gives up their ports.
     servers: Mutex<Vec<Arc<Server>>>,
     nodes: Vec<Arc<Node>>,
-    network: Network,
     directory: Mutex<Directory>,
     config: Config,
     operator_tls: PathBuf,
@@ -37,7 +36,6 @@ impl Fleet {
         let mut fleet = Self {
             servers: Mutex::default(),
             nodes: Vec::new(),
-            network: Network::default(),
             operator_tls: directory.tls("operator", &Identity::Operator("operator".into()))?,
             token: directory.token()?,
             directory: Mutex::new(directory),
@@ -115,11 +113,6 @@ impl Fleet {
         self.servers.lock()[index].clone()
     }
 
-    /// The links that can be cut and delayed.
-    pub fn network(&self) -> &Network {
-        &self.network
-    }
-
     /// A new client of every node, in the order of [`nodes`](Self::nodes).
     pub fn client(&self) -> Client {
         let urls = self.nodes.iter().map(|node| &node.url);
@@ -189,7 +182,8 @@ impl Fleet {
 
     fn routes(&self, dialer: &str, nodes: &[NodeAddress]) -> Result<Vec<NodeAddress>> {
         let others = nodes.iter().filter(|node| node.name.as_str() != dialer);
-        others.map(|node| self.network.route(dialer, node.name, node.address.parse()?)).collect()
+        let router = self.config.router.as_ref().context("a proxied member needs a router")?;
+        others.map(|node| Ok(router.route(dialer, node.name, node.address.parse()?)?)).collect()
     }
 
     async fn init(&self) -> Result<()> {

@@ -1,10 +1,8 @@
 //! The nodes and servers of a fleet. Each is also the [`Process`] that runs it.
 
-use std::fs;
 use std::ops::Deref;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
 use inforce_link::NodeAddress;
 
 use crate::Process;
@@ -41,27 +39,6 @@ pub struct Server {
     /// The proxies that it dials instead of the nodes, if it is proxied.
     pub routes: Vec<NodeAddress>,
     pub(crate) process: Process,
-}
-
-impl Node {
-    /// Empties its disk. It must not be running.
-    pub fn wipe(&self) -> Result<()> {
-        wipe(self, &self.data)
-    }
-}
-
-impl Server {
-    /// Empties its disk. Its agent must not be running.
-    pub fn wipe(&self) -> Result<()> {
-        wipe(self, &self.data)
-    }
-}
-
-fn wipe(process: &Process, data: &Path) -> Result<()> {
-    ensure!(!process.is_running(), "a disk goes back only while its process is down");
-    fs::remove_dir_all(data)
-        .and_then(|()| fs::create_dir(data))
-        .with_context(|| format!("cannot empty {}", data.display()))
 }
 
 impl Deref for Node {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use inforce_local::Flow;
+use inforce_faults::{Flow, Wipe};
 use inforce_protocol::MAX_LEASE;
 use rustix::process::Signal;
 use tokio::time::sleep;
@@ -124,11 +124,11 @@ async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
     for (deaf, mute) in [(Flow::Cut, Flow::Cut), (Flow::Cut, Flow::Open), (Flow::Open, Flow::Cut)] {
         cluster.write([ana.clone().grant()]).await;
         assert_eq!(worker.check_waiting(&ana).await, Allow);
-        cluster.network().set_to("server-1", deaf);
-        cluster.network().set_from("server-1", mute);
+        cluster.network.set_to("server-1", deaf);
+        cluster.network.set_from("server-1", mute);
         cluster.write([ana.clone().revoke()]).await;
         assert_eq!(worker.check(&ana).await, Refused, "to it {deaf:?}, from it {mute:?}");
-        cluster.network().heal();
+        cluster.network.heal();
         assert_eq!(worker.check_waiting(&ana).await, Deny);
     }
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_api::{AuditEntry, AuditQuery, ProblemKind, Timestamp, WriteRequest};
+use inforce_faults::Wipe;
 use inforce_local::Node;
 use inforce_protocol::Position;
 use serde_json::{Value, json};

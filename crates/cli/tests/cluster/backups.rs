@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use inforce_audit::SegmentMeta;
+use inforce_faults::Wipe;
 use inforce_protocol::MAX_LEASE;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

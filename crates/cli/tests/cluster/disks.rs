@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use inforce_api::WriteRequest;
+use inforce_faults::Wipe;
 use inforce_local::Node;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 

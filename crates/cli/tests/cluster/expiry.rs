@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use inforce_api::{Change, Grant, Timestamp, TrimRequest, WriteRequest};
-use inforce_local::Flow;
+use inforce_faults::Flow;
 use reqwest::Method;
 
 use crate::harness::Answer::{Allow, Deny};
@@ -54,7 +54,7 @@ async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue(
     assert_eq!(overdue_seconds(&cluster, 0).await, 0.0);
 
     // The nodes cannot hear each other, but each still grants leases.
-    cluster.network().set_where(|_, _| true, Flow::Cut);
+    cluster.network.set_where(|_, _| true, Flow::Cut);
     let anywhere = async |seconds| {
         let overdue = (0..3).map(|node| overdue_seconds(&cluster, node));
         futures_util::future::join_all(overdue).await.iter().any(|&it| it > seconds)
@@ -62,7 +62,7 @@ async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue(
     eventually("it is overdue", async || anywhere(2.0).await).await;
     assert_eq!(worker.check_waiting(&locum).await, Allow);
 
-    cluster.network().heal();
+    cluster.network.heal();
     eventually("it expires", async || worker.check(&locum).await == Deny).await;
     eventually("nothing is overdue", async || !anywhere(0.0).await).await;
 }

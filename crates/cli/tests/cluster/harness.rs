@@ -7,11 +7,12 @@ mod worker;
 
 use std::num::NonZero;
 use std::ops::Deref;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use inforce_api::client::Client;
 use inforce_api::{Change, Grant, WriteReply, WriteRequest};
+use inforce_faults::Network;
 use inforce_local::{Config, Fleet};
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
@@ -44,6 +45,7 @@ pub(crate) async fn turn() -> SemaphorePermit<'static> {
 /// A running cluster. If the test fails, its directory is kept and the ends of its logs are printed.
 pub(crate) struct Cluster {
     fleet: Fleet,
+    pub(crate) network: Arc<Network>,
     pub(crate) client: Client,
     dir: TempDir,
     _turn: SemaphorePermit<'static>,
@@ -64,10 +66,12 @@ impl Cluster {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
         config.server.lease = LEASE.try_into().unwrap();
+        let network = Arc::new(Network::default());
+        config.router = Some(network.clone());
         shape(&mut config);
         let fleet = Fleet::start(config).await.unwrap();
         fleet.write_cluster_file().unwrap();
-        Self { client: fleet.client(), fleet, dir, _turn }
+        Self { client: fleet.client(), fleet, network, dir, _turn }
     }
 
     /// Returns once `changes` are in force.

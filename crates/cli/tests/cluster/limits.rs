@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_api::{Grant, MAX_CHANGES, MAX_REQUEST_BYTES, WriteRequest};
+use inforce_faults::Wipe;
 use inforce_local::Process;
 use tokio::time::sleep;
 

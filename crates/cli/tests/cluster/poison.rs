@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use inforce_faults::Wipe;
 use inforce_link::{Acceptor, Credentials, Dialer};
 use inforce_local::Node;
 use inforce_log::{Committed, Config, Founding, Log, Machine, WriteSnapshot};

@@ -253,7 +253,7 @@ async fn a_node_that_is_cut_off_shows_nothing_to_a_token_that_was_revoked_meanwh
     let cluster = Cluster::start_with(|config| config.proxied_nodes = true).await;
     let token = cluster.appoint("mallory", "--read").await;
     assert_eq!(cluster.status_for(&token, Method::GET, "/v1/export").await, 200);
-    cluster.network().set_around("node-1", inforce_local::Flow::Cut);
+    cluster.network.set_around("node-1", inforce_faults::Flow::Cut);
     cluster.inforce("admin dismiss mallory").run().await.succeeded();
 
     for path in ["/v1/export", "/v1/whoami"] {

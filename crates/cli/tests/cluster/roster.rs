@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use inforce_local::Flow;
+use inforce_faults::Flow;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -114,9 +114,9 @@ async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_foll
         cluster.inforce("drain node-2").run().await.succeeded();
 
         let leader = cluster.leader().await.unwrap();
-        cluster.network().set_around(&leader.name, Flow::Cut);
+        cluster.network.set_around(&leader.name, Flow::Cut);
         load.goes_on().await;
-        cluster.network().heal();
+        cluster.network.heal();
     });
     assert_eq!(refused.await, 0);
 }
@@ -128,7 +128,7 @@ async fn broken_connections_to_a_live_leader_cause_no_election() {
     let term = cluster.client.status().await.unwrap().term;
     let resets = cluster.under_load(async |load| {
         for _ in 0..5 {
-            cluster.network().reset(&leader.name);
+            cluster.network.reset(&leader.name);
             load.goes_on().await;
         }
     });
@@ -146,7 +146,7 @@ async fn a_leader_is_not_taken_for_dead_because_a_new_connection_breaks_too() {
         for _ in 0..5 {
             let started = Instant::now();
             while started.elapsed() < Duration::from_millis(30) {
-                cluster.network().reset(&leader.name);
+                cluster.network.reset(&leader.name);
                 std::thread::sleep(Duration::from_micros(100));
             }
             load.goes_on().await;
@@ -188,7 +188,7 @@ async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
     })
     .await;
     let new = &cluster.nodes()[3];
-    cluster.network().set("server-1", "node-4", Flow::Cut);
+    cluster.network.set("server-1", "node-4", Flow::Cut);
     new.start().unwrap();
     let add = format!("roster add {} --wait-up-to 1s", new.address);
     eventually("only a cache is missing", async || {
@@ -197,7 +197,7 @@ async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
         ran.stderr.contains("gave up waiting for all 2 caches")
     })
     .await;
-    cluster.network().heal();
+    cluster.network.heal();
     assert_eq!(roster(&cluster, &format!("add {}", new.address)).await[3], "node-4");
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use inforce_api::{AuditOutcome, AuditQuery, Change, WriteRequest};
+use inforce_faults::Wipe;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

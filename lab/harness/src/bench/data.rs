@@ -1,4 +1,9 @@
-//! The grants of one run, computed from a seed so that no process has to hold them.
+//! Generates a benchmark's grants from a seed, so that no process has to hold them.
+//!
+//! [`Data`] gives each subject 20 direct grants, for clusters. [`hospital`] is skewed and nested,
+//! for the index alone.
+
+pub(super) mod hospital;
 
 use std::fmt::Write;
 

@@ -1,4 +1,4 @@
-//! Counts of durations in fixed buckets, so that processes can keep them in shared memory.
+//! Latency quantiles: exact from samples, or from a histogram that fits in shared memory.
 
 use std::time::Duration;
 
@@ -20,6 +20,12 @@ fn longest_in(bucket: usize) -> Duration {
     let shift = (bucket >> PRECISION).saturating_sub(1);
     let leading = (bucket - (shift << PRECISION)) as u64;
     Duration::from_nanos(((leading + 1) << shift) - 1)
+}
+
+/// The nearest-rank quantile of `sorted`. Zero if there are no samples.
+pub(crate) fn exact_quantile(sorted: &[Duration], quantile: f64) -> Duration {
+    let rank = (sorted.len() as f64 * quantile).ceil() as usize;
+    sorted.get(rank.saturating_sub(1)).copied().unwrap_or_default()
 }
 
 /// How many durations fell in each bucket.

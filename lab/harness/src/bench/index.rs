@@ -7,7 +7,6 @@
 mod baseline;
 mod changes;
 mod checks;
-mod hospital;
 mod memory;
 mod report;
 mod server;
@@ -17,8 +16,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use crate::bench::data::hospital::Hospital;
 use crate::bench::index::baseline::Baseline;
-use crate::bench::index::hospital::Hospital;
 use crate::bench::index::report::{Report, Row};
 use crate::bench::index::server::Server;
 

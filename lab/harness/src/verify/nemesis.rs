@@ -4,7 +4,6 @@
 //! comes up again. It does one at a time, which keeps the nodes within the fault assumption.
 
 mod active_fault;
-mod disks;
 mod links;
 mod nodes;
 mod servers;
@@ -26,7 +25,7 @@ pub(crate) async fn run(
     duration: Duration,
     only: &str,
 ) -> Result<()> {
-    let (links, until) = (Links::new(testbed.fleet.network()), Instant::now() + duration);
+    let (links, until) = (Links::new(&testbed.network), Instant::now() + duration);
     let lane = |number: u64| {
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
         Lane { testbed, links: &links, random, only, until }

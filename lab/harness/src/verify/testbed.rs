@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::{CacheState, Status};
 use inforce_checker::history::{self, Event, Fault, Reach};
+use inforce_faults::Network;
 use inforce_local::{Config, Fleet, Process, Server, ServerConfig};
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -51,6 +52,7 @@ pub(crate) struct Host {
 pub(crate) struct Testbed {
     pub(crate) hosts: Vec<Host>,
     pub(crate) fleet: Fleet,
+    pub(crate) network: Arc<Network>,
     pub(crate) layout: Layout,
     pub(crate) lease: Duration,
     pub(crate) administrator: Arc<Administrator>,
@@ -79,10 +81,12 @@ impl Testbed {
         println!("times count from {:.3}", clock.on_the_wall(history::Moment(0)));
         let event_log = EventLog::create(&records)?;
         let _stall_monitors = StallMonitors::start(dir, clock, &event_log)?;
+        let network = Arc::new(Network::default());
         let fleet = Fleet::start(Config {
             nodes: args.nodes,
             spare_nodes: 1,
             node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
+            router: Some(network.clone()),
             proxied_nodes: true,
             ..Config::new(inforce, dir)
         })
@@ -109,6 +113,7 @@ impl Testbed {
         let testbed = Self {
             hosts,
             fleet,
+            network,
             layout,
             lease,
             administrator,

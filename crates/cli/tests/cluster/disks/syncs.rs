@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use inforce_faults::Wipe;
 use inforce_local::Node;
 
 use super::files;

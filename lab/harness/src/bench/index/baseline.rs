@@ -5,7 +5,7 @@
 use foldhash::HashSet;
 use inforce_index::{Space, boottime};
 
-use crate::bench::index::hospital::Hospital;
+use crate::bench::data::hospital::Hospital;
 
 pub(crate) struct Baseline<'a>(pub(crate) HashSet<&'a [u8]>);
 

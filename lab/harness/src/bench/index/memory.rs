@@ -9,7 +9,7 @@ use inforce_index::Delta;
 use inforce_worker::Cache;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
-use crate::bench::index::hospital::Hospital;
+use crate::bench::data::hospital::Hospital;
 use crate::bench::index::report::{Figure, Report};
 use crate::bench::index::server::Server;
 use crate::bench::index::traffic::{Mix, Traffic, as_imported};

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::bench::histogram::exact_quantile;
+
 /// One thing that was measured.
 #[derive(Debug, Serialize)]
 pub(crate) struct Row {
@@ -75,9 +77,7 @@ impl Times {
             1..1_000 => &[("worst", 1.0)],
             _ => &[("p99", 0.99), ("p99.9", 0.999)],
         };
-        let last = (self.0.len() - 1) as f64;
-        let at =
-            |&(name, quantile)| Figure::time(name, self.0[f64::round(last * quantile) as usize]);
+        let at = |&(name, quantile)| Figure::time(name, exact_quantile(&self.0, quantile));
         [("p50", 0.5)].iter().chain(tail).map(at).collect()
     }
 }

@@ -10,7 +10,7 @@ use inforce_protocol::{Incarnation, Moment, Origin};
 use inforce_worker::Cache;
 use tempfile::TempDir;
 
-use crate::bench::index::hospital::Hospital;
+use crate::bench::data::hospital::Hospital;
 use crate::bench::index::report::{Figure, Report};
 
 /// The largest request.

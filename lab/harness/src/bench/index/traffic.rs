@@ -7,8 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 
+use crate::bench::data::hospital::{ACTIONS, DEPARTMENTS, GIANT, Hospital, NESTED_EVERY, REVIEW};
 use crate::bench::index::baseline::{self, Baseline};
-use crate::bench::index::hospital::{ACTIONS, DEPARTMENTS, GIANT, Hospital, NESTED_EVERY, REVIEW};
 use crate::bench::index::report::Times;
 use crate::bench::index::server::timed;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::bench::histogram::Histogram;
+use crate::bench::histogram::{Histogram, exact_quantile};
 use crate::bench::load::{BurstWait, Writes};
 use crate::bench::scenario::Scenario;
 use crate::bench::servers::{Checks, Counts, Violations};
@@ -112,10 +112,7 @@ impl BurstFigures {
 impl Spread {
     fn of_samples(mut samples: Vec<Duration>) -> Self {
         samples.sort_unstable();
-        Self::of(|quantile| {
-            let rank = (samples.len() as f64 * quantile).ceil() as usize;
-            samples.get(rank.saturating_sub(1)).copied().unwrap_or_default()
-        })
+        Self::of(|quantile| exact_quantile(&samples, quantile))
     }
 
     fn of_histogram(histogram: &Histogram) -> Self {

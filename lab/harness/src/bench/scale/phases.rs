@@ -12,6 +12,7 @@ use inforce_api::{
     Change, Grant, GrantsWriter, MAX_CHANGES, NameKind, NamesQuery, PageSize, Timestamp,
     WriteRequest,
 };
+use inforce_faults::Wipe;
 use inforce_local::{Fleet, Process, Server};
 use inforce_worker::Cache;
 use tokio::task::{spawn, spawn_blocking};

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::slice;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use inforce_local::{Flow, Process};
+use anyhow::{Result, ensure};
+use inforce_faults::{Flow, ProcessFault, disk};
+use inforce_local::Process;
 use inforce_protocol::Moment;
-use rustix::process::Signal;
 
 use super::server::Server;
 use super::{Servers, TIMEOUT};
@@ -95,33 +95,36 @@ impl Servers {
 }
 
 impl LocalFault<'_> {
-    /// Waits for nothing, so that the faults of a wave fall together.
+    /// Waits for nothing, so that the faults of a wave strike together.
     fn start(&self) {
-        let signal = match self.fault.harm {
-            FaultKind::CutOff => return self.server().set_flow(Flow::Cut),
-            FaultKind::Freeze => Signal::STOP,
-            FaultKind::Kill => Signal::KILL,
-            FaultKind::Stop | FaultKind::StopAndEmptyDisk => Signal::TERM,
-        };
-        self.processes.iter().for_each(|process| process.signal(signal));
+        match self.process_fault() {
+            Some(fault) => self.processes.iter().for_each(|process| fault.signal(process)),
+            None => self.server().set_flow(Flow::Cut),
+        }
     }
 
     fn end(&self) -> Result<()> {
-        match self.fault.harm {
-            FaultKind::CutOff => self.server().set_flow(Flow::Open),
-            FaultKind::Freeze => self.processes.iter().for_each(Process::thaw),
-            FaultKind::Kill | FaultKind::Stop | FaultKind::StopAndEmptyDisk => self.restart()?,
+        let Some(fault) = self.process_fault() else {
+            self.server().set_flow(Flow::Open);
+            return Ok(());
+        };
+        if fault != ProcessFault::Freeze {
+            let stopped = poll(TIMEOUT, || !self.processes.iter().any(Process::is_running));
+            ensure!(stopped, "{:?} does not stop", self.fault.victim);
         }
-        Ok(())
+        if self.fault.harm == FaultKind::StopAndEmptyDisk {
+            disk::wipe(self.processes, &self.server().data)?;
+        }
+        self.processes.iter().try_for_each(|process| fault.heal(process))
     }
 
-    fn restart(&self) -> Result<()> {
-        let stopped = poll(TIMEOUT, || !self.processes.iter().any(Process::is_running));
-        ensure!(stopped, "{:?} does not stop", self.fault.victim);
-        if self.fault.harm == FaultKind::StopAndEmptyDisk {
-            self.server().empty_disk().context("cannot empty a server's disk")?;
+    fn process_fault(&self) -> Option<ProcessFault> {
+        match self.fault.harm {
+            FaultKind::CutOff => None,
+            FaultKind::Freeze => Some(ProcessFault::Freeze),
+            FaultKind::Kill => Some(ProcessFault::Kill),
+            FaultKind::Stop | FaultKind::StopAndEmptyDisk => Some(ProcessFault::Stop),
         }
-        self.processes.iter().try_for_each(Process::start)
     }
 
     fn server(&self) -> &Server {

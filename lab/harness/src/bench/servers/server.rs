@@ -5,8 +5,9 @@ use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use inforce_faults::{Flow, Proxy};
 use inforce_link::{Authority, Identity, NodeAddress};
-use inforce_local::{Flow, Process, Proxy};
+use inforce_local::Process;
 
 use super::Site;
 use crate::bench::size::{Shape, Size};
@@ -16,7 +17,7 @@ pub(super) struct Server {
     pub workers: Vec<Process>,
     /// The tally of its first worker.
     pub first_tally: usize,
-    data: PathBuf,
+    pub data: PathBuf,
     /// One for each node, and only on a server that will be cut off.
     proxies: Vec<Proxy>,
 }
@@ -74,11 +75,6 @@ impl Server {
             proxy.set_forward(flow);
             proxy.set_back(flow);
         }
-    }
-
-    pub(super) fn empty_disk(&self) -> Result<()> {
-        fs::remove_dir_all(&self.data)?;
-        Ok(fs::create_dir(&self.data)?)
     }
 }
 

@@ -1,10 +1,8 @@
-//! The record of one fault, and the faults that can be dealt to processes.
+//! A fault under way, which records when it began, whether it fired, and when it was healed.
 
-use std::{fs, time::Duration};
+use std::time::Duration;
 
-use anyhow::Result;
 use inforce_checker::history::{Event, Fault, Reach, Span};
-use inforce_local::Process;
 
 use crate::verify::testbed::Testbed;
 
@@ -55,45 +53,4 @@ impl Drop for ActiveFault<'_> {
     fn drop(&mut self) {
         self.testbed.event_log.record(&Event::Fault(self.fault.clone()));
     }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ProcessFault {
-    Freeze,
-    Kill,
-    /// Asks politely.
-    Stop,
-}
-
-impl ProcessFault {
-    /// Returns whether all were alive before, and are out of action now.
-    pub(super) async fn deal(self, victims: &[&Process]) -> bool {
-        let were_alive = victims.iter().all(|victim| victim.is_running());
-        match self {
-            Self::Freeze => victims.iter().for_each(|victim| victim.freeze()),
-            Self::Kill => victims.iter().for_each(|victim| victim.kill()),
-            Self::Stop => Process::stop_all(victims.to_vec()).await,
-        }
-        let is_out = |victim: &&Process| match victim.pid() {
-            Some(pid) => self == Self::Freeze && is_stopped(pid),
-            None => self != Self::Freeze,
-        };
-        were_alive && victims.iter().all(is_out)
-    }
-
-    pub(super) async fn undo(self, victims: &[&Process]) -> Result<()> {
-        for victim in victims {
-            match self {
-                Self::Freeze => victim.thaw(),
-                Self::Kill | Self::Stop => victim.start()?,
-            }
-            // Starting hundreds takes a while, and the administrator runs on this task too.
-            tokio::task::yield_now().await;
-        }
-        Ok(())
-    }
-}
-
-fn is_stopped(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| it.contains("T (stopped)"))
 }

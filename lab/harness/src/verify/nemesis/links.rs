@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_local::{Flow, Network};
+use inforce_faults::{Flow, Network};
 use parking_lot::Mutex;
 
 /// What happens to the bytes between some members and others.

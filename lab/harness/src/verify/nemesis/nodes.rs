@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use inforce_api::{NodeState, client::Client};
 use inforce_checker::history::Reach;
+use inforce_faults::{DiskFault, ProcessFault, disk};
 use inforce_local::{Node, Process};
 use rand::{RngExt, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
@@ -15,8 +16,7 @@ use tokio::time::{sleep, timeout};
 use self::roster::Operation;
 use super::{
     Card, Lane, POLL,
-    active_fault::{ActiveFault, ProcessFault},
-    disks::{self, DiskFault},
+    active_fault::ActiveFault,
     links::{LinkFault, Partition},
 };
 use crate::verify::testbed::{Testbed, WIRED_SERVERS};
@@ -146,10 +146,10 @@ impl<'a> NodeLane<'a> {
             FaultKind::Process(process_fault, damage) => {
                 let (mut fault, unlucky) = (begin(), &victims[..count.min(all / 2)]);
                 self.prepare(damage, unlucky).await?;
-                let fired = process_fault.deal(&processes(&victims)).await
+                let fired = process_fault.inject(&processes(&victims)).await
                     && self.damage(damage, unlucky)?;
                 fault.hold(fired, meanwhile).await;
-                process_fault.undo(&processes(&victims)).await?;
+                process_fault.heal_all(&processes(&victims)).await?;
                 fault
             }
             FaultKind::Link(fault, beyond) => {
@@ -161,7 +161,7 @@ impl<'a> NodeLane<'a> {
             }
             FaultKind::Reset => {
                 let mut fault = begin();
-                victims.iter().for_each(|node| testbed.fleet.network().reset(&node.name));
+                victims.iter().for_each(|node| testbed.network.reset(&node.name));
                 fault.hold(true, meanwhile).await;
                 fault
             }
@@ -174,7 +174,7 @@ impl<'a> NodeLane<'a> {
     /// A disk needs a past to be rolled back to.
     async fn prepare(&mut self, damage: DiskFault, nodes: &[Arc<Node>]) -> Result<()> {
         if damage == DiskFault::RollBack {
-            nodes.iter().try_for_each(|node| disks::back_up(node, &node.data))?;
+            nodes.iter().try_for_each(|node| disk::back_up(node, &node.data))?;
             a_while(self.lane.testbed, self.lane.some_time(100..1_000), true).await;
         }
         Ok(())

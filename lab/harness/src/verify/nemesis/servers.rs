@@ -7,14 +7,14 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::Result;
 use inforce_checker::history::Reach;
+use inforce_faults::{DiskFault, ProcessFault};
 use inforce_local::Process;
 use rand::{RngExt, seq::IteratorRandom};
 
 use self::sharing::{LEAST_WAVE, SourceFault};
 use super::{
     Card, Lane,
-    active_fault::{ActiveFault, ProcessFault},
-    disks::DiskFault,
+    active_fault::ActiveFault,
     links::{LinkFault, Partition},
 };
 use crate::verify::{flags::Layout, testbed::WIRED_SERVERS};
@@ -161,9 +161,7 @@ impl Lane<'_> {
             FaultKind::CrashLoop => self.crash_loop(begin(), &caches).await?,
             FaultKind::Relapse => self.relapse(begin, &partition).await,
             FaultKind::Flap => begin().during(self.flap(&partition)).await,
-            FaultKind::Reset => {
-                begin().during(async { testbed.fleet.network().reset(&server.name) }).await
-            }
+            FaultKind::Reset => begin().during(async { testbed.network.reset(&server.name) }).await,
         }
         Ok(())
     }
@@ -189,9 +187,9 @@ impl Lane<'_> {
         process_fault: ProcessFault,
         victims: &[&Process],
     ) -> Result<()> {
-        let fired = process_fault.deal(victims).await;
+        let fired = process_fault.inject(victims).await;
         fault.hold(fired, self.pause(OUTAGE)).await;
-        process_fault.undo(victims).await?;
+        process_fault.heal_all(victims).await?;
         fault.over();
         Ok(())
     }
@@ -206,9 +204,9 @@ impl Lane<'_> {
     async fn crash_loop(&mut self, mut fault: ActiveFault<'_>, caches: &[&Process]) -> Result<()> {
         let mut fired = true;
         for _ in 0..CRASHES {
-            fired &= ProcessFault::Kill.deal(caches).await;
+            fired &= ProcessFault::Kill.inject(caches).await;
             self.pause(0..200).await;
-            ProcessFault::Kill.undo(caches).await?;
+            ProcessFault::Kill.heal_all(caches).await?;
             // Half of its runs end while it loads or catches up, the others once it has leases.
             let run = if self.random.random() { 10..150 } else { 150..1_200 };
             self.pause(run).await;

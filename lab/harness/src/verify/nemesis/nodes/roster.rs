@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use inforce_api::{Drain, Progress, RosterChange, client::Error};
 use inforce_checker::history::Reach;
+use inforce_faults::Wipe;
 use inforce_local::Node;
 use tokio::time::{sleep, timeout};
 
@@ -45,7 +46,7 @@ impl<'a> NodeLane<'a> {
                 let (client, drain) =
                     (self.client()?, Drain { node: old.address.name, force: false });
                 complete(async || client.drain(&drain).await).await?;
-                ProcessFault::Stop.deal(&[&old]).await;
+                ProcessFault::Stop.inject(&[&old]).await;
             }
         }
         fault

@@ -37,15 +37,15 @@ impl<'a> NodeLane<'a> {
 
         let mut fault = ActiveFault::begin(testbed, kind, Reach::Outage, &forgetful[0].name);
         lag.over();
-        let fired =
-            ProcessFault::Kill.deal(&processes(knowing)).await && self.damage(damage, forgetful)?;
+        let fired = ProcessFault::Kill.inject(&processes(knowing)).await
+            && self.damage(damage, forgetful)?;
         // What the cut held back would otherwise arrive after all.
-        behind.iter().for_each(|node| testbed.fleet.network().reset(&node.name));
+        behind.iter().for_each(|node| testbed.network.reset(&node.name));
         self.lane.pause(100..200).await;
         self.lane.links.lift(&partition);
-        ProcessFault::Kill.undo(&processes(forgetful)).await?;
+        ProcessFault::Kill.heal_all(&processes(forgetful)).await?;
         fault.hold(fired, self.lane.pause(3_500..4_500)).await;
-        ProcessFault::Kill.undo(&processes(witnesses)).await?;
+        ProcessFault::Kill.heal_all(&processes(witnesses)).await?;
         Ok(fault)
     }
 
@@ -75,8 +75,8 @@ impl<'a> NodeLane<'a> {
         let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, &relied_on[0].name);
         links.raise(&second_cut);
         let forgetful = processes(&relied_on[..1]);
-        let fired = ProcessFault::Kill.deal(&forgetful).await;
-        ProcessFault::Kill.undo(&forgetful).await?;
+        let fired = ProcessFault::Kill.inject(&forgetful).await;
+        ProcessFault::Kill.heal_all(&forgetful).await?;
         fault.hold(fired, a_while(testbed, testbed.lease, true)).await;
         [first_cut, second_cut].iter().for_each(|cut| links.lift(cut));
         isolation.over();

@@ -8,11 +8,12 @@ use std::{fs, path::Path, slice, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use inforce_checker::history::Reach;
+use inforce_faults::{Wipe, disk};
 use inforce_local::Process;
 use tokio::time::{sleep, timeout};
 
 use super::{ActiveFault, DiskFault, Lane, OUTAGE, ProcessFault};
-use crate::verify::nemesis::{POLL, disks};
+use crate::verify::nemesis::POLL;
 
 const CHECKPOINT: &str = "checkpoint";
 /// What an agent logs just before it discards its checkpoint.
@@ -38,10 +39,10 @@ impl<'a> Lane<'a> {
             let mut fault =
                 ActiveFault::begin(testbed, kind, Reach::Silenced(vec![host]), &server.name);
             if damage == DiskFault::RollBack {
-                disks::back_up_file(&server.data, CHECKPOINT, observation.checkpoint.clone())?;
+                disk::back_up_file(&server.data, CHECKPOINT, observation.checkpoint.clone())?;
                 observation = self.renew_checkpoint(host, &observation.checkpoint).await?;
             }
-            let stopped = ProcessFault::Stop.deal(&[server]).await;
+            let stopped = ProcessFault::Stop.inject(&[server]).await;
             let fate = observation.fate()?;
             let try_again = fate == Fate::Discarded && tries_left > 0;
             if try_again {
@@ -162,7 +163,7 @@ mod tests {
             Process::new(vec!["sh".into(), "-c".into(), script], directory.path().join("log"));
         agent.start().unwrap();
         let observation = Observation::awaited(&agent, directory.path()).await.unwrap();
-        assert!(ProcessFault::Stop.deal(&[&agent]).await);
+        assert!(ProcessFault::Stop.inject(&[&agent]).await);
         observation.fate().unwrap()
     }
 

@@ -12,6 +12,7 @@ use inforce_checker::{
     RECOVERY_TIME,
     history::{Event, Sharing},
 };
+use inforce_faults::Wipe;
 use inforce_local::{Node, Server};
 use rand::{
     RngExt,
@@ -73,7 +74,7 @@ impl Lane<'_> {
             choke_bytes: CHOKE_BYTES,
         };
         wave.nodes.rotate_left(self.random.random_range(0..nodes.len()));
-        let fired = ProcessFault::Kill.deal(&caches).await;
+        let fired = ProcessFault::Kill.inject(&caches).await;
         let outcome = fault.hold(fired, wave.share(source_fault)).await?;
         testbed.event_log.record(&Event::Sharing(outcome));
         wave.lift_partitions();
@@ -157,7 +158,7 @@ impl<'a> Wave<'a> {
                 self.partitions.pop().iter().for_each(|choke| self.links.lift(choke))
             }
             SourceFault::ProcessFault(process_fault) => {
-                return process_fault.deal(&[self.servers[0]]).await;
+                return process_fault.inject(&[self.servers[0]]).await;
             }
             SourceFault::Cut => self.obstruct(1, 0..1, LinkFault::Cut),
         }

@@ -1,26 +1,54 @@
-//! What can happen to a member's disk while its process is down.
+//! Faults on a member's disk, injected while its process is down.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
 };
 
-use anyhow::Result;
-use inforce_local::Process;
+use anyhow::{Context, Result, ensure};
+use inforce_local::{Node, Process, Server};
 use rand::{RngExt, rngs::StdRng};
 
+/// What happens to a data directory.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum DiskFault {
+pub enum DiskFault {
+    /// Leaves the files alone.
     None,
+    /// Deletes every file.
     Wipe,
     /// Puts back the last backup.
     RollBack,
+    /// Flips bits in, truncates or deletes some files.
     Corrupt,
+}
+
+/// A member whose data directory can be emptied.
+pub trait Wipe {
+    /// Empties the data directory. The member must not be running.
+    fn wipe(&self) -> Result<()>;
+}
+
+impl Wipe for Node {
+    fn wipe(&self) -> Result<()> {
+        wipe([&**self], &self.data)
+    }
+}
+
+impl Wipe for Server {
+    fn wipe(&self) -> Result<()> {
+        wipe([&**self], &self.data)
+    }
+}
+
+/// Empties the data directory of `owners`, none of which may be running.
+pub fn wipe<'a>(owners: impl IntoIterator<Item = &'a Process>, data: &Path) -> Result<()> {
+    ensure!(!owners.into_iter().any(Process::is_running), "a process still uses {data:?}");
+    write(data, &Vec::new()).with_context(|| format!("cannot empty {}", data.display()))
 }
 
 impl DiskFault {
     /// Returns whether there was something to damage.
-    pub(super) fn inject(self, data: &Path, random: &mut StdRng) -> Result<bool> {
+    pub fn inject(self, data: &Path, random: &mut StdRng) -> Result<bool> {
         if self == Self::None {
             return Ok(true);
         }
@@ -36,7 +64,7 @@ impl DiskFault {
 }
 
 /// Keeps a running member's disk as a kill would leave it.
-pub(super) fn back_up(process: &Process, data: &Path) -> io::Result<()> {
+pub fn back_up(process: &Process, data: &Path) -> io::Result<()> {
     process.freeze();
     let files = read(data);
     process.thaw();
@@ -44,7 +72,7 @@ pub(super) fn back_up(process: &Process, data: &Path) -> io::Result<()> {
 }
 
 /// Keeps a disk that holds just this file.
-pub(super) fn back_up_file(data: &Path, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+pub fn back_up_file(data: &Path, name: &str, bytes: Vec<u8>) -> io::Result<()> {
     write(&backup(data), &vec![(name.into(), bytes)])
 }
 

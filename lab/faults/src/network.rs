@@ -1,9 +1,10 @@
 //! The proxies between a fleet's members, addressed by the members' names.
 
+use std::io;
 use std::net::SocketAddr;
 
-use anyhow::Result;
 use inforce_link::NodeAddress;
+use inforce_local::Router;
 use inforce_protocol::NodeName;
 use parking_lot::Mutex;
 
@@ -24,20 +25,16 @@ struct Path {
     proxy: Proxy,
 }
 
-impl Network {
-    /// Puts a proxy between `dialer` and a node, and returns the route that leads through it.
-    pub(crate) fn route(
-        &self,
-        dialer: &str,
-        node: NodeName,
-        to: SocketAddr,
-    ) -> Result<NodeAddress> {
+impl Router for Network {
+    fn route(&self, dialer: &str, node: NodeName, to: SocketAddr) -> io::Result<NodeAddress> {
         let proxy = Proxy::start(to)?;
         let route = NodeAddress { name: node, address: proxy.address().to_string() };
         self.0.lock().push(Path { dialer: dialer.to_owned(), node, proxy });
         Ok(route)
     }
+}
 
+impl Network {
     /// Sets what becomes of the bytes that `from` sends to `to`, whichever of them dialed.
     pub fn set(&self, from: &str, to: &str, flow: Flow) {
         self.set_where(|sender, receiver| (sender, receiver) == (from, to), flow);

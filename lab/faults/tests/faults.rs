@@ -4,7 +4,8 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use inforce_local::{Flow, Process, Proxy};
+use inforce_faults::{Flow, Proxy};
+use inforce_local::Process;
 
 const QUIET: Duration = Duration::from_millis(200);
 

@@ -7,6 +7,8 @@
 use inforce_index::{Delta, Edge, Id, Relation, Space};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::SHUFFLE;
+
 /// The actions that subjects hold directly.
 pub(crate) const ACTIONS: u32 = 8;
 /// An action that is only held through [`CLINICIAN`].
@@ -22,9 +24,6 @@ pub(crate) const NESTED_EVERY: u32 = 4;
 
 /// The subject with the most grants.
 pub(crate) const GIANT: u32 = 0;
-
-/// Larger than any count here, so multiplying by it shuffles a range.
-const PRIME: u64 = 2_654_435_761;
 
 /// People are numbered. The first `subjects` have their numbers as ids; later ones are newcomers.
 #[derive(Clone, Copy)]
@@ -43,12 +42,13 @@ impl Hospital {
 
     /// Every subject but the giant once, in a scattered order.
     pub(crate) fn scattered(self, nth: u32) -> u32 {
-        1 + (u64::from(nth) * PRIME % u64::from(self.subjects - 1)) as u32
+        1 + (u64::from(nth) * SHUFFLE % u64::from(self.subjects - 1)) as u32
     }
 
     pub(crate) fn name(self, space: Space, number: u32) -> String {
         // Multiplying by an odd number is a bijection, so no two names are the same.
-        let (unique, noise) = (number.wrapping_mul(PRIME as u32), self.draw(number, space as u32));
+        let (unique, noise) =
+            (number.wrapping_mul(SHUFFLE as u32), self.draw(number, space as u32));
         match space {
             Space::Action => format!("act-{number}"),
             _ if self.uuid => format!("{unique:08x}-0000-4000-8000-{:012x}", noise >> 16),
@@ -73,7 +73,7 @@ impl Hospital {
 
     /// A person's `nth` grant, as its person, action and resource. No two share a resource.
     pub(crate) fn grant(self, person: u32, nth: u32) -> [u32; 3] {
-        let step = (self.draw(person, 4) >> 1) + u64::from(nth) * PRIME;
+        let step = (self.draw(person, 4) >> 1) + u64::from(nth) * SHUFFLE;
         let resource = match nth {
             0 if person.is_multiple_of(3) => 0,
             _ => 1 + (step % u64::from(self.resources - 1)) as u32,

@@ -1,0 +1,13 @@
+//! The fault injector of the benchmark, `verify` and the cluster tests. It is never shipped.
+//!
+//! This crate knows how to inject a fault. Each caller decides when, and into which victim.
+
+pub mod disk;
+mod network;
+mod process;
+mod proxy;
+
+pub use disk::{DiskFault, Wipe};
+pub use network::Network;
+pub use process::ProcessFault;
+pub use proxy::{Flow, Proxy};
