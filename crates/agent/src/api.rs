@@ -76,7 +76,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         {
             return Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"));
         }
-        inforce_http::recognize(request);
+        inforce_http::mark_authenticated(request);
         Ok(Self)
     }
 }

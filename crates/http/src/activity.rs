@@ -12,55 +12,55 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 /// The time that a new connection has to finish its handshake and its first request's headers.
-const FIRST_REQUEST: Duration = Duration::from_secs(15);
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Longer than most clients keep an idle connection, so that they are the ones to close it.
-const IDLE: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// While every place is taken, strangers and those who hold one without using it make way.
-const STAY_WHEN_CROWDED: Duration = Duration::from_secs(1);
+const TIMEOUT_WHEN_FULL: Duration = Duration::from_secs(1);
 
 /// Over HTTP/2 a client can ask for thousands of replies and read none, and they wait in memory.
 /// So a stranger is asked to reconnect after this many, and cut off after as many more.
-const REPLIES_TO_A_STRANGER: usize = 64;
+const MAX_ANONYMOUS_REPLIES: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct Activity(Arc<(Mutex<Seen>, Notify)>);
 
 struct Seen {
-    handling: usize,
+    in_flight: usize,
     last: Instant,
     allowance: Duration,
-    stranger: Option<Stranger>,
+    anonymous: Option<Anonymous>,
 }
 
-struct Stranger {
+struct Anonymous {
     since: Instant,
     replies: usize,
 }
 
 /// A request that is being handled.
-pub(crate) struct Handling(Activity, Version);
+pub(crate) struct InFlight(Activity, Version);
 
 /// Notes that the client who sent `request` has proved who they are, which lifts the limits that
 /// a stranger's connection has.
-pub fn recognize(request: &Parts) {
+pub fn mark_authenticated(request: &Parts) {
     if let Some(activity) = request.extensions.get::<Activity>() {
-        activity.seen().stranger = None;
+        activity.seen().anonymous = None;
     }
 }
 
 impl Activity {
     pub(crate) fn new() -> Self {
         let now = Instant::now();
-        let stranger = Some(Stranger { since: now, replies: 0 });
-        let seen = Seen { handling: 0, last: now, allowance: FIRST_REQUEST, stranger };
+        let anonymous = Some(Anonymous { since: now, replies: 0 });
+        let seen = Seen { in_flight: 0, last: now, allowance: FIRST_REQUEST_TIMEOUT, anonymous };
         Self(Arc::new((Mutex::new(seen), Notify::new())))
     }
 
-    pub(crate) fn handle(&self, version: Version) -> Handling {
-        self.seen().handling += 1;
-        Handling(self.clone(), version)
+    pub(crate) fn handle(&self, version: Version) -> InFlight {
+        self.seen().in_flight += 1;
+        InFlight(self.clone(), version)
     }
 
     /// Notes that the client has been given part of a reply.
@@ -69,9 +69,9 @@ impl Activity {
     }
 
     /// Returns once the connection should go.
-    pub(crate) async fn unwelcome(&self, places: &Pool) {
-        while timeout(STAY_WHEN_CROWDED, self.overstayed().notified()).await.is_err() {
-            if self.seen().should_go(places.is_full()) {
+    pub(crate) async fn expired(&self, pool: &Pool) {
+        while timeout(TIMEOUT_WHEN_FULL, self.over_limit().notified()).await.is_err() {
+            if self.seen().should_close(pool.is_full()) {
                 return;
             }
         }
@@ -81,28 +81,29 @@ impl Activity {
         self.0.0.lock()
     }
 
-    fn overstayed(&self) -> &Notify {
+    fn over_limit(&self) -> &Notify {
         &self.0.1
     }
 }
 
 impl Seen {
-    fn should_go(&self, crowded: bool) -> bool {
-        let idle = if self.handling == 0 { self.last.elapsed() } else { Duration::ZERO };
-        let unearned = self.stranger.as_ref().map_or(idle, |stranger| stranger.since.elapsed());
-        idle >= self.allowance || (crowded && unearned >= STAY_WHEN_CROWDED)
+    fn should_close(&self, is_full: bool) -> bool {
+        let idle = if self.in_flight == 0 { self.last.elapsed() } else { Duration::ZERO };
+        let unearned = self.anonymous.as_ref().map_or(idle, |anonymous| anonymous.since.elapsed());
+        idle >= self.allowance || (is_full && unearned >= TIMEOUT_WHEN_FULL)
     }
 }
 
-impl Drop for Handling {
+impl Drop for InFlight {
     fn drop(&mut self) {
         let Self(activity, version) = self;
         let mut seen = activity.seen();
-        (seen.handling, seen.last, seen.allowance) = (seen.handling - 1, Instant::now(), IDLE);
-        if let (Some(stranger), Version::HTTP_2) = (&mut seen.stranger, *version) {
-            stranger.replies += 1;
-            if stranger.replies.is_multiple_of(REPLIES_TO_A_STRANGER) {
-                activity.overstayed().notify_one();
+        (seen.in_flight, seen.last, seen.allowance) =
+            (seen.in_flight - 1, Instant::now(), IDLE_TIMEOUT);
+        if let (Some(anonymous), Version::HTTP_2) = (&mut seen.anonymous, *version) {
+            anonymous.replies += 1;
+            if anonymous.replies.is_multiple_of(MAX_ANONYMOUS_REPLIES) {
+                activity.over_limit().notify_one();
             }
         }
     }

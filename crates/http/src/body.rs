@@ -96,7 +96,7 @@ impl Bodies {
 
     /// Memory is taken as bytes arrive, so that a client cannot reserve it by promising them.
     async fn bytes(&self, body: Body) -> Result<(Vec<u8>, Held), Problem> {
-        let mut body = Paced { body, due: Instant::now() + IDLE_TIMEOUT };
+        let mut body = TimedBody { body, due: Instant::now() + IDLE_TIMEOUT };
         let (mut bytes, mut held) = (Vec::new(), self.take(REQUEST_BYTES, 0)?);
         while let Some(chunk) = body.next().await? {
             match self.hold(bytes.len(), chunk.len()) {
@@ -145,13 +145,13 @@ fn values_in(json: &[u8]) -> usize {
     json.iter().map(values).sum()
 }
 
-struct Paced {
+struct TimedBody {
     body: Body,
     /// When the next bytes must have arrived.
     due: Instant,
 }
 
-impl Paced {
+impl TimedBody {
     async fn next(&mut self) -> Result<Option<Bytes>, Problem> {
         let late = |_| Problem::new(ProblemKind::TooSlow, "the body arrived too slowly");
         let frame = timeout_at(self.due, self.body.frame()).await.map_err(late)?;

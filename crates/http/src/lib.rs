@@ -14,7 +14,7 @@ mod secret;
 mod server;
 mod tls;
 
-pub use activity::recognize;
+pub use activity::mark_authenticated;
 pub use base_url::BaseUrl;
 pub use body::{Bodies, Held};
 pub use listener::{Endpoint, ListenError, Listener};

@@ -36,7 +36,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 struct Server {
     router: TowerToHyperService<Router>,
     http: Builder<TokioExecutor>,
-    places: Pool,
+    pool: Pool,
 }
 
 impl Listener {
@@ -47,10 +47,10 @@ impl Listener {
         loop {
             match self.accept().await {
                 Ok(stream) => {
-                    let place = server.places.place().await;
+                    let place = server.pool.place().await;
                     let (server, tls) = (Arc::clone(&server), self.tls.as_ref().map(Tls::acceptor));
                     tokio::spawn(async move {
-                        server.greet(stream, tls).await;
+                        server.handshake(stream, tls).await;
                         drop(place);
                     });
                 }
@@ -68,11 +68,11 @@ impl Server {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEADER_BYTES as usize);
         http.http2().max_header_list_size(MAX_HEADER_BYTES).max_concurrent_streams(MAX_STREAMS);
-        let places = Pool::new(max_connections);
-        Self { router: TowerToHyperService::new(router), http, places }
+        let pool = Pool::new(max_connections);
+        Self { router: TowerToHyperService::new(router), http, pool }
     }
 
-    async fn greet(&self, stream: Either<TcpStream, UnixStream>, tls: Option<TlsAcceptor>) {
+    async fn handshake(&self, stream: Either<TcpStream, UnixStream>, tls: Option<TlsAcceptor>) {
         let activity = Activity::new();
         let first_bytes = async {
             if let Either::Left(tcp) = &stream {
@@ -80,35 +80,35 @@ impl Server {
             }
         };
         tokio::select! {
-            spoke = self.places.unless_evicted(FIRST_BYTES_GRACE, first_bytes) => {
+            spoke = self.pool.unless_evicted(FIRST_BYTES_GRACE, first_bytes) => {
                 if spoke.is_none() {
                     return;
                 }
             }
-            () = activity.unwelcome(&self.places) => return,
+            () = activity.expired(&self.pool) => return,
         }
-        let Some(tls) = tls else { return self.converse(stream, &activity).await };
+        let Some(tls) = tls else { return self.serve_http(stream, &activity).await };
         let stream = tokio::select! {
             stream = tls.accept(stream) => stream,
-            () = activity.unwelcome(&self.places) => return,
+            () = activity.expired(&self.pool) => return,
         };
         if let Ok(stream) = stream {
-            self.converse(stream, &activity).await;
+            self.serve_http(stream, &activity).await;
         }
     }
 
     /// A client's failures are its own affair: logging them would let anyone fill the log.
-    async fn converse<S>(&self, stream: S, activity: &Activity)
+    async fn serve_http<S>(&self, stream: S, activity: &Activity)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(activity.clone());
-            let (handling, activity) = (activity.handle(request.version()), activity.clone());
+            let (in_flight, activity) = (activity.handle(request.version()), activity.clone());
             let reply = self.router.call(request);
             async move {
                 let reply = reply.await?;
-                drop(handling);
+                drop(in_flight);
                 let touch = move |frame| {
                     activity.touch();
                     frame
@@ -121,7 +121,7 @@ impl Server {
         for _ in 0..2 {
             tokio::select! {
                 _ = connection.as_mut() => return,
-                () = activity.unwelcome(&self.places) => connection.as_mut().graceful_shutdown(),
+                () = activity.expired(&self.pool) => connection.as_mut().graceful_shutdown(),
             }
         }
     }

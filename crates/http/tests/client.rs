@@ -36,7 +36,7 @@ where
 {
     let (listener, url) = listen(None);
     let write = async move |head: Parts, Json(request)| {
-        inforce_http::recognize(&head);
+        inforce_http::mark_authenticated(&head);
         write(request).await.map(|()| Json(REPLY))
     };
     tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(write))));

@@ -18,7 +18,7 @@ pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
 pub use self::revocations::Certificate;
 use self::revocations::Revocations;
 use crate::quota::Slot;
-use crate::reloader::RECHECK;
+use crate::reloader::RECHECK_INTERVAL;
 use crate::{Identity, LinkError, Reloader};
 
 /// What a member proves itself with, and judges its peers by. Clones are cheap.
@@ -120,7 +120,7 @@ impl Admission {
 
     /// Links live for months, so judging only at the handshake would revoke nothing.
     pub(crate) fn confirm(&mut self) -> Result<(), LinkError> {
-        if self.confirmed.elapsed() >= RECHECK {
+        if self.confirmed.elapsed() >= RECHECK_INTERVAL {
             self.credentials.refresh();
             self.confirmed = Instant::now();
         }

@@ -98,7 +98,7 @@ impl Link {
 
     /// Moves the socket to the caller's runtime, so that the one that accepted it, however busy,
     /// has no further part in it.
-    pub fn rehome(&mut self) -> Result<(), LinkError> {
+    pub fn move_to_current_runtime(&mut self) -> Result<(), LinkError> {
         let duplicate = self.receiver.socket.as_ref().as_fd().try_clone_to_owned()?;
         let (read, write) = TcpStream::from_std(duplicate.into())?.into_split();
         self.receiver.socket = read;

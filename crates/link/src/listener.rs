@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::reloader::RECHECK;
+use crate::reloader::RECHECK_INTERVAL;
 use crate::{Acceptor, Credentials, Identity, Link, Purpose};
 
 /// Accepting fails when the machine is out of files. Links that end meanwhile free some.
@@ -83,7 +83,7 @@ async fn accept(
 /// A new revocation list must end idle links too, and those never look at the files.
 async fn refresh(credentials: Credentials) -> Infallible {
     loop {
-        sleep(RECHECK / 2).await;
+        sleep(RECHECK_INTERVAL / 2).await;
         credentials.refresh();
     }
 }

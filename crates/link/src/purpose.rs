@@ -35,7 +35,7 @@ pub enum Purpose {
     /// Volumes of the audit trail, between nodes.
     Audit,
     /// The same volumes, from a backup to a restored node.
-    Restock,
+    AuditUpload,
     /// A snapshot that caches pass on to each other, from a node or from a cache.
     Share,
 }
@@ -49,7 +49,7 @@ impl Purpose {
         Self::Lease,
         Self::Feed,
         Self::Audit,
-        Self::Restock,
+        Self::AuditUpload,
         Self::Share,
     ];
 
@@ -57,7 +57,7 @@ impl Purpose {
     pub fn admits(self, dialer: &Identity) -> bool {
         match self {
             Self::Raft | Self::Vouch | Self::Audit => matches!(dialer, Identity::Node(_)),
-            Self::Operate | Self::Restock => {
+            Self::Operate | Self::AuditUpload => {
                 matches!(dialer, Identity::Node(_) | Identity::Operator(_))
             }
             Self::Lease | Self::Feed | Self::Share => matches!(dialer, Identity::Cache(_)),
@@ -70,7 +70,7 @@ impl Purpose {
             (Self::Share, _) if accepted => MAX_SHARED_FRAME_BYTES,
             (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
-            (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::Restock, _) => {
+            (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::AuditUpload, _) => {
                 MAX_CONTROL_FRAME_BYTES
             }
         }
@@ -91,7 +91,7 @@ impl fmt::Display for Purpose {
             Self::Lease => "lease",
             Self::Feed => "feed",
             Self::Audit => "audit",
-            Self::Restock => "restock",
+            Self::AuditUpload => "audit-upload",
             Self::Share => "share",
         })
     }

@@ -1,7 +1,7 @@
 //! A value that is read from files, and read again when they change.
 //!
 //! Renewing a certificate takes no restart, signal or thread: whoever uses the value looks at the
-//! files again if nobody has for [`RECHECK`].
+//! files again if nobody has for [`RECHECK_INTERVAL`].
 
 use std::fmt::Display;
 use std::os::unix::fs::MetadataExt;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-pub(crate) const RECHECK: Duration = Duration::from_secs(1);
+pub(crate) const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What some files held when they last made sense.
 #[derive(Debug)]
@@ -45,7 +45,7 @@ impl<T: Clone> Reloader<T> {
     /// wrong, must not take a running process down.
     pub fn current<E: Display>(&self, read: impl FnOnce() -> Result<T, E>) -> T {
         let mut seen = self.seen.lock();
-        if seen.at.elapsed() >= RECHECK {
+        if seen.at.elapsed() >= RECHECK_INTERVAL {
             seen.at = Instant::now();
             if std::mem::replace(&mut seen.stamps, stamps(&self.files)) != seen.stamps {
                 match read() {

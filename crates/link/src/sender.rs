@@ -15,7 +15,7 @@ use crate::link::Session;
 use crate::{Frame, LinkError};
 
 /// How many queued frames may share one TLS record.
-const FRAMES_A_RECORD: usize = 16;
+const MAX_FRAMES_PER_RECORD: usize = 16;
 
 /// Sends frames, in order. Sending is cancel-safe: what was begun, the next send finishes.
 #[derive(Debug)]
@@ -79,11 +79,11 @@ impl Sender {
 /// Moves bytes from the front of `queued` into `tls`, until its bounded buffer is full.
 fn encrypt(queued: &mut VecDeque<Bytes>, tls: &mut Connection) -> io::Result<()> {
     while !queued.is_empty() {
-        let mut slices = [IoSlice::new(&[]); FRAMES_A_RECORD];
+        let mut slices = [IoSlice::new(&[]); MAX_FRAMES_PER_RECORD];
         for (slice, bytes) in slices.iter_mut().zip(&*queued) {
             *slice = IoSlice::new(bytes);
         }
-        let count = queued.len().min(FRAMES_A_RECORD);
+        let count = queued.len().min(MAX_FRAMES_PER_RECORD);
         let mut taken = tls.writer().write_vectored(&slices[..count])?;
         if taken == 0 {
             break;

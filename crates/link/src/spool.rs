@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use crate::{Frame, Link, LinkError};
 
 /// A peer that takes nothing for this long must not keep the frames in memory.
-const STALLED: Duration = Duration::from_secs(10);
+const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Frames are kept in blocks so large that the allocator gives each back to the system.
 const BLOCK_BYTES: usize = 32 << 20;
@@ -37,7 +37,9 @@ impl Spool {
     pub async fn send(&self, link: &mut Link, skipped: usize) -> Result<(), LinkError> {
         let mut next = skipped;
         while let Some(frame) = self.frame(next).await {
-            timeout(STALLED, link.send_frame(&frame)).await.map_err(|_| LinkError::TimedOut)??;
+            timeout(SEND_TIMEOUT, link.send_frame(&frame))
+                .await
+                .map_err(|_| LinkError::TimedOut)??;
             next += 1;
             // Handshakes share these threads.
             yield_now().await;

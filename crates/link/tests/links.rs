@@ -64,8 +64,8 @@ async fn feed(world: &World) -> (Link, Link) {
 #[tokio::test]
 async fn frames_of_every_size_arrive_in_order() {
     let (mut cache, mut node) = feed(&World::new()).await;
-    cache.rehome().unwrap();
-    node.rehome().unwrap();
+    cache.move_to_current_runtime().unwrap();
+    node.move_to_current_runtime().unwrap();
     let sizes = (0..100).chain([16_380, 16_384, 65_536, 3, 70 << 20, 1]);
     let messages: Vec<String> = sizes.map(|size| "x".repeat(size)).collect();
     let frames: Vec<Frame> = messages.iter().map(Frame::encode).collect();
@@ -113,13 +113,13 @@ async fn a_cache_may_not_send_a_large_frame() {
 
 #[tokio::test]
 async fn each_role_gets_only_its_own_purposes() {
-    use Purpose::{Audit, Feed, Lease, Operate, Raft, Restock, Share, Vouch};
+    use Purpose::{Audit, AuditUpload, Feed, Lease, Operate, Raft, Share, Vouch};
     let world = World::new();
     let node = world.member(NODE);
     let roles: [(&str, &[Purpose]); 3] = [
-        ("b.node.inforce", &[Raft, Operate, Vouch, Audit, Restock]),
+        ("b.node.inforce", &[Raft, Operate, Vouch, Audit, AuditUpload]),
         (CACHE, &[Lease, Feed, Share]),
-        ("ana.operator.inforce", &[Operate, Restock]),
+        ("ana.operator.inforce", &[Operate, AuditUpload]),
     ];
     for (name, allowed) in roles {
         let dialer = world.member(name);

@@ -131,7 +131,7 @@ impl Upload {
     ) -> Result<(), OperateError> {
         let disk = run.disk_to_found_on(&members).await?;
         let header = backup.refounded(members.clone());
-        let draft = off_thread(move || disk.draft()?.headed(header)).await.map_err(failed)?;
+        let draft = off_thread(move || disk.draft()?.with_header(header)).await.map_err(failed)?;
         *self.0.lock() = Some((members, draft));
         Ok(())
     }

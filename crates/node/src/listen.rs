@@ -59,7 +59,7 @@ async fn greet(
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
         (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.archive.store()).await?,
-        (Purpose::Restock, _) => node.audit.receive_upload(link).await?,
+        (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
         (Purpose::Vouch, _) => {
             hand_over(&runtimes.vouches, link, move |link| {
                 leases::tell_peer(node.leases.clone(), link)
@@ -114,7 +114,7 @@ where
     F: Future<Output = Result<(), LinkError>> + Send,
 {
     runtime.spawn(async move {
-        let ended = async { link.rehome().map(|()| serve(link))?.await }.await;
+        let ended = async { link.move_to_current_runtime().map(|()| serve(link))?.await }.await;
         ended.unwrap_or_else(|error| tracing::debug!(%error, "a link ended"));
     });
 }

@@ -54,7 +54,7 @@ impl DataDir {
         let path = self.path.join(COPY_DIR);
         remove(&path)?;
         create_dir(&path)?;
-        inforce_files::write(&path.join(FORMAT_FILE), sealed(FORMAT))?;
+        inforce_files::write(&path.join(FORMAT_FILE), with_checksum(FORMAT))?;
         Disk::open(path, self.halt.clone())
     }
 
@@ -116,13 +116,13 @@ impl DataDir {
 }
 
 /// With a checksum, so that a flipped bit cannot pass for another version.
-pub(super) fn sealed(format: &str) -> String {
+pub(super) fn with_checksum(format: &str) -> String {
     format!("{format}\n{:016x}\n", xxh3_64(format.as_bytes()))
 }
 
 fn check_format(log: &Path) -> io::Result<()> {
     let text = fs::read_to_string(log.join(FORMAT_FILE))?;
-    match text.lines().next().filter(|format| sealed(format) == text) {
+    match text.lines().next().filter(|format| with_checksum(format) == text) {
         Some(FORMAT) => Ok(()),
         Some(other) => Err(io::Error::new(
             io::ErrorKind::Unsupported,

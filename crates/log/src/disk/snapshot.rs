@@ -20,7 +20,7 @@ use crate::clock::WallClock;
 use crate::types::{Addresses, Entry, LogId, Membership, Types, log_id, node_address};
 use crate::{Founding, WriteSnapshot};
 
-const MARK: &[u8] = b"inforce snapshot 2\n";
+const MAGIC: &[u8] = b"inforce snapshot 2\n";
 const CHECKSUM_BYTES: u64 = size_of::<u128>() as u64;
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -102,9 +102,9 @@ impl Snapshot {
     fn read(file: File, draft: Option<AtomicFile>) -> io::Result<Self> {
         let end = file.metadata()?.len().saturating_sub(CHECKSUM_BYTES);
         let mut head = Span { file: &file, range: 0..end };
-        let mut mark = [0; MARK.len()];
+        let mut mark = [0; MAGIC.len()];
         head.read_exact(&mut mark)?;
-        if mark != MARK {
+        if mark != MAGIC {
             return Err(damaged("it is no snapshot, or one of another version"));
         }
         let Record(header) = Record::decode(&mut head)?;
@@ -178,14 +178,14 @@ impl Draft {
 
     /// Writes a whole snapshot of a machine's state.
     pub(crate) fn fill(self, header: Header, state: WriteSnapshot) -> io::Result<Snapshot> {
-        let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, self.headed(header)?);
+        let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, self.with_header(header)?);
         state(&mut buffered)?;
         buffered.into_inner()?.seal()
     }
 
     /// Writes what comes before the machine's bytes.
-    pub(crate) fn headed(mut self, header: Header) -> io::Result<Self> {
-        self.write_all(MARK)?;
+    pub(crate) fn with_header(mut self, header: Header) -> io::Result<Self> {
+        self.write_all(MAGIC)?;
         Record(header).encode(&mut self).map(|_| self)
     }
 

@@ -11,7 +11,7 @@ use proptest::sample::Index;
 use raft_log::codeq::Decode;
 use tempfile::TempDir;
 
-use super::data_dir::sealed;
+use super::data_dir::with_checksum;
 use super::record::Record;
 use super::{DataDir, Disk, Draft, Edit, Header, Snapshot};
 use crate::error::Halt;
@@ -166,7 +166,7 @@ fn a_damaged_log_is_kept_for_the_operator() {
 #[test]
 fn a_log_of_another_version_is_refused_and_left_alone() {
     let (dir, _) = written();
-    fs::write(dir.path().join("log-1/format"), sealed("inforce log 99")).unwrap();
+    fs::write(dir.path().join("log-1/format"), with_checksum("inforce log 99")).unwrap();
     let refusal = DataDir::open(dir.path().into(), Halt::default()).err().unwrap();
     assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 99")));
     assert!(dir.path().join("log-1/snapshot").exists());
@@ -177,7 +177,8 @@ fn a_snapshot_that_is_overwritten_by_another_after_it_was_opened_fails_its_check
     let dir = TempDir::new().unwrap();
     let [monday, tuesday] = [1, 2].map(|unix_ms| {
         let path = dir.path().join(unix_ms.to_string());
-        let draft = Draft::create(&path).unwrap().headed(Header { unix_ms, ..Header::default() });
+        let draft =
+            Draft::create(&path).unwrap().with_header(Header { unix_ms, ..Header::default() });
         draft.unwrap().seal().unwrap().save_as(&path).unwrap();
         path
     });

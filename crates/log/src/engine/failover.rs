@@ -23,10 +23,10 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
 const REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// Time for the other followers to notice too.
-const FIRST_TURN: Duration = Duration::from_millis(10);
+const CAMPAIGN_DELAY: Duration = Duration::from_millis(10);
 
 /// The followers stand in the order of their names, this far apart, so as not to split the vote.
-const TURN: Duration = Duration::from_millis(40);
+const CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
 
 impl Run {
     /// Notes that a connection from `peer` has ended.
@@ -54,7 +54,7 @@ pub(super) async fn watch(run: &Run, raft: &Raft) -> Result<Infallible, Fatal<Ty
         _ = raft.handle_transfer_leader(resignation).await?;
 
         let ahead = members.voter_ids().filter(|it| *it < run.name && *it != leader.name);
-        sleep(FIRST_TURN + TURN * ahead.count() as u32).await;
+        sleep(CAMPAIGN_DELAY + CAMPAIGN_STAGGER * ahead.count() as u32).await;
         if raft.metrics().borrow_watched().vote == metrics.vote {
             raft.trigger().elect(true).await?;
         }

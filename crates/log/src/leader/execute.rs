@@ -40,7 +40,7 @@ impl Run {
         let outcomes = raft.client_write_many(proposals, WriteOption::default()).await;
         let outcomes = stream::iter(outcomes).flatten().map(|outcome| match outcome {
             Ok(Ok(written)) => Ok(Done { id: Some(written.log_id), reply: written.response }),
-            Ok(Err(error)) => Err(undone(error)),
+            Ok(Err(error)) => Err(change_error(error)),
             Err(_) => Err(Unknown.into()),
         });
         outcomes.boxed()
@@ -54,12 +54,12 @@ impl Run {
 pub(super) fn done(written: Written) -> Result<Done, ChangeError> {
     match written {
         Ok(written) => Ok(Done { id: Some(written.log_id), reply: written.data }),
-        Err(RaftError::APIError(error)) => Err(undone(error)),
+        Err(RaftError::APIError(error)) => Err(change_error(error)),
         Err(RaftError::Fatal(_)) => Err(Unknown.into()),
     }
 }
 
-fn undone(error: ClientWriteError<Types>) -> ChangeError {
+fn change_error(error: ClientWriteError<Types>) -> ChangeError {
     match error {
         // openraft says this only of a proposal that it has not appended.
         ClientWriteError::ForwardToLeader(_) => NotApplied.into(),

@@ -28,7 +28,7 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
 const MOVE_POLL: Duration = Duration::from_millis(50);
 
 /// Former voters stay learners (R3).
-const RETAIN: bool = true;
+const KEEP_AS_LEARNERS: bool = true;
 
 impl Run {
     /// Makes `change`, unless the members are no longer those of the entry at `basis`.
@@ -58,7 +58,7 @@ impl Run {
         let changing = self.runtime.spawn(async move {
             let _turn = turn;
             let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
-            raft.change_membership_if(change, RETAIN, [unchanged]).await
+            raft.change_membership_if(change, KEEP_AS_LEARNERS, [unchanged]).await
         });
         done(changing.await.map_err(|_| Unknown)?)
     }
@@ -76,7 +76,7 @@ impl Run {
             self.runtime.spawn(async move {
                 let _turn = turn;
                 let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
-                _ = raft.change_membership_if(goal, RETAIN, [unchanged]).await;
+                _ = raft.change_membership_if(goal, KEEP_AS_LEARNERS, [unchanged]).await;
             });
         }
     }

@@ -14,7 +14,7 @@ use crate::net::{MAX_CALLS, RpcClient};
 pub(super) const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A leader that hands over still answers what it had taken, and is given this long to do so.
-const LAST_WORDS: Duration = Duration::from_millis(50);
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// A node that leads in a term.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +72,7 @@ impl Router {
             _ = self.leader.subscribe().wait_for(|known| known.as_ref() != Some(leader)).await;
             match timeout(LEADER_TIMEOUT, self.find(|_| true)).await {
                 Ok(known) if known == *leader => {}
-                _ => return sleep(LAST_WORDS).await,
+                _ => return sleep(DRAIN_TIMEOUT).await,
             }
         }
     }

@@ -46,7 +46,7 @@ pub(crate) struct RpcClient {
 impl RpcClient {
     pub(crate) fn new(on: &Handle, dialer: Dialer, peer: NodeAddress, purpose: Purpose) -> Self {
         let (calls, queue) = mpsc::channel(MAX_CALLS);
-        on.spawn(operate(dialer, peer.clone(), purpose, queue));
+        on.spawn(dial_loop(dialer, peer.clone(), purpose, queue));
         Self { peer, calls }
     }
 
@@ -71,7 +71,7 @@ impl RpcClient {
     }
 }
 
-async fn operate(
+async fn dial_loop(
     dialer: Dialer,
     peer: NodeAddress,
     purpose: Purpose,
@@ -81,7 +81,7 @@ async fn operate(
     while let Some(first) = queue.recv().await {
         let failure = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
             Ok(Ok(link)) => {
-                let Err(error) = converse(link, first, &mut queue).await;
+                let Err(error) = run_connection(link, first, &mut queue).await;
                 tracing::debug!(%peer, %error, "a connection has ended");
                 told = None;
                 continue;
@@ -102,7 +102,7 @@ async fn operate(
     }
 }
 
-async fn converse(
+async fn run_connection(
     link: Link,
     first: Call,
     queue: &mut mpsc::Receiver<Call>,

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use inforce_link::{Identity, Link, Purpose, Receiver};
 use tokio::sync::mpsc;
 
-use super::transfer::{self, Offer};
+use super::transfer::{self, SnapshotSource};
 use super::wire::{self, Numbered, WireError};
 use super::{BATCH_BYTES, MAX_CALLS, Reply, Request};
 use crate::backup::Upload;
@@ -23,11 +23,11 @@ pub(crate) async fn serve(
     purpose: Purpose,
     mut link: Link,
 ) -> Result<Infallible, WireError> {
-    link.rehome()?;
+    link.move_to_current_runtime()?;
     let (sender, receiver) = link.split();
     let (replies, mut queue) = mpsc::channel(MAX_CALLS);
-    let (offer, upload) = Default::default();
-    let connection = Arc::new(Connection { run, peer, purpose, offer, upload });
+    let (source, upload) = Default::default();
+    let connection = Arc::new(Connection { run, peer, purpose, source, upload });
     tokio::select! {
         ended = connection.listen(receiver, replies) => ended,
         ended = wire::send_all(sender, None, &mut queue, Some) => ended,
@@ -41,7 +41,7 @@ struct Caller {
 }
 
 impl Caller {
-    fn tell(self, reply: Option<Reply>) {
+    fn reply(self, reply: Option<Reply>) {
         self.slot.send((self.number, reply.unwrap_or(Reply::Unavailable)));
     }
 }
@@ -50,7 +50,7 @@ struct Connection {
     run: Arc<Run>,
     peer: Identity,
     purpose: Purpose,
-    offer: Offer,
+    source: SnapshotSource,
     upload: Upload,
 }
 
@@ -76,7 +76,7 @@ impl Connection {
                     }
                     request => {
                         let connection = self.clone();
-                        tokio::spawn(async move { caller.tell(connection.answer(request).await) });
+                        tokio::spawn(async move { caller.reply(connection.answer(request).await) });
                     }
                 }
             }
@@ -90,7 +90,7 @@ impl Connection {
     async fn append_all(self: Arc<Self>, commands: Vec<Option<Bytes>>, callers: Vec<Caller>) {
         let mut outcomes = self.run.append_all(commands).await;
         for caller in callers {
-            caller.tell(outcomes.next().await.map(Reply::Executed));
+            caller.reply(outcomes.next().await.map(Reply::Executed));
         }
     }
 
@@ -120,8 +120,8 @@ impl Connection {
             Request::Entries { after } => {
                 Reply::Entries(Piece::cut(&run.disk()?.contents(), after, BATCH_BYTES))
             }
-            Request::OpenSnapshot => self.offer.open(run.disk()?).await?,
-            Request::ReadSnapshot { offset } => self.offer.read(offset).await?,
+            Request::OpenSnapshot => self.source.open(run.disk()?).await?,
+            Request::ReadSnapshot { offset } => self.source.read(offset).await?,
             Request::Leader(request) => Reply::Executed(run.execute(request).await),
             Request::Append(request) => {
                 Reply::Appended(raft?.append_entries(request).await.ok()?.map_err(Into::into))

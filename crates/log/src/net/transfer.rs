@@ -18,9 +18,9 @@ const READ_AHEAD: usize = 4;
 
 /// The snapshot that one connection is reading. Being open, it outlasts its replacement.
 #[derive(Default)]
-pub(super) struct Offer(Mutex<Option<Arc<Snapshot>>>);
+pub(super) struct SnapshotSource(Mutex<Option<Arc<Snapshot>>>);
 
-impl Offer {
+impl SnapshotSource {
     pub(super) async fn open(&self, disk: Disk) -> Option<Reply> {
         let opening = off_thread(move || (disk.snapshot(), disk.contents().term()));
         let (snapshot, term) = opening.await;

@@ -222,12 +222,12 @@ mod tests {
     const POISON: Position = Position(7);
 
     /// Dies without a word, like a process that is killed: in the poison entry, or some time later.
-    struct Doomed {
+    struct Crashing {
         late: bool,
         poisoned: bool,
     }
 
-    impl Machine for Doomed {
+    impl Machine for Crashing {
         fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
             self.poisoned |= entries.iter().any(|entry| entry.position == POISON);
             assert!(self.late || !self.poisoned);
@@ -255,7 +255,7 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let mut runs = (0..10).map(|_| Marker::open(dir.path(), Position::ZERO).unwrap());
             let held = runs.find(|marker| {
-                let mut machine = Doomed { late, poisoned: false };
+                let mut machine = Crashing { late, poisoned: false };
                 marker.is_on_hold() || {
                     _ = catch_unwind(AssertUnwindSafe(|| marker.apply(&mut machine, &entries)));
                     false

@@ -5,14 +5,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use inforce_audit::{SegmentMeta, SegmentStore};
 use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{NodeAddress, Position};
 
 use super::blocking;
 
-const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A restored node loads the whole state before it knows which segments it should have.
@@ -26,7 +24,7 @@ pub async fn upload_segments(
     store: &SegmentStore,
     position: Position,
 ) -> Result<usize, LinkError> {
-    let mut link = dialer.dial(node, Purpose::Restock).await?;
+    let mut link = dialer.dial(node, Purpose::AuditUpload).await?;
     link.send(&position).await?;
     serve_segments(&mut link, store).await?;
     link.receive().await
@@ -36,12 +34,8 @@ pub async fn upload_segments(
 pub(crate) async fn serve_segments(link: &mut Link, store: &SegmentStore) -> Result<(), LinkError> {
     while let Some::<SegmentMeta>(segment) = link.receive_within(LOADING_TIMEOUT).await? {
         let store = store.clone();
-        let file =
-            Bytes::from(blocking(move || store.read_file(&segment)).await.unwrap_or_default());
-        for chunk in file.chunks(CHUNK_BYTES) {
-            link.send(&file.slice_ref(chunk)).await?;
-        }
-        link.send(&Bytes::new()).await?;
+        let file = blocking(move || store.read_file(&segment)).await.unwrap_or_default();
+        link.sender.send_chunked(&file).await?;
     }
     Ok(())
 }
@@ -49,12 +43,5 @@ pub(crate) async fn serve_segments(link: &mut Link, store: &SegmentStore) -> Res
 /// Asks for one segment, and returns the bytes that come back.
 pub(super) async fn download(link: &mut Link, segment: SegmentMeta) -> Result<Vec<u8>, LinkError> {
     link.send(&Some(segment)).await?;
-    let mut file = Vec::new();
-    loop {
-        let chunk: Bytes = link.receive_within(CHUNK_TIMEOUT).await?;
-        if chunk.is_empty() {
-            return Ok(file);
-        }
-        file.extend_from_slice(&chunk);
-    }
+    link.receiver.receive_chunked(usize::MAX, CHUNK_TIMEOUT).await
 }

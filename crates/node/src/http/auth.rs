@@ -53,7 +53,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             (None, Some(provider)) => provider.identify(token).await?,
             (None, None) => return Err(Refusal::BadToken.into()),
         };
-        inforce_http::recognize(request);
+        inforce_http::mark_authenticated(request);
         if actor.credential != Credential::Root {
             let cost = Duration::from_secs(1) / api.access.requests_per_second.get();
             api.rate_limiter.charge(&actor.name, cost)?;
