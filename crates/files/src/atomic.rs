@@ -1,4 +1,4 @@
-//! Write, sync, rename, sync the directory: a reader or a power cut finds the old file or the new.
+//! Atomic file replacement: write, sync, rename, sync the directory. A crash leaves old or new.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

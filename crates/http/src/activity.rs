@@ -1,5 +1,5 @@
-//! Whether a connection deserves its place. Bytes that trickle in do not count; only requests do,
-//! and those of a client that has proved nothing count for little.
+//! Idle timeouts of HTTP connections, against slowloris attacks. Only whole requests count as
+//! activity, and an anonymous client has tighter limits.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +17,11 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than most clients keep an idle connection, so that they are the ones to close it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// While every place is taken, strangers and those who hold one without using it make way.
+/// While the pool is full, anonymous and idle connections are closed after this long.
 const TIMEOUT_WHEN_FULL: Duration = Duration::from_secs(1);
 
-/// Over HTTP/2 a client can ask for thousands of replies and read none, and they wait in memory.
-/// So a stranger is asked to reconnect after this many, and cut off after as many more.
+/// Over HTTP/2 a client can ask for thousands of replies and read none, and they wait in memory. So
+/// an anonymous client is asked to reconnect after this many, and cut off after as many more.
 const MAX_ANONYMOUS_REPLIES: usize = 64;
 
 #[derive(Clone)]
@@ -42,8 +42,8 @@ struct Anonymous {
 /// A request that is being handled.
 pub(crate) struct InFlight(Activity, Version);
 
-/// Notes that the client who sent `request` has proved who they are, which lifts the limits that
-/// a stranger's connection has.
+/// Notes that the client who sent `request` has authenticated, which lifts the limits of an
+/// anonymous connection.
 pub fn mark_authenticated(request: &Parts) {
     if let Some(activity) = request.extensions.get::<Activity>() {
         activity.seen().anonymous = None;
@@ -68,7 +68,7 @@ impl Activity {
         self.seen().last = Instant::now();
     }
 
-    /// Returns once the connection should go.
+    /// Returns once the connection should be closed.
     pub(crate) async fn expired(&self, pool: &Pool) {
         while timeout(TIMEOUT_WHEN_FULL, self.over_limit().notified()).await.is_err() {
             if self.seen().should_close(pool.is_full()) {

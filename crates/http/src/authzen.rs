@@ -1,4 +1,4 @@
-//! What AuthZEN asks of HTTP, on agents and on nodes alike.
+//! The HTTP headers that the AuthZEN standard requires, on agents and on nodes alike.
 
 use axum::extract::Request;
 use axum::http::HeaderMap;

@@ -1,4 +1,5 @@
-//! Reads JSON bodies within limits on their size, their pace, and the memory that all take together.
+//! Reads JSON bodies within limits on their size, their transfer rate, and the memory that all take
+//! together.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What the HTTP servers of nodes and agents share: listeners, limits and errors.
+//! The HTTP server that nodes and agents share: listeners, limits and errors.
 //!
 //! Whatever a client can hold here is bounded: connections, time, and bytes of bodies in memory.
 //! Every failure is an [`inforce_api::Problem`].

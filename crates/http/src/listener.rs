@@ -1,4 +1,4 @@
-//! Where a server listens. Plain HTTP never leaves the machine.
+//! Binds a server's TCP port or Unix socket. Plain HTTP never leaves the machine.
 
 use std::fs::{self, Permissions};
 use std::net::{AddrParseError, SocketAddr};
@@ -134,7 +134,7 @@ fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
 fn bind_unix(path: &Path) -> io::Result<UnixListener> {
     let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
     if is_socket && std::os::unix::net::UnixStream::connect(path).is_err() {
-        // It was left by a process that is gone.
+        // The socket file was left by a process that is gone.
         fs::remove_file(path)?;
     }
     let socket = UnixListener::bind(path)?;

@@ -1,4 +1,4 @@
-//! What every router needs so that each failure is a problem document, and is documented as one.
+//! Router helpers that make every failure a problem document, and describe it so in OpenAPI.
 
 use std::collections::BTreeMap;
 

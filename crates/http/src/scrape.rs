@@ -1,4 +1,4 @@
-//! The reply to one `GET /metrics`. Gauges are read when they are asked for, so none goes stale.
+//! Builds the Prometheus reply to `GET /metrics`. Gauges are read per scrape, so none goes stale.
 
 use std::sync::atomic::AtomicU64;
 

@@ -1,4 +1,4 @@
-//! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each while it is welcome.
+//! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each until it times out.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -97,7 +97,7 @@ impl Server {
         }
     }
 
-    /// A client's failures are its own affair: logging them would let anyone fill the log.
+    /// A client's failures are not logged, or anyone could fill the log.
     async fn serve_http<S>(&self, stream: S, activity: &Activity)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -117,7 +117,7 @@ impl Server {
             }
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
-        // First ask the client to go, so that a request already on its way is not lost.
+        // Shut down gracefully first, so that a request already on its way is not lost.
         for _ in 0..2 {
             tokio::select! {
                 _ = connection.as_mut() => return,

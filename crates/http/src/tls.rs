@@ -51,7 +51,7 @@ impl Tls {
         Ok(Self { files, loaded })
     }
 
-    /// The acceptor of the last files that made sense: a renewal replaces them one at a time.
+    /// The acceptor of the last valid files: a renewal replaces them one at a time.
     pub(crate) fn acceptor(&self) -> TlsAcceptor {
         self.loaded.current(|| self.files.acceptor())
     }

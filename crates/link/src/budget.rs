@@ -1,4 +1,4 @@
-//! How a process divides the files that it may open, so that no crowd takes those of its log.
+//! Divides the process's file descriptors, so that connections cannot take those that the log needs.
 
 use nix::sys::resource::{Resource, getrlimit};
 
@@ -18,7 +18,7 @@ const USUAL_FILES: u64 = 1_024;
 pub struct FileBudget {
     /// HTTP connections.
     pub http: usize,
-    /// Connections to the link port that have proved nothing yet.
+    /// Connections to the link port that have not authenticated yet.
     pub handshakes: usize,
     /// Links that others have opened.
     pub links: usize,

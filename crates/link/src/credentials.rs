@@ -1,4 +1,4 @@
-//! A member's certificate, key and trust, kept in step with the directory that holds them.
+//! A member's certificate, key and trust, reloaded when their files change.
 
 mod files;
 mod revocations;
@@ -21,7 +21,7 @@ use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Identity, LinkError, Reloader};
 
-/// What a member proves itself with, and judges its peers by. Clones are cheap.
+/// A member's certificate and key, and the authorities that it trusts. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Credentials(Arc<CredentialsDir>);
 
@@ -94,7 +94,7 @@ impl Credentials {
     }
 }
 
-/// A peer's right to be heard and to be told things, which ends when its certificate is revoked.
+/// A peer's permission to use a link, which ends when its certificate is revoked.
 #[derive(Clone, Debug)]
 pub(crate) struct Admission {
     credentials: Credentials,
@@ -118,7 +118,7 @@ impl Admission {
         Self { _slot: Some(Arc::new(slot)), ..self }
     }
 
-    /// Links live for months, so judging only at the handshake would revoke nothing.
+    /// Links live for months, so checking only at the handshake would revoke nothing.
     pub(crate) fn confirm(&mut self) -> Result<(), LinkError> {
         if self.confirmed.elapsed() >= RECHECK_INTERVAL {
             self.credentials.refresh();

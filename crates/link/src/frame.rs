@@ -1,4 +1,4 @@
-//! A message as it travels: its length in four bytes, then the message in postcard.
+//! The framing of a message on a link: a 4-byte length, then the message in postcard.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

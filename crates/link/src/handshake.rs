@@ -22,14 +22,15 @@ use crate::{
 /// Long enough for a node that a whole fleet dials at once; a silent peer holds nothing longer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How long a dialer that has said hello keeps its place in a crowd: several round trips.
+/// How long a dialer that has said hello is safe from eviction from a full pool: several round
+/// trips.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
 
 /// An address that has been silent for this long is raced by the node's fallback address.
 const FALL_BACK_AFTER: Duration = Duration::from_secs(1);
 
 /// The acceptor's first frame. In TLS 1.3 a dialer finishes before its certificate has been
-/// judged, so without this it would learn of a refusal only as a mysteriously closed link.
+/// verified, so without this it would learn of a refusal only as a mysteriously closed link.
 #[derive(Serialize, Deserialize)]
 enum Verdict {
     Admitted,

@@ -1,4 +1,4 @@
-//! Who a certificate says that its holder is.
+//! A member's identity: the role and name in its certificate.
 
 use std::fmt;
 use std::str::FromStr;

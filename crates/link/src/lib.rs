@@ -1,8 +1,8 @@
 //! Mutually authenticated, framed connections between nodes, caches and operators.
 //!
 //! A [`Dialer`] and a [`Listener`] make a [`Link`] for one [`Purpose`]. Each end has proven its
-//! [`Identity`] by then, and a role that may not use the purpose has been turned away. What the
-//! frames mean is no business of this crate.
+//! [`Identity`] by then, and a role that may not use the purpose has been turned away. This crate
+//! does not interpret the frames.
 
 #[cfg(feature = "authority")]
 mod authority;

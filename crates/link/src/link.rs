@@ -1,7 +1,7 @@
-//! A connection whose handshake is over.
+//! [`Link`]: an authenticated connection that carries frames both ways.
 //!
-//! It drives rustls itself, because a timeout must be able to cancel a send without tearing a frame,
-//! and a frame that is sent to a thousand slow peers must not be encrypted ahead for each.
+//! A link drives rustls itself, because a timeout must be able to cancel a send without tearing a
+//! frame, and a frame that is sent to 1,000 slow peers must not be encrypted ahead for each.
 
 use std::net::IpAddr;
 use std::os::fd::AsFd;
@@ -91,7 +91,7 @@ impl Link {
         Ok(self.receiver.socket.peer_addr()?.ip().to_canonical())
     }
 
-    /// Parts the link, so that sending and receiving need not wait for each other.
+    /// Splits the link, so that sending and receiving need not wait for each other.
     pub fn split(self) -> (Sender, Receiver) {
         (self.sender, self.receiver)
     }

@@ -1,4 +1,4 @@
-//! A port for links, on which neither strangers nor one member can keep the others out.
+//! Accepts links, within limits that stop anonymous peers or one member from starving the rest.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ const QUEUE: usize = 256;
 /// The most that a listener holds at once.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections that have proved nothing yet.
+    /// Connections that have not authenticated yet.
     pub handshakes: usize,
     /// Links in all.
     pub links: usize,
@@ -39,7 +39,7 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Starts shaking hands, on the current runtime.
+    /// Starts accepting and handshaking, on the current runtime.
     pub fn start(socket: TcpListener, credentials: Credentials, limits: Limits) -> Self {
         let (arrived, arrivals) = mpsc::channel(QUEUE);
         let acceptor = Arc::new(Acceptor::with_limits(credentials.clone(), limits));

@@ -1,4 +1,4 @@
-//! A bounded pool of connections, in which those that have proved nothing make way for newcomers.
+//! A bounded pool of connections, which evicts unauthenticated ones to admit new ones.
 //!
 //! A plain limit would let silent connections keep everybody out. Always evicting the oldest would
 //! let a wave of honest ones evict each other. So each has a grace period, and after it is evicted
@@ -26,7 +26,7 @@ impl Pool {
         Self { places: Arc::new(Semaphore::new(places)), needed: Notify::new() }
     }
 
-    /// A place for a connection that has been accepted. If none is free, another is asked to go.
+    /// A place for a connection that has been accepted. If none is free, another is evicted.
     pub async fn place(&self) -> OwnedSemaphorePermit {
         if self.is_full() {
             self.needed.notify_one();

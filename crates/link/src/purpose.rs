@@ -1,4 +1,4 @@
-//! What a link is for, who may use it for that, and how much they may say at once.
+//! The purposes of links: which roles may open each, and the largest frame that they may send.
 
 use std::fmt;
 
@@ -10,7 +10,7 @@ pub const WIRE_VERSION: u32 = 4;
 /// The largest frame of all: room for a request of 64 MiB and its envelope.
 pub const MAX_FRAME_BYTES: usize = 96 << 20;
 
-/// Room for the reports of a hundred thousand caches.
+/// Room for the reports of 100,000 caches.
 const MAX_CONTROL_FRAME_BYTES: usize = 8 << 20;
 
 /// A cache only asks and reports, and a node listens to thousands of them.
@@ -32,9 +32,9 @@ pub enum Purpose {
     Lease,
     /// Snapshots and log ranges, for a cache.
     Feed,
-    /// Volumes of the audit trail, between nodes.
+    /// Segments of the audit trail, between nodes.
     Audit,
-    /// The same volumes, from a backup to a restored node.
+    /// The same segments, from a backup to a restored node.
     AuditUpload,
     /// A snapshot that caches pass on to each other, from a node or from a cache.
     Share,

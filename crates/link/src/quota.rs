@@ -30,7 +30,7 @@ impl Quota {
         Arc::new(Self { each, in_all, open: Mutex::default() })
     }
 
-    /// Nodes are few and trusted, and no crowd of caches may keep them apart, so they have no limit.
+    /// Nodes are few and trusted, and caches must not crowd them out, so they have no limit.
     pub(crate) fn take(self: &Arc<Self>, member: &Identity, purpose: Purpose) -> Option<Slot> {
         let (mut open, key) = (self.open.lock(), (member.clone(), purpose));
         let held = open.each.get(&key).copied().unwrap_or(0);

@@ -1,4 +1,4 @@
-//! The receiving half of a link.
+//! The receiving half of a link, which decrypts the stream and cuts it into frames.
 
 use std::future::poll_fn;
 use std::io::BufRead;

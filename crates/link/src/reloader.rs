@@ -1,4 +1,4 @@
-//! A value that is read from files, and read again when they change.
+//! Hot reloading of certificates: a value that is read from files, and again when they change.
 //!
 //! Renewing a certificate takes no restart, signal or thread: whoever uses the value looks at the
 //! files again if nobody has for [`RECHECK_INTERVAL`].
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 pub(crate) const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What some files held when they last made sense.
+/// The last valid contents of some files.
 #[derive(Debug)]
 pub struct Reloader<T> {
     files: Vec<PathBuf>,

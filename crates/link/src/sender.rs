@@ -1,4 +1,4 @@
-//! The sending half of a link.
+//! The sending half of a link, which queues and encrypts frames.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;

@@ -1,7 +1,7 @@
-//! TCP as it suits small messages that somebody is waiting for.
+//! TCP tuning for small, latency-sensitive messages.
 //!
 //! Most of our messages travel alone, so no later segment reveals that one was lost. Only a timer
-//! does, and Linux's timers are made for strangers on the internet: 200 ms for data, 1 s for a SYN.
+//! does, and Linux's timers are made for the open internet: 200 ms for data, 1 s for a SYN.
 
 use std::io;
 use std::time::Duration;

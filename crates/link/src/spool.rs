@@ -1,4 +1,4 @@
-//! Frames that are kept, to be sent to many links while more are still being added.
+//! An append-only buffer of frames, which many links can send from while it still grows.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Backups, and founding a cluster from one. A backup is a node's snapshot file, as it is.
+//! Backups, and founding a cluster from one. A backup is a node's snapshot file, unchanged.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -38,17 +38,17 @@ impl Backup {
         Ok(Self(Arc::new(snapshot)))
     }
 
-    /// The last position that it includes.
+    /// The last position that the backup includes.
     pub fn position(&self) -> Position {
         position(self.0.header.last)
     }
 
-    /// When its last proposal was appended, by the leader's clock.
+    /// When the backup's last proposal was appended, by the leader's clock.
     pub fn time(&self) -> SystemTime {
         UNIX_EPOCH + Duration::from_millis(self.0.header.unix_ms)
     }
 
-    /// Writes it out, with its version and checksum. Blocks.
+    /// Writes the backup out, with its version and checksum. Blocks.
     pub fn write_to(&self, to: &mut impl Write) -> io::Result<()> {
         let mut offset = 0;
         loop {
@@ -118,7 +118,7 @@ impl Run {
     }
 }
 
-/// A backup that is arriving on one connection. It goes when the connection does.
+/// A backup that is arriving on one connection. The upload is dropped if the connection closes.
 #[derive(Default)]
 pub(crate) struct Upload(Mutex<Option<(Addresses, Draft)>>);
 

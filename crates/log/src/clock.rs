@@ -1,7 +1,7 @@
-//! The time that a leader stamps on entries.
+//! The wall-clock time that a leader stamps on entries, checked against the other nodes' clocks.
 //!
 //! A stamp revokes the grants that expire before it, and says how old the audit trail is. Neither
-//! can be undone, so one node's wall clock is believed only while most of the others agree.
+//! can be undone, so one node's wall clock is trusted only while most of the others agree.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

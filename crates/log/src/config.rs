@@ -1,4 +1,4 @@
-//! What a log is started with.
+//! The settings of a node's replicated log.
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -19,7 +19,7 @@ pub struct Config {
     pub dialer: Dialer,
     /// Where to ask for the cluster, whatever the disk remembers. It may include this node.
     pub seeds: Vec<NodeAddress>,
-    /// Takes a snapshot after this many entries, instead of the usual quarter of a million.
+    /// Takes a snapshot after this many entries, instead of the default 250,000.
     pub snapshot_every: Option<NonZeroU64>,
     /// Stamps the entries that this node appends as leader.
     pub clock: WallClock,

@@ -1,4 +1,4 @@
-//! openraft, fitted to this crate's disk, links and machine.
+//! Configures and runs openraft on this crate's disk, links and state machine.
 
 pub(crate) mod applier;
 mod compaction;
@@ -29,16 +29,16 @@ use crate::{Machine, Stopped};
 
 const HEARTBEAT_MS: u64 = 50;
 
-/// A follower stands after a silence of the longest timeout plus a random one: 550 to 700 ms.
+/// A follower campaigns after a silence of the longest timeout plus a random one: 550 to 700 ms.
 /// That outlasts the stalls of a busy machine, and replaces a lost leader within a second.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..350;
 
-/// An isolated leader goes on calling itself one, so it is believed only this long.
+/// An isolated leader does not step down, so its claim to lead expires after this long.
 const LEADER_SILENCE: Duration = Duration::from_secs(1);
 
 const TICK: Duration = Duration::from_millis(50);
 
-/// Raft's queues hold small notes, and are so long that Raft never waits for room in one. The
+/// Raft's queues hold small messages, and are long enough that Raft never blocks on one. The
 /// proposals in flight, which the router bounds, are what limits them.
 const QUEUE_LENGTH: u64 = 1 << 20;
 
@@ -72,7 +72,7 @@ pub(crate) async fn start(
     Raft::new(run.name, config, Network(run.clone()), disk, applier).await.map_err(failed)
 }
 
-/// Does what Raft leaves to its owner, for as long as it runs.
+/// Runs compaction, leader tracking and failover until Raft stops.
 pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
     let Err(fatal) = tokio::try_join!(maintain(run, raft, disk), failover::watch(run, raft));
     failed(fatal)
@@ -87,8 +87,9 @@ async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fat
         tokio::select! {
             Ok(()) = changes.changed() => {}
             _ = ticks.tick() => {
-                // Raft's metrics stay healthy after its task has panicked; a question does not.
-                // It goes unanswered while Raft waits for a hung disk, and the leader then expires.
+                // Raft's metrics stay healthy after its task has panicked; a request to Raft fails.
+                // The request goes unanswered while Raft waits for a hung disk, and the leader then
+                // expires.
                 timeout(LEADER_SILENCE, raft.is_initialized()).await.ok().transpose()?;
                 compaction.step(raft, disk).await?;
                 run.finish_abandoned_change(raft);

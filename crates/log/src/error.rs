@@ -1,4 +1,4 @@
-//! What can go wrong, told apart by what the caller should do next.
+//! The log's errors, grouped by what the caller should do next.
 
 use std::io;
 use std::path::PathBuf;
@@ -39,7 +39,7 @@ pub enum ChangeError {
     /// Look at the members again, and decide anew.
     #[error("the members have changed meanwhile")]
     Overtaken,
-    /// The leader would not do it, for this reason.
+    /// The leader refused the change, for this reason.
     #[error("{0}")]
     Refused(String),
     /// A voter cannot be given that address, for this reason. Nothing has changed.
@@ -55,7 +55,7 @@ pub enum OperateError {
     Unreachable {
         /// The node.
         node: NodeName,
-        /// What became of the attempt.
+        /// Why the call failed.
         reason: String,
     },
     /// D3.
@@ -127,7 +127,7 @@ pub enum Stopped {
     /// S1.
     #[error("`inforce skip` needs this node on hold; start it again")]
     ForSkip,
-    /// Its owner stopped it.
+    /// The log's owner stopped it.
     #[error("the log was stopped")]
     Asked,
 }

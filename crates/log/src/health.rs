@@ -1,4 +1,4 @@
-//! What a node says of its own condition, to a leader or an operator that is about to rely on it.
+//! The health check that a leader or an operator makes before relying on a node.
 
 use std::time::Duration;
 

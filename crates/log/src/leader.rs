@@ -1,4 +1,4 @@
-//! Orders: what only the leader can do, asked of any node.
+//! Requests that only the Raft leader can execute. Any node accepts one and forwards it.
 
 mod execute;
 mod members;
@@ -26,7 +26,7 @@ pub enum Change {
     RemoveLearner(NodeName),
 }
 
-/// A job for the leader.
+/// A request that only the leader can execute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LeaderRequest {
     /// Commit a command, or a barrier.
@@ -48,7 +48,7 @@ impl LeaderRequest {
     }
 }
 
-/// A request that was carried out.
+/// The result of an executed request.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Done {
     /// The last entry that it committed, if it took any.

@@ -1,11 +1,11 @@
 //! The replicated log: Raft on real disks that may come back empty or old.
 //!
 //! Consensus is openraft's and the write-ahead log is raft-log's. This crate adds what they leave
-//! open: links, snapshots, the way of a proposal to the leader, and the repair that every start
-//! goes through before Raft runs (rules D1 to D4 and S1 of ARCHITECTURE.md). It knows nothing of
+//! open: links, snapshots, forwarding proposals to the leader, and the repair that every start goes
+//! through before Raft runs (rules D1 to D4 and S1 of ARCHITECTURE.md). It knows nothing of
 //! permissions or leases: commands are bytes, and a [`Machine`] gives them meaning.
 //!
-//! A [`Log`] has three threads, so that none of its callers and none of its slow work can delay a
+//! A [`Log`] has 3 threads, so that none of its callers and none of its slow work can delay a
 //! heartbeat. One runs Raft and the links, one writes to the disk, and one runs the machine.
 
 mod backup;

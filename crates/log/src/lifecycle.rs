@@ -1,4 +1,4 @@
-//! The course of one run: open the disk, repair it, then run Raft until something stops it.
+//! The lifecycle of one run: open the disk, repair it, then run Raft until something stops it.
 
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};

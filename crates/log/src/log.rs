@@ -1,4 +1,4 @@
-//! The handle that a node holds.
+//! [`Log`]: the handle through which a node proposes commands and controls its replicated log.
 
 use std::io;
 use std::path::PathBuf;
@@ -76,7 +76,7 @@ impl Log {
     /// Commits `command`, and returns its position and the reply of the leader's machine. This
     /// node's machine may apply it a moment later.
     ///
-    /// It waits a few seconds for a leader, and never appends the command twice.
+    /// Waits up to 5 s for a leader, and never appends the command twice.
     pub async fn propose(&self, command: Bytes) -> Result<(Position, Bytes), ProposeError> {
         let done = self.append(Some(command)).await?;
         Ok((position(done.id), done.reply))

@@ -1,4 +1,4 @@
-//! What the log asks of the state that it replicates.
+//! The trait of the replicated state machine, and the committed entries that it is given.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -42,11 +42,11 @@ pub struct Founding {
 /// An entry that a majority holds on disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committed {
-    /// Its place in the log. The first entry names the first members, at position 1.
+    /// The entry's position. The first entry names the first members, at position 1.
     pub position: Position,
     /// The term of the leader that appended it.
     pub term: u64,
-    /// What it says.
+    /// The entry's contents.
     pub body: Body,
 }
 
@@ -62,7 +62,7 @@ pub enum Body {
         /// The roster from here on, or none while Raft passes from one set of voters to the next.
         voters: Option<BTreeSet<NodeName>>,
     },
-    /// Somebody proposed it.
+    /// A proposed command or barrier.
     Proposed {
         /// Who appended it, and when.
         stamp: Stamp,
@@ -74,7 +74,7 @@ pub enum Body {
     Skipped {
         /// The command's own stamp.
         stamp: Stamp,
-        /// For the record.
+        /// What was skipped and by whom, for the audit trail.
         skipped: Skipped,
     },
 }

@@ -1,4 +1,4 @@
-//! Calls between nodes, many at once on one link.
+//! RPCs between nodes, multiplexed on one link.
 
 mod client;
 mod message;

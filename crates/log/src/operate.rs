@@ -1,4 +1,4 @@
-//! The two commands that an operator gives to nodes whose Raft is not running: D3 and D4.
+//! The operator's `init` (D3) and `excuse` (D4), for nodes whose Raft is not running yet.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The way past a poison entry: one that ends every process that applies it (S1).
+//! Recovery from a poison entry: one that crashes every process that applies it (S1).
 //!
 //! A node finds the entry by a [`marker`] that outlives the process, and then goes on [`hold`]
 //! instead of crashing again. An operator's [`skip`](command::skip) has one node [`refound`] the
@@ -33,7 +33,7 @@ pub struct Skip {
 /// An entry that the cluster has left out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skipped {
-    /// Its place in the log.
+    /// The entry's position.
     pub position: Position,
     /// Who asked, by the name in their certificate.
     pub operator: String,

@@ -1,4 +1,4 @@
-//! What the tasks of one run of a node's log share.
+//! The state that the log's tasks share during one run, from a start to the next stop.
 
 use std::collections::BTreeSet;
 use std::io;

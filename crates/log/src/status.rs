@@ -1,4 +1,4 @@
-//! What a log says about itself. None of it is fit to decide anything that must be right.
+//! The log's status, for monitoring. It may be stale, so safety must never depend on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -9,19 +9,19 @@ use inforce_protocol::{NodeName, Position};
 /// One node's view of the log.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
-    /// How far its start has come. The other fields are empty until it is running.
+    /// The start-up phase. The other fields are empty until the log is running.
     pub phase: Phase,
     /// The leader, if this node has heard from one in the last second.
     pub leader: Option<NodeName>,
-    /// The highest term that it has seen.
+    /// The highest term that the node has seen.
     pub term: u64,
-    /// The last position that it knows to be committed.
+    /// The last position that the node knows to be committed.
     pub committed: Position,
-    /// The last position that its machine has applied.
+    /// The last position that the state machine has applied.
     pub applied: Position,
     /// The position of its snapshot.
     pub snapshot: Position,
-    /// The last position that it has dropped from its log.
+    /// The last position that compaction has dropped from the log.
     pub compacted: Position,
     /// The last membership in its log, committed or not.
     pub members: Members,
@@ -43,20 +43,20 @@ pub struct Members {
 /// The steps of a start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Phase {
-    /// It reads its disk.
+    /// The node reads its disk.
     #[default]
     Opening,
-    /// S1: it waits for an operator, having crashed on these entries or been told to.
+    /// S1: the node waits for an operator, having crashed on these entries or been told to.
     OnHold(Vec<Position>),
-    /// D1: no node that it reaches knows of a cluster.
+    /// D1: no reachable node knows of a cluster.
     AwaitingInit,
     /// D1: there is no leader, and these members do not answer.
     WaitingFor(BTreeSet<NodeName>),
-    /// D2: it copies what it lacks from this member.
+    /// D2: the node copies what it lacks from this member.
     Copying(NodeName),
-    /// Its machine loads the snapshot and the log.
+    /// The state machine loads the snapshot and the log.
     Loading,
-    /// It takes part in Raft.
+    /// The node takes part in Raft.
     Running,
 }
 

@@ -1,7 +1,7 @@
 //! Notices a disk that hangs, and moves the leadership away from it.
 //!
 //! A hung disk returns no error, and its node goes on sending heartbeats. So a probe syncs one page
-//! at a steady beat. Timing the real writes instead would take a large one for a hang.
+//! at a fixed interval. Timing the real writes instead would take a large one for a hang.
 
 use std::convert::Infallible;
 use std::io;

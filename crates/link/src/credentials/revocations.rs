@@ -15,9 +15,9 @@ use crate::Identity;
 /// What matters of a member's certificate.
 #[derive(Clone, Debug)]
 pub struct Certificate {
-    /// What it is revoked by.
+    /// The id by which the certificate is revoked.
     pub id: CertificateId,
-    /// Whom it names.
+    /// The member that the certificate names.
     pub holder: Identity,
 }
 

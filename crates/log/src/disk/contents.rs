@@ -1,4 +1,4 @@
-//! What a log holds, in memory and with no I/O.
+//! The in-memory copy of a log: its vote, snapshot header and entries. No I/O.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -22,7 +22,7 @@ pub(crate) enum Edit {
 #[derive(Clone, Debug)]
 struct Held {
     entry: Entry,
-    /// The weight of all entries before this one, from an arbitrary start.
+    /// The bytes of all earlier entries: a running total from an arbitrary start.
     offset: usize,
 }
 
@@ -131,12 +131,12 @@ impl Contents {
         fitting.cloned().collect()
     }
 
-    /// The weight of the entries from `index` on.
+    /// The size in bytes of the entries from `index` on.
     pub(crate) fn weight_from(&self, index: u64) -> usize {
         self.entries.get(self.slot(index)).map_or(0, |held| self.end_offset() - held.offset)
     }
 
-    /// The lowest index from which the entries weigh at most `bytes`.
+    /// The lowest index from which the entries take at most `bytes`.
     pub(crate) fn start_of_last(&self, bytes: usize) -> u64 {
         let end = self.end_offset();
         self.first_index() + self.entries.partition_point(|held| end - held.offset > bytes) as u64

@@ -1,5 +1,5 @@
-//! How a value is written inside raft-log's records and at the head of a snapshot: its length in
-//! four bytes, then the value in postcard. The checksum around it is the container's.
+//! How a value is written inside raft-log's records and at the head of a snapshot: a 4-byte length,
+//! then the value in postcard. The checksum around it is the container's.
 
 use std::io::{self, Read, Write};
 

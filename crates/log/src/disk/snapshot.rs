@@ -1,4 +1,4 @@
-//! Snapshot files: a mark with the version, a header, the machine's bytes, and a checksum of all.
+//! Snapshot files: a magic line with the version, a header, the state, and a checksum of all.
 
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -56,8 +56,8 @@ impl Header {
 
     /// The same position, as the start of a new cluster of `members`.
     pub(crate) fn refounded(&self, members: Addresses) -> Self {
-        // The time is a term higher than any that the old cluster reached. So should one of its
-        // disks turn up, it is merely an old disk, and the repair replaces it (D2).
+        // The time serves as a term that is higher than any that the old cluster reached. So should
+        // one of its disks turn up, it is merely an old disk, and the repair replaces it (D2).
         let term = WallClock::local_ms().max(self.last.map_or(0, |id| id.leader_id.term) + 1);
         let last = self.last.map(|id| log_id(term, id.index));
         Self {

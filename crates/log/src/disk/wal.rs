@@ -1,4 +1,4 @@
-//! The thread that writes edits to raft-log, and syncs them in groups.
+//! The write-ahead log's thread, which writes edits to raft-log and syncs them by group commit.
 //!
 //! raft-log encodes and checksums on its caller's thread, and blocks it when its queue is full.
 //! For a large entry that takes long enough to cost an election, so Raft's thread never calls it.
@@ -36,7 +36,7 @@ struct Job {
     synced: Option<Synced>,
 }
 
-/// The way to the writing thread, until it is closed.
+/// The queue to the writer thread, until the log is closed.
 ///
 /// The queue needs no bound of its own: its entries share their bytes with the log in memory.
 pub(super) struct Wal(Mutex<Option<(mpsc::Sender<Job>, JoinHandle<()>)>>);
@@ -92,7 +92,7 @@ fn config(path: &Path) -> io::Result<raft_log::Config> {
     let mut config = raft_log::Config::new(path);
     config.wal.chunk_max_size = Some(FILE_BYTES);
     config.wal.read_buffer_size = Some(READ_BUFFER_BYTES);
-    // Whatever arrives during one sync shares the next, so nothing waits for company.
+    // Group commit: the writes that arrive during one sync share the next, with no added delay.
     config.wal.flush_batch_wait = Some(Duration::ZERO);
     Ok(config)
 }

@@ -1,4 +1,4 @@
-//! A [`Machine`] on its own thread, as openraft's state machine.
+//! Implements openraft's state machine trait by running a [`Machine`] on its own thread.
 
 use std::io;
 use std::sync::{Arc, mpsc};

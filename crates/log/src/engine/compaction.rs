@@ -9,7 +9,7 @@ use super::applier::Raft;
 use crate::disk::{Contents, Disk};
 use crate::types::Types;
 
-/// Eight minutes of 500 changes a second, which a start replays in a moment.
+/// About 8 minutes of 500 changes a second, which a start replays in a moment.
 const SNAPSHOT_EVERY_ENTRIES: u64 = 250_000;
 
 /// The log is held in memory, so its bytes count as well.

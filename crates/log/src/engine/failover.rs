@@ -1,8 +1,9 @@
-//! Replaces a leader whose process has ended at once, instead of after an election timeout.
+//! Fast failover: replaces a crashed leader at once, instead of after an election timeout.
 //!
-//! A frozen or unreachable leader is known only by its silence, but a dead one hangs up and then
-//! refuses to be called. A follower that sees this stops shielding it from rivals, and stands. A
-//! false alarm deposes nobody: the pre-vote fails unless a majority has come to the same view.
+//! A frozen or unreachable leader is known only by its silence, but a dead one closes its
+//! connections and refuses new ones. A follower that sees this drops the leader's Raft lease, and
+//! campaigns. A false alarm deposes nobody: the pre-vote fails unless a majority has come to the
+//! same view.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -25,7 +26,7 @@ const REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Time for the other followers to notice too.
 const CAMPAIGN_DELAY: Duration = Duration::from_millis(10);
 
-/// The followers stand in the order of their names, this far apart, so as not to split the vote.
+/// The followers campaign in the order of their names, this far apart, so as not to split the vote.
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
 
 impl Run {
@@ -49,7 +50,8 @@ pub(super) async fn watch(run: &Run, raft: &Raft) -> Result<Infallible, Fatal<Ty
         if timeout(REFUSAL_TIMEOUT, is_gone(run.client(leader.clone()))).await != Ok(true) {
             continue;
         }
-        // openraft's word for "this leader has resigned". Naming it as its own heir elects nobody.
+        // openraft's word for "this leader has resigned". Transferring the leadership to the leader
+        // itself elects nobody.
         let resignation = TransferLeaderRequest::new(metrics.vote, leader.name, None);
         _ = raft.handle_transfer_leader(resignation).await?;
 

@@ -1,4 +1,4 @@
-//! [`RpcClient`]s as openraft's network.
+//! Implements openraft's network traits with [`RpcClient`]s.
 //!
 //! openraft asks for separate clients for votes, heartbeats, entries and snapshots. Each gets its
 //! own connection, so heartbeats and votes never queue behind data.

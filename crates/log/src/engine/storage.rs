@@ -1,4 +1,4 @@
-//! A [`Disk`] as openraft's log storage.
+//! Implements openraft's log storage traits on a [`Disk`].
 
 use std::fmt::Debug;
 use std::io;

@@ -1,4 +1,4 @@
-//! Carries out a request on the node that is believed to lead. It is never passed on from here.
+//! Executes a request on the node that is believed to lead, which never forwards it again.
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};

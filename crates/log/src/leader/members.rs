@@ -1,4 +1,4 @@
-//! The leader's part in changing the members, and in handing over to another.
+//! Raft membership changes and leadership transfer, as executed on the leader.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -63,8 +63,8 @@ impl Run {
         done(changing.await.map_err(|_| Unknown)?)
     }
 
-    /// Completes a change of voters that a leader began and lost its office in. Until then two
-    /// majorities are needed for everything.
+    /// Completes a change of voters that a former leader left unfinished. Until then Raft is in
+    /// joint consensus, and needs 2 quorums for everything.
     pub(crate) fn finish_abandoned_change(&self, raft: &Raft) {
         let members = raft.metrics().borrow_watched().membership_config.clone();
         if let [_, goal] = members.get_joint_config().as_slice()

@@ -1,4 +1,4 @@
-//! Takes a request to the leader, whoever that is by then.
+//! Forwards a request to the current leader, and retries if the leader changes.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::net::{CallError, MAX_CALLS, Reply, Request};
 use crate::run::Run;
 use crate::{ChangeError, MAX_COMMAND_BYTES};
 
-/// How long a request waits for room, and for the answer of a leader that is alive but busy.
+/// How long a request waits for a slot, and for the answer of a leader that is alive but busy.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A refused request is tried again when the leader changes, or after this backoff.
@@ -24,7 +24,7 @@ const SLOT_BYTES: usize = 8 << 10;
 const _: () = assert!(MAX_COMMAND_BYTES / SLOT_BYTES < MAX_CALLS);
 
 impl Run {
-    /// Has the leader carry out `request`. It is sent again only where it certainly had no effect.
+    /// Has the leader carry out `request`. Retries only an attempt that certainly had no effect.
     pub(crate) async fn route(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
         if request.weight() > MAX_COMMAND_BYTES {
             return Err(ChangeError::Refused("the command is too long".into()));

@@ -1,4 +1,4 @@
-//! Who leads, as far as this node knows, and its client to that leader.
+//! Tracks the current leader, and holds this node's RPC client to it.
 
 use std::time::Duration;
 

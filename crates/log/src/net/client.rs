@@ -1,4 +1,4 @@
-//! The calling side of a link, which dials whenever there is a call and no connection.
+//! The RPC client, which dials whenever there is a call and no connection.
 //!
 //! A reply can only come on the connection that carried its request, so it counts only in the run
 //! that asked (D1). No request is ever sent twice.

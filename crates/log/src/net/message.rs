@@ -1,4 +1,4 @@
-//! What nodes ask of each other, and what they answer.
+//! The requests and replies of the RPCs between nodes.
 
 use bytes::Bytes;
 use inforce_link::NodeAddress;
@@ -65,7 +65,7 @@ pub(crate) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
-    /// The node did nothing: it is not that far in its start, or the caller may not ask this.
+    /// The node did nothing: its start-up has not got that far, or the caller may not ask this.
     Unavailable,
     Appended(Result<Option<LogId>, Rejection>),
     Voted(VoteResponse<Types>),

@@ -1,4 +1,4 @@
-//! The answering side of a link.
+//! The RPC server, which answers the calls of other nodes and of operators.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub(crate) async fn serve(
     }
 }
 
-/// A call that is owed a reply, for which there is room.
+/// A call that is owed a reply, with a reserved slot in the reply queue.
 struct Caller {
     number: u64,
     slot: mpsc::OwnedPermit<Numbered<Reply>>,

@@ -37,7 +37,7 @@ impl SnapshotSource {
     }
 }
 
-/// What a peer had to offer.
+/// The result of fetching a peer's snapshot.
 pub(crate) struct Fetched {
     /// Verified and synced, but not published. None if the peer has taken no snapshot yet.
     pub(crate) snapshot: Option<Snapshot>,

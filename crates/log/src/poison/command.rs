@@ -1,4 +1,4 @@
-//! The operator's side of a skip.
+//! The operator's side of `inforce skip`, which leaves a poison entry out of the log.
 
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress};

@@ -30,7 +30,7 @@ type Request = (Skip, Identity, oneshot::Sender<Outcome>);
 /// Where an operator's commands meet a node on hold.
 #[derive(Default)]
 pub(crate) struct Hold {
-    /// While the node is on hold: until when, and the way to it.
+    /// While the node is on hold: its deadline, and the channel for commands.
     open: Mutex<Option<(Instant, mpsc::Sender<Request>)>>,
     /// While this is set the node gives no report, so no peer can finish its repair (D1).
     refounding: AtomicBool,

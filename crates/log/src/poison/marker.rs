@@ -1,7 +1,8 @@
 //! A small file that says which entries the machine is applying, so that the next start knows what
 //! the process died of, even if the kernel killed it for its memory.
 //!
-//! It is never synced. The page cache outlives a process, and after a reboot it is not believed.
+//! The file is never synced. The page cache outlives a process, and after a reboot the file is
+//! ignored.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -221,7 +222,8 @@ mod tests {
 
     const POISON: Position = Position(7);
 
-    /// Dies without a word, like a process that is killed: in the poison entry, or some time later.
+    /// Dies without cleaning up, like a process that is killed: in the poison entry, or some time
+    /// later.
     struct Crashing {
         late: bool,
         poisoned: bool,

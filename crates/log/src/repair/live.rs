@@ -1,4 +1,4 @@
-//! The repair's world in a running node: real links, and the real disk.
+//! The repair's I/O in a running node: [`World`] on real links and the real disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

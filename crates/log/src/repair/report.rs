@@ -16,7 +16,7 @@ pub(crate) struct Report {
     pub(crate) term: u64,
     pub(crate) last: Option<LogId>,
     pub(crate) electorate: Electorate,
-    /// Whether it takes itself for the leader. Only a hint of whom to ask.
+    /// Whether the node believes that it leads. Only a hint of whom to ask.
     pub(crate) leads: bool,
 }
 
