@@ -1,4 +1,4 @@
-//! The project's own chores. `cargo xtask test` is all that CI runs.
+//! The project's build and test tasks. `cargo xtask test` is all that CI runs.
 
 mod deploy;
 mod mutants;

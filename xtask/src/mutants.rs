@@ -1,4 +1,4 @@
-//! `cargo xtask mutants`: proves that the tests can fail, by breaking the product on purpose.
+//! `cargo xtask mutants`: mutation testing. Breaks the product on purpose, and expects failures.
 //!
 //! The mutants are edits listed in `mutants.toml`. They are made in a copy of the tree, with
 //! a build directory of its own, so none can end up in a binary that anybody uses.

@@ -1,4 +1,4 @@
-//! House rules that neither rustfmt nor clippy knows.
+//! The project's own lints, which neither rustfmt nor clippy knows.
 
 use std::fs;
 use std::path::{Path, PathBuf};

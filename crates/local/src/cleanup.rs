@@ -1,4 +1,4 @@
-//! Tidying up after this process, even if it is killed.
+//! Kills child processes and removes scratch directories when this process ends, even by SIGKILL.
 //!
 //! A watchdog is a shell that waits for the end of a pipe that only this process can write to. The
 //! kernel's own signal on a parent's death would not do: it follows the thread, not the process.

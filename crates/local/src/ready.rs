@@ -1,12 +1,13 @@
 //! Waiting for members to be ready, and saying why when they never are.
 
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use inforce_api::client::Client;
 use inforce_api::{NodeState, Status};
-use inforce_worker::Cache;
+use inforce_worker::{Cache, OpenError, Refusal};
 use tokio::time::sleep;
 
 use crate::{Fleet, Node, Process, Server};
@@ -25,15 +26,15 @@ impl Fleet {
 
     /// Waits until the node at this place in [`nodes`](Self::nodes) grants leases and vouches.
     pub async fn wait_for_node(&self, index: usize) -> Result<()> {
-        let (node, client) = (&self.nodes()[index], self.impatient_client().only(index));
+        let (node, client) = (&self.nodes()[index], self.status_client().only(index));
         let deadline = Instant::now() + self.config().timeout;
         loop {
             let state = client.status().await.map(|status| status.state);
             if matches!(state, Ok(NodeState::Serving)) {
                 return Ok(());
             }
-            let pause = pause(&node.name, node, deadline).await;
-            pause.with_context(|| format!("its last status was {state:?}"))?;
+            let waited = wait(&node.name, node, deadline).await;
+            waited.with_context(|| format!("its last status was {state:?}"))?;
         }
     }
 
@@ -42,8 +43,8 @@ impl Fleet {
         let deadline = Instant::now() + self.config().timeout;
         for server in servers {
             let cache = Cache::open(&server.cache);
-            while cache.status().is_err() {
-                pause(&server.name, server, deadline).await?;
+            while !self.answers(&cache, server)? {
+                wait(&server.name, server, deadline).await?;
             }
         }
         Ok(())
@@ -51,7 +52,7 @@ impl Fleet {
 
     /// Waits for a node that says itself that it leads.
     pub async fn leader(&self) -> Result<Arc<Node>> {
-        let (client, deadline) = (self.impatient_client(), Instant::now() + self.config().timeout);
+        let (client, deadline) = (self.status_client(), Instant::now() + self.config().timeout);
         let leads = |status: Status| status.leader == Some(status.node);
         loop {
             for (index, node) in self.nodes().iter().enumerate() {
@@ -64,7 +65,18 @@ impl Fleet {
         }
     }
 
-    fn impatient_client(&self) -> Client {
+    /// Another release's cache may have a format that only its own binary reads.
+    fn answers(&self, cache: &Cache, server: &Server) -> Result<bool> {
+        let status = cache.status();
+        let Err(Refusal::Unreadable(OpenError::Format { .. })) = status else {
+            return Ok(status.is_ok());
+        };
+        let mut check = Command::new(&self.config().binary);
+        let check = check.args(["check", "a", "b", "c", "--cache"]).arg(&server.cache).output()?;
+        Ok(matches!(check.status.code(), Some(0 | 1)))
+    }
+
+    fn status_client(&self) -> Client {
         self.client().with_timeout(STATUS_TIMEOUT)
     }
 }
@@ -77,7 +89,7 @@ pub(crate) fn alive(name: &str, process: &Process) -> Result<()> {
     }
 }
 
-async fn pause(name: &str, process: &Process, deadline: Instant) -> Result<()> {
+async fn wait(name: &str, process: &Process, deadline: Instant) -> Result<()> {
     alive(name, process)?;
     ensure!(Instant::now() < deadline, "{name} did not become ready:\n{}", process.log_tail());
     sleep(POLL).await;

@@ -1,4 +1,4 @@
-//! What the ops mean, as the documents describe them, for one ward.
+//! The reference model: what each op means for one ward, as the documents describe it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

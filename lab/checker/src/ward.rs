@@ -1,4 +1,4 @@
-//! The world that a run plays in: many small wards that share no name.
+//! The names that a run uses: many small independent sets, called wards.
 //!
 //! A ward is small enough that its 128 possible questions fit one word, so the right answers at
 //! every position of a long run fit in memory. It is still large enough for nested groups, roles

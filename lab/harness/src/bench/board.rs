@@ -1,4 +1,4 @@
-//! The memory that a driver shares with the workers on its machine.
+//! The board: memory that the benchmark's driver shares with the workers on its machine.
 //!
 //! It is their only channel. The driver writes the [`History`] of what is in force, and workers
 //! write their [`Tallies`]. So a worker costs the driver no pipe, and what it counted outlives it.

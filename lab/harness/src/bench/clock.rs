@@ -20,13 +20,13 @@ pub(crate) fn sleep_until(due: Instant) {
 /// Returns whether `done` came true within `timeout`.
 pub(crate) fn poll(timeout: Duration, mut done: impl FnMut() -> bool) -> bool {
     let deadline = Instant::now() + timeout;
-    let mut pause = Duration::from_millis(1);
+    let mut backoff = Duration::from_millis(1);
     while !done() {
         if Instant::now() > deadline {
             return false;
         }
-        std::thread::sleep(pause);
-        pause = MAX_BACKOFF.min(pause * 3 / 2);
+        std::thread::sleep(backoff);
+        backoff = MAX_BACKOFF.min(backoff * 3 / 2);
     }
     true
 }

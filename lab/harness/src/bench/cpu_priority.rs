@@ -1,4 +1,4 @@
-//! Keeps a crowd of caches on one machine from starving its nodes.
+//! Raises the nodes' CPU priority, so that thousands of caches on one machine do not starve them.
 //!
 //! The scheduler shares a machine among threads, so the more caches there are, the less is left for
 //! the few threads that serve them all. Real nodes have machines of their own. Here they are

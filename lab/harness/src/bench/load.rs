@@ -1,4 +1,4 @@
-//! The administrator's side of a benchmark.
+//! The load generator: the administrator's side of a benchmark.
 //!
 //! The load is open-loop: a change is sent when it is due, however many are still waiting, and
 //! its wait is timed from then.

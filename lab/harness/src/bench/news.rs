@@ -1,4 +1,4 @@
-//! All that the administrator's side of a benchmark tells the servers' side.
+//! The messages from a benchmark's load generator to its servers.
 //!
 //! A change is announced only after its acknowledgement. So a check that begins after the news
 //! has arrived began after the acknowledgement, whatever any clock says.

@@ -5,6 +5,8 @@
 mod canary;
 mod phases;
 
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -16,6 +18,7 @@ use self::canary::{Canary, Stalls};
 use self::phases::Phases;
 use crate::bench::data::Data;
 use crate::bench::{Format, Machine};
+use crate::build::Build;
 
 /// Measure a cluster that holds 60 million grants: import, memory, restarts and snapshots
 ///
@@ -55,8 +58,13 @@ struct Run<'a> {
 }
 
 pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
+    let Build { inforce, worker } = args.machine.build()?;
+    if worker == inforce {
+        // The phases read the agents' shared memory, so an older build must run its own.
+        return Err(Command::new(inforce).args(std::env::args_os().skip(1)).exec().into());
+    }
     let disk = Scratch::new(&args.machine.scratch)?;
-    let config = Config { servers: 2, ..Config::new(args.machine.build()?.inforce, disk.path()) };
+    let config = Config { servers: 2, ..Config::new(inforce, disk.path()) };
     let fleet = Fleet::start(config).await?;
     fleet.write_cluster_file()?;
     let phases = Phases::new(&fleet, Data::new(rand::random::<u32>().into(), args.grants));

@@ -1,4 +1,4 @@
-//! The verdict on a directory of records, and ways to look into a breach.
+//! `inforce-lab verify judge`: runs the checker on a directory of records, and explains breaches.
 
 use std::{
     path::{Path, PathBuf},

@@ -1,4 +1,4 @@
-//! Spells the checker's small numbers as the names and requests of the API, and reads them back.
+//! Converts the checker's numbered names and requests to the API's, and back.
 
 use inforce_api::{Change, Grant, Must, Name, WriteRequest};
 use inforce_checker::{

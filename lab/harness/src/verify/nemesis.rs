@@ -1,7 +1,7 @@
 //! The nemesis: three lanes of faults side by side, on nodes, on servers and on workers.
 //!
-//! Each lane deals its faults from a shuffled deck, so that every kind comes up once before any
-//! comes up again. It does one at a time, which keeps the nodes within the fault assumption.
+//! Each lane draws its faults without replacement, so that every kind comes up once before any
+//! comes up again. A lane injects one at a time, which keeps the nodes within the fault assumption.
 
 mod active_fault;
 mod links;

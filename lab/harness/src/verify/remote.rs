@@ -1,4 +1,4 @@
-//! The administrator by itself, for a cluster whose machines and faults are somebody else's.
+//! `inforce-lab verify administer`: the writer alone, for a cluster on other machines.
 
 use std::{fs, net::SocketAddr, path::PathBuf, time::Duration};
 

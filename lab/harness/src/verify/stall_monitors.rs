@@ -1,4 +1,4 @@
-//! Threads that have nothing to do with the product, and record when the machine stalls them.
+//! Threads that record when the machine itself stalls, so that the product is not blamed.
 
 use std::{
     fs::File,

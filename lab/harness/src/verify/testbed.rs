@@ -1,4 +1,4 @@
-//! The fleet of a run on one machine, with its probes, its administrator and its stall monitors.
+//! The cluster of a `verify` run on one machine, with its probes, writer and stall monitors.
 
 use std::{
     fs::File,

@@ -1,4 +1,4 @@
-//! Makes up the administrator's requests from a seed.
+//! Generates the administrator's requests from a seed.
 
 use std::time::Duration;
 

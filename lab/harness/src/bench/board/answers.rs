@@ -1,4 +1,4 @@
-//! The answers that wait for the truth: a ring for each worker.
+//! A ring buffer for each worker, of answers that cannot be verified until a write is announced.
 //!
 //! They are kept on the board so that a killed worker's successor can judge them.
 

@@ -1,4 +1,4 @@
-//! Every acknowledged change with its position, from which a worker learns the truth.
+//! Every acknowledged change with its position, against which a worker verifies its answers.
 //!
 //! Changes are appended in the order of their acknowledgements, and those of one key are chained,
 //! newest first. There is one writer.

@@ -1,4 +1,4 @@
-//! One administrator and one worker, who go about their business during each phase.
+//! A canary write and check, repeated during each phase of `bench scale`, to measure stalls.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};

@@ -1,4 +1,4 @@
-//! The heavy moments. Each ends by checking that it left the right state behind.
+//! The phases of `bench scale`. Each ends by checking the state that it left.
 
 use std::fs::{self, File};
 use std::io::BufWriter;

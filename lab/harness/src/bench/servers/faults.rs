@@ -1,4 +1,4 @@
-//! Injects a scenario's faults on time, and tells the workers that they excuse.
+//! Injects a scenario's faults on schedule, and marks the workers whose refusals are expected.
 
 use std::ops::Range;
 use std::slice;

@@ -1,4 +1,4 @@
-//! What operators do to nodes on purpose. No check may be refused for it.
+//! Roster changes and drains, as operators make them. No check may be refused for one.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Sequences of faults that one rule alone stands against, and that chance would hardly ever make.
+//! Scripted fault sequences, each aimed at one protocol rule, that random faults would miss.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Waves of agents that pass a snapshot on, and faults to the one that is passing it.
+//! Faults on an agent while it serves a snapshot to other agents.
 //!
 //! A state this small is sent in a millisecond, so no wave would share it by chance. The wave is
 //! therefore let through to one node only, and the link of its first agent, the *source*, is choked.
