@@ -35,7 +35,7 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`, unless a row sa
 | With one node's links delayed by 150 ms, a healthy cache that it fed was fenced out and refused for 3 s. Data kept trickling in, so it saw no reason to leave its feeder. The same happened in a large import, when nodes lag each other by a whole batch. | A node warns a late cache in its lease reply, and the cache tries another feeder. The slack counts from when a node began a batch. | `a_late_cache_is_warned_and_changes_its_feeder_before_it_is_suppressed` |
 | After all nodes had restarted, two caches that needed a snapshot held leases that they could not use, and writes waited 1 s for them. With no peers yet, nobody was behind. | A cache that holds no lease gets none while it is behind the log and not gaining. | `a_cache_that_is_stuck_behind_the_log_gets_no_lease_to_delay_writes_with` |
 | A server whose links had been slow was still refusing 5 s after they recovered, because a node was deafened meanwhile. It had left its probation owing nearly its limit, so the moment that a change of feeder takes fenced it out again. | A probation clears the debt, and takes 2 s, so that two fit into the promise. | `a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds` in `crates/protocol/src/policy/suppression/lateness.rs` |
-| **A volume of the audit trail was lost.** Two nodes' copies were damaged half a minute apart, nobody read them, and then the third node's disk was wiped. | A node reads all its volumes when it starts, and daily, and fetches those that are damaged. | `a_volume_that_was_damaged_while_its_node_was_down_is_replaced_unasked` in `crates/cli/tests/cluster/audit.rs` |
+| **A volume of the audit trail was lost.** Two nodes' copies were damaged half a minute apart, nobody read them, and then the third node's disk was wiped. | A node reads all its volumes when it starts, and daily, and fetches those that are damaged. | `a_segment_that_was_damaged_while_its_node_was_down_is_replaced_unasked` in `crates/cli/tests/cluster/audit.rs` |
 
 ## By the log's own tests
 
@@ -118,19 +118,19 @@ Each test fails without its fix.
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| An agent in a crash loop, or one that flapped with good spells of over 2 s, was never fenced out. | [Absences follow the server's name.](fencing.md#a-server-that-fails-again-and-again) | `crates/protocol/tests/protocol/suppression.rs`; `an_agent_that_keeps_crashing_is_fenced_out_until_it_stops` in `crates/cli/tests/cluster/agents.rs` |
+| An agent in a crash loop, or one that flapped with good spells of over 2 s, was never fenced out. | [Absences follow the server's name.](fencing.md#a-server-that-fails-again-and-again) | `crates/protocol/tests/protocol/suppression.rs`; `an_agent_that_keeps_crashing_is_suppressed_until_it_stops` in `crates/cli/tests/cluster/agents.rs` |
 | That fix at first fenced out a healthy cache that was slow to apply bursts. A review found it. | Only a whole lease of silence is an absence. | `crates/protocol/tests/protocol/stragglers.rs` |
-| Pauses shorter than a lease then escaped, and a life that never caught up let its successor in. | [The cache says when it was paused, and how old its process is.](fencing.md#what-only-the-cache-knows) | `suppression.rs` as above; the drills of `lab/sim`; `an_agent_that_keeps_pausing_briefly_is_fenced_out_until_it_stops` |
+| Pauses shorter than a lease then escaped, and a life that never caught up let its successor in. | [The cache says when it was paused, and how old its process is.](fencing.md#what-only-the-cache-knows) | `suppression.rs` as above; the drills of `lab/sim`; `an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops` |
 | A cache that was heard but deaf delayed a write by a lease and a quarter. | [Its leases count from when it fell behind.](fencing.md#a-cache-that-is-heard-but-deaf) | `a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease` in `crates/protocol/tests/protocol/recoveries.rs` |
 | That fix allowed for a quarter of a lease, but a round on a slow clock is longer. Four seeds in a million found it. | It allows for two sevenths. | `so_does_one_whose_clock_is_slow`, in the same file |
 | With 1% of packets lost, a change of feeder could take a second, and healthy servers refused. | [A second connection races the first.](packet-loss.md) | `a_lost_syn_is_not_waited_a_second_for` in `crates/link/src/socket.rs` |
 | **A deactivated person was let back in**, by a SCIM `active: true` that had lain in a paused node. | [The log turns down a request that would reopen what was closed since it arrived.](scim-on-the-model.md#a-request-that-is-held-up) | `an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactivation` in `crates/cli/tests/cluster/scim.rs` |
-| **A restore lost the audit history**, unless its volumes had been copied by hand. | [`backup` and `restore` carry them.](audit-trail.md#in-backups) | `a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_volumes` in `crates/cli/tests/cluster/backups.rs` |
+| **A restore lost the audit history**, unless its volumes had been copied by hand. | [`backup` and `restore` carry them.](audit-trail.md#in-backups) | `a_restore_brings_back_the_whole_audit_trail_and_a_later_backup_adds_only_new_segments` in `crates/cli/tests/cluster/backups.rs` |
 | A node that was cut off told a dismissed administrator, in `whoami`, that they had their rights. | It answers after a barrier. | `a_node_that_is_cut_off_shows_nothing_to_a_token_that_was_revoked_meanwhile` in `crates/cli/tests/cluster/rights.rs` |
 | The console said "Not applied" of a write that had applied, if the browser sent it twice and the right was lost in between. | [A refusal counts only once the request's id has been read.](console.md#a-false-failure-is-the-harder-one) | "as the browser resends" in `crates/console/tests/offboard.test.js` |
 | A damaged word in a region's tables made a worker deny instead of refuse. | [The tables have checksums.](index-layout.md#decisions-within-records) | `random_damage_never_allows_or_denies_wrongly` in `crates/index/tests/index/damage.rs` |
-| **One audit volume that the cluster had lost made every backup fail**, and its good state file was thrown away. | [The state is kept first, then every volume that can be had.](audit-trail.md#in-backups) | `a_volume_that_the_cluster_has_lost_costs_a_backup_nothing_else` in `crates/cli/tests/cluster/backups.rs` |
-| A damaged volume in a backup's folder counted as saved, until a restore needed it. | [Downloads and changed files are checked, and the others in turn.](audit-trail.md#in-backups) | `a_saved_volume_that_is_damaged_is_fetched_again_or_else_reported_each_time` in `crates/cli/tests/cluster/backups.rs` |
+| **One audit volume that the cluster had lost made every backup fail**, and its good state file was thrown away. | [The state is kept first, then every volume that can be had.](audit-trail.md#in-backups) | `a_segment_that_the_cluster_has_lost_costs_a_backup_nothing_else` in `crates/cli/tests/cluster/backups.rs` |
+| A damaged volume in a backup's folder counted as saved, until a restore needed it. | [Downloads and changed files are checked, and the others in turn.](audit-trail.md#in-backups) | `a_saved_segment_that_is_damaged_is_fetched_again_or_else_reported_each_time` in `crates/cli/tests/cluster/backups.rs` |
 | **A lone revocation could look hours late in the audit trail**: its `in_force_by` was the time of a later read, and differed between nodes. | [Reads move no sighting, and the leader logs the last one alone.](audit-trail.md#what-to-record) | `a_lone_revocation_keeps_the_time_when_it_came_into_force` in `crates/cli/tests/cluster/audit.rs` |
 | **One new name could make every server refuse at once.** If it made a large table grow, that was done on the thread that renews leases, because the range was short. While 12 million names grew to 18 by small writes, 225 of 120,587 checks were refused (one run). | A range that might make a large table grow goes to a spare thread. The same trial refused none; a write still waited 0.8 s. | `a_small_delta_is_quick_unless_it_might_make_a_large_table_grow` in `crates/index/tests/index/memory.rs` |
 
@@ -186,12 +186,12 @@ Each test fails without its fix.
 | **A suspended or deactivated administrator could resume himself.** | Whoever is locked out has no rights. | `whoever_is_locked_out_has_no_rights_but_root_always_has` in `crates/cli/tests/cluster/administrators.rs` |
 | **An operator could grant under another's name, and trim the evidence.** | Entries name their token and its issuers, the trail has a minimum retention, and `verify` says what was trimmed. | `an_operator_cannot_act_in_anothers_name_unseen_nor_erase_it` in `crates/cli/tests/cluster/administrators.rs` |
 | A dismissed operator kept the tokens that he had issued for others. | A token stops with any of its issuers. | `the_tokens_that_somebody_issued_stop_with_them_even_after_a_snapshot` in `crates/cli/tests/cluster/administrators.rs` |
-| Anybody with an account at the identity provider could add entries to the log. | Only an administrator causes a barrier. | `requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log` in `crates/cli/tests/cluster/provider.rs` |
-| An ID token was taken for an access token. | It is refused. | `only_a_current_token_that_the_provider_signed_for_this_service_gets_in` in `crates/cli/tests/cluster/provider.rs` |
-| An email counted as verified unless the token said `false`. | The token must say `true`. | `an_email_names_an_administrator_only_if_it_is_said_to_be_verified` in `crates/cli/tests/cluster/provider.rs` |
-| One entry stamped 30 years ahead stopped every later trim, which still exited 0. | Its volume goes with the next that is old enough. | `a_wrong_stamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it` in `crates/audit/tests/histories.rs` |
+| Anybody with an account at the identity provider could add entries to the log. | Only an administrator causes a barrier. | `requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log` in `crates/cli/tests/cluster/oidc.rs` |
+| An ID token was taken for an access token. | It is refused. | `only_a_current_token_that_the_provider_signed_for_this_service_gets_in` in `crates/cli/tests/cluster/oidc.rs` |
+| An email counted as verified unless the token said `false`. | The token must say `true`. | `an_email_names_an_administrator_only_if_it_is_said_to_be_verified` in `crates/cli/tests/cluster/oidc.rs` |
+| One entry stamped 30 years ahead stopped every later trim, which still exited 0. | Its volume goes with the next that is old enough. | `a_wrong_timestamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it` in `crates/audit/tests/histories.rs` |
 | **A leader whose clock was years ahead revoked every grant that had an expiry.** | The other nodes' clocks outvote it. | `a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail` in `crates/cli/tests/cluster/expiry.rs` |
-| A token issued under such a clock lasted for years, and issuing it deleted all the others. | It is refused, and the others stay. | `a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others` in `crates/rights/src/register/tests.rs` |
+| A token issued under such a clock lasted for years, and issuing it deleted all the others. | It is refused, and the others stay. | `a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others` in `crates/rights/src/administrators/tests.rs` |
 | On a read-only disk an agent loaded the same useless checkpoint without end, and never answered. | The agent remembers that it gave the checkpoint up. | `a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it` in `crates/cache/src/checkpoint.rs` |
 | After a region's file was deleted, every new worker was refused, and the agent said that it was ready. | The agent makes a new region within 1 s, and `/readyz` opens the path as a new worker would. | `a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile` in `crates/cli/tests/cluster/directories.rs` |
 | After a restore to new addresses, an agent dialed those in its checkpoint and ignored `--node`. | An address from `--node` is tried when the log's fails, or is silent for 1 s. | `a_node_is_found_at_its_fallback_address_if_its_own_is_closed_or_silent` in `crates/link/tests/links.rs` |
