@@ -36,10 +36,6 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
-    pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, missing: AtomicU64::new(0) }
-    }
-
     /// Looks for damage, newest segment first, once the trail has `caught_up`. Damage that nobody
     /// noticed would leave a segment with fewer good copies at each later loss of a disk.
     pub(crate) async fn scrub(self: Arc<Self>, caught_up: Position) {

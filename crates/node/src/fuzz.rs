@@ -1,4 +1,4 @@
-//! Whole requests of hostile shapes against the real state machine, with a budget as the oracle.
+//! A fuzz test: hostile requests against the real state machine, with a budget as the oracle.
 //!
 //! A seed fixes a run. CONTRIBUTING.md has the command for a long one.
 

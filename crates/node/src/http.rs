@@ -37,13 +37,13 @@ use self::concurrency::ConcurrencyLimit;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::scim::StallDetector;
+use crate::leases::Leases;
 use crate::node::Node;
-use crate::roster::RosterDriver;
 
 /// Requests whose bodies are in memory take no more than this together.
 const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
-/// A standard's body is parsed into many times its size. This is enough for 100,000 members.
+/// An AuthZEN or SCIM body is parsed into many times its size. This is enough for 100,000 members.
 const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
 /// Each export holds a thread, and keeps the index from reusing memory.
@@ -55,6 +55,7 @@ const WATCHERS: usize = 64;
 /// What the handlers share.
 struct Api {
     node: Node,
+    leases: Arc<Leases>,
     access: Access,
     bodies: Bodies,
     /// The bodies of AuthZEN and SCIM.
@@ -69,12 +70,6 @@ struct Api {
     watchers: Arc<Semaphore>,
     metrics: Metrics,
     stalls: Arc<StallDetector>,
-}
-
-impl Api {
-    fn roster(&self) -> RosterDriver<'_> {
-        RosterDriver { name: self.node.name, reader: &self.node.reader, writer: &self.node.writer }
-    }
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -93,6 +88,7 @@ struct Document;
 /// will serve it.
 pub fn router(node: Node, access: Access) -> Router {
     let api = Arc::new(Api {
+        leases: node.reader.leases.clone(),
         node,
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),

@@ -20,7 +20,7 @@ const RESTARTS_AT_ONCE: u32 = 2;
 /// After that, the time in which it may start them all again: 4 a second, for 64.
 const RESTART_EVERY: Duration = Duration::from_secs(16);
 
-/// All servers together: ten times the largest fleet at once, and 1,000 a second.
+/// All servers together: 10 times the largest fleet at once, and 1,000 a second.
 const FLEET: Rate = Rate { every: Duration::from_millis(1), burst: 100_000 };
 
 /// Lease requests a second, for each cache that a server may have. A lease of 500 ms takes under 10.

@@ -1,4 +1,4 @@
-//! The node's one port for other nodes, caches and operators.
+//! Accepts links from other nodes, caches and operators, and routes each by its purpose.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,10 +17,11 @@ use crate::leases::{self, Leases};
 use crate::runtimes::Runtimes;
 
 /// A cache says what it wants as soon as its link is open.
-const FIRST_MESSAGE: Duration = Duration::from_secs(5);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What serves the links that come in.
 pub(crate) struct Services {
+    pub(crate) credentials: Credentials,
     pub(crate) runtimes: Runtimes,
     pub(crate) log: Log,
     pub(crate) audit: Arc<Audit>,
@@ -31,13 +32,8 @@ pub(crate) struct Services {
 }
 
 /// Accepts links for ever, and hands each to the runtime for its purpose.
-pub(crate) async fn listen(
-    node: Arc<Services>,
-    socket: TcpListener,
-    credentials: Credentials,
-    limits: Limits,
-) -> Infallible {
-    let mut listener = Listener::start(socket, credentials, limits);
+pub(crate) async fn listen(node: Arc<Services>, socket: TcpListener, limits: Limits) -> Infallible {
+    let mut listener = Listener::start(socket, node.credentials.clone(), limits);
     loop {
         let (identity, purpose, link) = listener.next().await;
         let greeting = greet(node.clone(), identity.clone(), purpose, link);
@@ -71,7 +67,7 @@ async fn greet(
             });
         }
         (Purpose::Feed, Identity::Cache(name)) => feed_cache(node, name, link).await?,
-        (Purpose::Share, Identity::Cache(name)) => share_snapshot(node, name, link).await?,
+        (Purpose::Share, Identity::Cache(name)) => share_snapshot(&node, name, link).await?,
         (Purpose::Lease | Purpose::Feed | Purpose::Share, identity) => {
             return Err(LinkError::Forbidden { identity, purpose });
         }
@@ -80,7 +76,7 @@ async fn greet(
 }
 
 async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Result<(), LinkError> {
-    let first = link.receive_within(FIRST_MESSAGE).await?;
+    let first = link.receive_within(HELLO_TIMEOUT).await?;
     match first {
         // Until then the node may be far behind, and the cache is better off with another.
         _ if !node.leases.is_granting() => {}
@@ -97,12 +93,8 @@ async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Res
     Ok(())
 }
 
-async fn share_snapshot(
-    node: Arc<Services>,
-    name: CacheName,
-    mut link: Link,
-) -> Result<(), LinkError> {
-    let offer = link.receive_within(FIRST_MESSAGE).await?;
+async fn share_snapshot(node: &Services, name: CacheName, mut link: Link) -> Result<(), LinkError> {
+    let offer = link.receive_within(HELLO_TIMEOUT).await?;
     if node.leases.is_granting() {
         node.snapshots.recent().share(name, offer, link).await?;
     }

@@ -40,10 +40,10 @@ impl inforce_log::Machine for Machine {
             .collect::<io::Result<_>>()?;
         let position = state.ledger.position();
         // First, so that a change of rights counts here by the time that it is in force here.
-        self.rights.send_modify(|standing| {
-            (standing.applied, standing.administrators) = (position, state.administrators.clone());
+        self.rights.send_modify(|rights| {
+            (rights.applied, rights.administrators) = (position, state.administrators.clone());
             if !consequences.delta.is_empty() {
-                standing.suspensions = state.ledger.suspensions();
+                rights.suspensions = state.ledger.suspensions();
             }
         });
         if !Arc::ptr_eq(&membership, &state.head.membership) {
@@ -106,7 +106,7 @@ impl inforce_log::Machine for Machine {
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
-        self.rights.send_replace(state.standing());
+        self.rights.send_replace(state.applied_rights());
         self.stamper.expect(trail.unstamped());
         self.trail_writer.replace(trail);
         self.leases.advance(&state.head, &state.rosters);

@@ -22,9 +22,10 @@ use crate::incarnations::Incarnations;
 use crate::leases::{self, Leases};
 use crate::listen::{Services, listen};
 use crate::machine::Machine;
-use crate::read::Reader;
+use crate::read::StateReader;
 use crate::runtimes::Runtimes;
 use crate::state::{NextExpiry, SharedRights, State};
+use crate::write::admission::Admission;
 use crate::write::{Writer, housekeeping};
 
 /// A whole fleet dials at once when a node comes back.
@@ -37,7 +38,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// What a node needs to be told.
 #[derive(Debug)]
 pub struct Config {
-    /// Its certificate names the node.
+    /// The certificate, which names the node.
     pub credentials: Credentials,
     /// The directory for its log, snapshots and audit trail.
     pub data: PathBuf,
@@ -75,9 +76,8 @@ pub enum StartError {
 /// A running node. Clones are cheap.
 #[derive(Clone)]
 pub struct Node {
-    pub(crate) name: NodeName,
     pub(crate) credentials: Credentials,
-    pub(crate) reader: Reader,
+    pub(crate) reader: StateReader,
     pub(crate) writer: Arc<Writer>,
     pub(crate) audit: Arc<Audit>,
     pub(crate) next_expiry: NextExpiry,
@@ -86,25 +86,23 @@ pub struct Node {
 impl Node {
     /// Starts a node on the current runtime. It repairs its disk and catches up in the background.
     pub fn start(config: Config) -> Result<Self, StartError> {
-        let Config { credentials, data, listen: address, peers, routes, snapshot_every, .. } =
-            config;
+        let Config { credentials, data, listen: address, caches_per_server: caches, .. } = config;
         let &Identity::Node(name) = credentials.identity() else {
             return Err(StartError::NotANode(credentials.identity().clone()));
         };
         let runtimes = Runtimes::start()?;
-        let listener =
-            bind(&runtimes, address).map_err(|error| StartError::Listen(address, error))?;
-        let dialer = Dialer::new(credentials.clone(), routes);
+        let listener = bind(&runtimes, address).map_err(|why| StartError::Listen(address, why))?;
+        let dialer = Dialer::new(credentials.clone(), config.routes);
 
         let state = State::empty()?;
-        let rights = SharedRights::new(state.standing());
+        let rights = SharedRights::new(state.applied_rights());
         let state = Arc::new(Mutex::new(state));
         let leases = leases::start(name, dialer.clone(), &runtimes.vouches);
         let (feed, batcher) = Feed::start(leases.watch_in_force())?;
         let audit_directory = data.join(AUDIT_DIRECTORY);
         let (trail_writer, archive) = TrailWriter::start(&audit_directory)?;
-        let (audit, stamper) = (Arc::new(Audit::new(archive)), Arc::<Stamper>::default());
-        let next_expiry = NextExpiry::none();
+        let audit = Arc::new(Audit { archive, missing: 0.into() });
+        let (stamper, next_expiry) = (Arc::<Stamper>::default(), NextExpiry::none());
         let machine = Machine {
             credentials: credentials.clone(),
             next_expiry: next_expiry.clone(),
@@ -119,49 +117,53 @@ impl Node {
             inforce_log::Config {
                 data,
                 dialer: dialer.clone(),
-                seeds: peers,
-                snapshot_every,
+                seeds: config.peers,
+                snapshot_every: config.snapshot_every,
                 clock: leases.wall_clock.clone(),
             },
             machine,
         )?;
         log.watch_disk(audit_directory)?;
 
-        let writer =
-            Writer::new(name, log.clone(), leases.clone(), stamper.clone(), config.min_retention);
-        let reader =
-            Reader { log: log.clone(), leases: leases.clone(), state: state.clone(), rights };
-        let node = Self {
+        let writer = Arc::new(Writer {
             name,
+            log: log.clone(),
+            leases: leases.clone(),
+            stamper,
+            min_retention: config.min_retention,
+            admission: Admission::default(),
+        });
+        let services = Arc::new(Services {
             credentials: credentials.clone(),
-            reader,
-            writer: Arc::new(writer),
+            runtimes,
+            log: log.clone(),
             audit: audit.clone(),
-            next_expiry,
-        };
-        let (snapshots, limits) = (Snapshots::new(state), limits(config.caches_per_server));
-        let (incarnations, arrivals) =
-            (Incarnations::new(config.caches_per_server), runtimes.arrivals.clone());
-        let services = Services { runtimes, log, audit, leases, incarnations, feed, snapshots };
-        arrivals.spawn(listen(Arc::new(services), listener, credentials, limits));
-        node.spawn_tasks(stamper, dialer);
+            leases: leases.clone(),
+            incarnations: Incarnations::new(caches),
+            feed,
+            snapshots: Snapshots::new(state.clone()),
+        });
+        services.runtimes.arrivals.spawn(listen(services.clone(), listener, limits(caches)));
+        let reader = StateReader { log, leases, state, rights };
+        let node = Self { credentials, reader, writer, audit, next_expiry };
+        node.spawn_tasks(dialer);
         Ok(node)
     }
 
-    fn spawn_tasks(&self, stamper: Arc<Stamper>, dialer: Dialer) {
-        let Self { reader: Reader { log, leases, state, .. }, writer, audit, .. } = self;
+    fn spawn_tasks(&self, dialer: Dialer) {
+        let Self { reader: StateReader { log, leases, state, .. }, writer, audit, .. } = self;
         tokio::spawn(confirm_read_index(log.clone(), leases.clone(), audit.clone()));
         tokio::spawn(report_stalls(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::settle_roster_changes(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::expire_grants(writer.clone(), self.next_expiry.clone()));
         tokio::spawn(housekeeping::log_last_stamps(writer.clone(), audit.archive.clone()));
-        tokio::spawn(stamper.run(leases.clone()));
-        tokio::spawn(audit.clone().repair(self.name, state.clone(), dialer));
+        tokio::spawn(writer.stamper.clone().run(leases.clone()));
+        tokio::spawn(audit.clone().repair(self.name(), state.clone(), dialer));
     }
 
-    /// The name in its certificate.
+    /// The name in the node's certificate.
     pub fn name(&self) -> NodeName {
-        self.name
+        self.writer.name
     }
 
     /// The consensus log, for changes of membership.

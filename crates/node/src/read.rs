@@ -19,23 +19,23 @@ const APPLY_TIMEOUT: Duration = Duration::from_secs(8);
 /// A vouch that another node had heard before a request was sent has come here after this long.
 const VOUCH_DELAY: Duration = Duration::from_millis(200);
 
-/// Clones are cheap.
+/// Reads this node's copy of the state. Clones are cheap.
 #[derive(Clone)]
-pub(crate) struct Reader {
+pub(crate) struct StateReader {
     pub(crate) log: Log,
     pub(crate) leases: Arc<Leases>,
     pub(crate) state: SharedState,
     pub(crate) rights: SharedRights,
 }
 
-impl Reader {
+impl StateReader {
     /// The administrators as this node has applied them so far, and the position that is.
     pub(crate) fn administrators(&self) -> (Position, Arc<Administrators>) {
-        let standing = self.rights.borrow();
-        (standing.applied, standing.administrators.clone())
+        let rights = self.rights.borrow();
+        (rights.applied, rights.administrators.clone())
     }
 
-    /// Returns once [`administrators`](Self::administrators) holds every change acknowledged before the call.
+    /// Returns once the rights include every change acknowledged before the call.
     /// Rights are judged by nodes alone, so unlike a [`read`](Self::read) it waits for no cache.
     pub(crate) async fn refresh_rights(&self) -> Result<(), WriteError> {
         self.apply_through(self.log.barrier().await?).await

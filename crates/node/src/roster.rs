@@ -1,5 +1,5 @@
-//! Adding, removing and draining nodes under load: looks at the cluster, and takes the steps that
-//! the [`plan`] finds safe.
+//! Adds, removes and drains nodes under load: looks at the cluster, and takes the steps that the
+//! [`plan`] finds safe.
 
 mod plan;
 
@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::plan::Refusal;
 use self::plan::{Step, View};
 use crate::leases::Service;
-use crate::read::Reader;
-use crate::state::with_state;
+use crate::read::StateReader;
+use crate::state::{State, with_state};
 use crate::write::{WriteError, Writer};
 
 /// How long one call waits for a step, before it says what for.
@@ -37,8 +37,7 @@ pub(crate) enum RosterError {
 
 /// Carries out an operator's requests about the roster.
 pub(crate) struct RosterDriver<'a> {
-    pub(crate) name: NodeName,
-    pub(crate) reader: &'a Reader,
+    pub(crate) reader: &'a StateReader,
     pub(crate) writer: &'a Writer,
 }
 
@@ -55,12 +54,6 @@ impl RosterDriver<'_> {
 
     pub(crate) async fn drain(&self, drain: &Drain) -> Result<Progress, RosterError> {
         self.drive(None, |view| view.step_to_drain(drain)).await
-    }
-
-    /// The voters and learners, by a state that is known to be current.
-    pub(crate) async fn members(&self) -> Result<Vec<NodeName>, RosterError> {
-        self.reader.catch_up().await?;
-        Ok(self.reader.log.status().members.nodes.iter().map(|node| node.name).collect())
     }
 
     /// The `request` is audited before the first change, so a call that only waits leaves no entry.
@@ -89,7 +82,7 @@ impl RosterDriver<'_> {
                     if let Some((actor, action)) = request.take() {
                         self.writer.announce(actor, action).await??;
                     }
-                    let leaves = change == Change::RemoveLearner(self.name);
+                    let leaves = change == Change::RemoveLearner(self.writer.name);
                     self.reader.log.change_members(change, basis).await?;
                     if leaves {
                         // This node is sent no further entry, so it cannot look again.
@@ -103,10 +96,8 @@ impl RosterDriver<'_> {
 
     /// Only a vouch for `since` shows that a node has been alive and current since then.
     async fn view(&self, members: Members, since: Position) -> View {
-        let look = with_state(self.reader.state.clone(), |state| {
-            (state.rosters.clone(), state.head.history.position())
-        });
-        let (rosters, applied) = look.await;
+        let look = |state: &State| (state.rosters.clone(), state.head.history.position());
+        let (rosters, applied) = with_state(self.reader.state.clone(), look).await;
         let service = |name: NodeName| {
             let service = self.reader.leases.service_of(&name)?;
             let vouching = service.vouching && self.reader.leases.vouched_by(&name) >= since;

@@ -66,14 +66,14 @@ impl Consequences {
 
 /// All that an administrator's rights depend on, at the last position applied.
 #[derive(Clone)]
-pub(crate) struct Standing {
+pub(crate) struct AppliedRights {
     pub(crate) applied: Position,
     pub(crate) administrators: Arc<Administrators>,
     pub(crate) suspensions: Suspensions,
 }
 
 /// Where requests can be judged without waiting for the state.
-pub(crate) type SharedRights = watch::Sender<Standing>;
+pub(crate) type SharedRights = watch::Sender<AppliedRights>;
 
 /// Locked for as long as a batch takes to apply, so never lock it on an async thread.
 pub(crate) type SharedState = Arc<Mutex<State>>;
@@ -113,9 +113,9 @@ impl State {
         Ok(Self { ledger: Ledger::new()?, head, rosters, administrators, directory, additions })
     }
 
-    pub(crate) fn standing(&self) -> Standing {
+    pub(crate) fn applied_rights(&self) -> AppliedRights {
         let (applied, suspensions) = (self.ledger.position(), self.ledger.suspensions());
-        Standing { applied, administrators: self.administrators.clone(), suspensions }
+        AppliedRights { applied, administrators: self.administrators.clone(), suspensions }
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.

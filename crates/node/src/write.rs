@@ -1,6 +1,6 @@
 //! The write path: proposes a request to the log, and returns once its position is in force (W1).
 
-mod admission;
+pub(crate) mod admission;
 pub(crate) mod housekeeping;
 mod objection;
 
@@ -75,17 +75,6 @@ impl Proposal {
     }
 }
 
-/// What became of a request, once that was in force.
-#[derive(Clone, Debug)]
-pub(crate) struct Written {
-    /// Whether it applied, if its actor had the right.
-    pub(crate) outcome: Result<Outcome, Refusal>,
-    /// Its position; for a retry, that of the first attempt.
-    pub(crate) token: Token,
-    /// The caches that have applied it, and those that were fenced out instead.
-    pub(crate) census: Census,
-}
-
 /// Why a request has no outcome. All of these may be retried under the same idempotency key.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum WriteError {
@@ -105,25 +94,15 @@ pub(crate) enum WriteError {
 
 /// Takes a request through admission control and the log, and waits until it is in force.
 pub(crate) struct Writer {
-    name: NodeName,
-    log: Log,
-    leases: Arc<Leases>,
-    stamper: Arc<Stamper>,
-    min_retention: Duration,
-    admission: Admission,
+    pub(crate) name: NodeName,
+    pub(crate) log: Log,
+    pub(crate) leases: Arc<Leases>,
+    pub(crate) stamper: Arc<Stamper>,
+    pub(crate) min_retention: Duration,
+    pub(crate) admission: Admission,
 }
 
 impl Writer {
-    pub(crate) fn new(
-        name: NodeName,
-        log: Log,
-        leases: Arc<Leases>,
-        stamper: Arc<Stamper>,
-        min_retention: Duration,
-    ) -> Self {
-        Self { name, log, leases, stamper, min_retention, admission: Admission::default() }
-    }
-
     /// Whether the roster is known, and this node is joining it or has left it.
     pub(crate) fn is_off_the_roster(&self) -> bool {
         let Roster(roster) = &self.leases.membership().roster;
@@ -139,14 +118,15 @@ impl Writer {
     }
 
     /// Commits a request and waits until it is in force. A retry, and a request that changes
-    /// nothing, are decided at a position of their own and wait in the same way.
+    /// nothing, are decided at a position of their own and wait in the same way. A retry's token
+    /// is that of the first attempt.
     ///
     /// In between, `committed` is told the position, unless the request was turned down there.
     pub(crate) async fn write(
         &self,
         proposal: Proposal,
         committed: impl FnOnce(Position),
-    ) -> Result<Written, WriteError> {
+    ) -> Result<(Result<Outcome, Refusal>, Token, Census), WriteError> {
         let mut committed = Some(committed);
         let mut tell = |outcome: &Result<Outcome, Refusal>, position| {
             if let Ok(Outcome::Applied | Outcome::Repeated { .. }) = outcome
@@ -168,7 +148,7 @@ impl Writer {
             first => first?,
         };
         let position = if let Ok(Outcome::Repeated { first }) = outcome { first } else { position };
-        Ok(Written { outcome, token: Token { origin: self.leases.origin(), position }, census })
+        Ok((outcome, Token { origin: self.leases.origin(), position }, census))
     }
 
     /// The reply to a proposal, once its position is in force.

@@ -17,12 +17,12 @@ use crate::state::{Consequences, State};
 
 /// Memory, as docs/guarantees.md states it.
 const BASE_BYTES: usize = 32 << 20;
-/// The entry that fills a volume of the audit trail also pays for the filter of its 8 MiB.
+/// The entry that fills a segment of the audit trail also pays for the filter of its 8 MiB.
 const SEALING_BYTES: u64 = 96 << 20;
 const BYTES_PER_BYTE: usize = 5;
 const BYTES_PER_ITEM: usize = 1 << 10;
 
-/// Processor time for which the log is held. It is several times the usual, so that only work that
+/// CPU time for which the log is held. It is several times the usual, so that only work that
 /// grows faster than the request fails, whatever the machine.
 const BASE_TIME: Duration = Duration::from_millis(50);
 const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
@@ -52,7 +52,7 @@ pub(super) struct Runner {
     /// The longest hold of the log, and by what.
     longest: (Duration, String),
     applied: usize,
-    turned_down: usize,
+    refused: usize,
 }
 
 impl Runner {
@@ -68,7 +68,7 @@ impl Runner {
             _directory: directory,
             longest: Default::default(),
             applied: 0,
-            turned_down: 0,
+            refused: 0,
         }
     }
 
@@ -116,8 +116,8 @@ impl Runner {
     }
 
     pub(super) fn summary(&self) -> String {
-        let Self { applied, turned_down, longest: (time, what), .. } = self;
-        format!("{applied} applied and {turned_down} did not; the longest took {time:?}: {what}")
+        let Self { applied, refused, longest: (time, what), .. } = self;
+        format!("{applied} applied and {refused} did not; the longest took {time:?}: {what}")
     }
 
     fn run(&mut self, what: &str, entry: &Bytes, items: usize) -> bool {
@@ -127,7 +127,7 @@ impl Runner {
         let command = (self.edition, &entry.slice_ref(command));
         let is_scim = matches!(postcard::from_bytes(command.1), Ok(Command::Provision(_)));
         let (position, mut consequences) = (self.next_position(), Consequences::default());
-        // A node shares the administrators with its HTTP server, so an act cannot change them in place.
+        // A node shares these with its HTTP server, so an act cannot change them in place.
         let (_shared, mut held) = (self.state.administrators.clone(), Duration::ZERO);
         let applying = allocation_counter::measure(|| {
             let started = thread_time();
@@ -149,7 +149,7 @@ impl Runner {
             let recording = recording.bytes_max.saturating_sub(SEALING_BYTES);
             memory = memory.max(applying.bytes_current.max(0) as u64 + recording);
         }
-        *(if applied { &mut self.applied } else { &mut self.turned_down }) += 1;
+        *(if applied { &mut self.applied } else { &mut self.refused }) += 1;
         self.judge(what, size, held, memory as usize);
         applied
     }
@@ -196,7 +196,7 @@ impl Size {
                 self.items += 1;
             }
         }
-        // Only one that adds members can get as far as the limit before it is turned down.
+        // Only one that adds members can get as far as the limit before it is refused.
         let is_cut_short = event.outcome != AuditOutcome::Applied && self.items > 0;
         self.bytes +=
             if is_cut_short { MAX_REQUEST_BYTES } else { added_bytes.min(MAX_REQUEST_BYTES) };
@@ -209,7 +209,7 @@ impl Size {
     }
 }
 
-/// Unlike the time on the wall, this does not grow while other programs have the processor.
+/// Unlike the time on the wall, this does not grow while other programs have the CPU.
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }

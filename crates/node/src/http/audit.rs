@@ -1,4 +1,4 @@
-//! The audit trail. Reading it needs the right `read`, and takes a thread that may block.
+//! `/v1/audit`: search, explain, verify, download and trim the audit trail.
 
 use axum::Json;
 use axum::body::Body;

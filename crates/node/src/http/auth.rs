@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::Api;
 use super::oidc::Provider;
 use super::problems::unavailable;
-use crate::state::Standing;
+use crate::state::AppliedRights;
 
 /// An administrator may send this much of their allowance at once.
 const BURST: Duration = Duration::from_secs(10);
@@ -120,9 +120,10 @@ impl Api {
 
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        let Standing { administrators, suspensions, .. } = self.node.reader.rights.borrow().clone();
+        let AppliedRights { administrators, suspensions, .. } =
+            self.node.reader.rights.borrow().clone();
         let (now_ms, locked_out) =
-            (self.node.reader.leases.wall_clock.unix_ms(), &|it: &str| suspensions.lock_out(it));
+            (self.leases.wall_clock.unix_ms(), &|it: &str| suspensions.lock_out(it));
         administrators
             .admit(actor, need, Context { edition: Edition::CURRENT, now_ms, locked_out })
             .cloned()

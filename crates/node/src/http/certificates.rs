@@ -1,4 +1,4 @@
-//! Revoking a member's certificate.
+//! `POST /v1/certificates/revocations`: revokes a member's certificate.
 
 use axum::Json;
 use axum::body::Body;

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use super::auth::Caller;
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::write::{Proposal, Written};
+use crate::write::Proposal;
 
 /// Make changes, all at one position or not at all
 ///
@@ -34,7 +34,7 @@ pub(super) async fn write(
 ) -> Result<Json<WriteReply>, Problem> {
     let arrived = Instant::now();
     let (proposal, _memory) = api.receive(caller, body).await?;
-    api.commit(proposal, arrived).await.map(Json)
+    api.commit(proposal, arrived, |_| ()).await.map(Json)
 }
 
 impl Api {
@@ -50,24 +50,14 @@ impl Api {
         self.bodies.json_into(body, encode).await
     }
 
-    /// Returns once the proposal has applied and is in force.
+    /// Returns once the proposal is in force. `committed` is told its position before that.
     pub(super) async fn commit(
-        &self,
-        proposal: Proposal,
-        arrived: Instant,
-    ) -> Result<WriteReply, Problem> {
-        self.commit_noting(proposal, arrived, |_| {}).await
-    }
-
-    /// The same, telling `committed` the position before the wait for the caches.
-    pub(super) async fn commit_noting(
         &self,
         proposal: Proposal,
         arrived: Instant,
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
-        let Written { outcome, token, census } =
-            self.node.writer.write(proposal.clone(), committed).await?;
+        let (outcome, token, census) = self.node.writer.write(proposal.clone(), committed).await?;
         match outcome? {
             Outcome::Applied | Outcome::Repeated { .. } => {}
             Outcome::IdConflict => {

@@ -1,4 +1,4 @@
-//! Long replies, each written by a thread at the pace that the client reads.
+//! Streams long replies (exports, backups) from a blocking thread, with back-pressure.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -22,10 +22,10 @@ impl Api {
         write: impl FnOnce(&mut Pipe) -> io::Result<()> + Send + 'static,
     ) -> Result<Body, Problem> {
         let busy = |_| Problem::new(ProblemKind::Overloaded, "too many exports are in progress");
-        let place = self.exports.clone().try_acquire_owned().map_err(busy)?;
+        let permit = self.exports.clone().try_acquire_owned().map_err(busy)?;
         let (chunks, receiver) = mpsc::channel(CHUNKS_AHEAD);
         tokio::task::spawn_blocking(move || {
-            let (mut pipe, _place) = (Pipe(chunks), place);
+            let (mut pipe, _permit) = (Pipe(chunks), permit);
             write(&mut pipe).and_then(|()| pipe.send(Chunk::End))
         });
         Ok(body(receiver))

@@ -1,6 +1,6 @@
-//! `POST /v1/changes/follow`: the same write, with news of it while it is on its way.
+//! `POST /v1/changes/follow`: a write that streams its progress until it is in force.
 //!
-//! The write runs as a task of its own and is only looked at, so a slow reader holds up nothing.
+//! The write runs as a task of its own and is only polled, so a slow reader holds up nothing.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -53,14 +53,14 @@ pub(super) async fn follow(
     let arrived = Instant::now();
     let (proposal, memory) = api.receive(caller, body).await?;
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many writes are being followed");
-    let _place = api.progress_streams.clone().try_acquire_owned().map_err(busy)?;
+    let _permit = api.progress_streams.clone().try_acquire_owned().map_err(busy)?;
     let (committed, writer) = (watch::Sender::new(None), api.clone());
     let position = committed.subscribe();
     let write = tokio::spawn(async move {
         let _memory = memory;
-        writer.commit_noting(proposal, arrived, |at| _ = committed.send_replace(Some(at))).await
+        writer.commit(proposal, arrived, |at| _ = committed.send_replace(Some(at))).await
     });
-    let progress = ProgressStream { api, write, position, _place };
+    let progress = ProgressStream { api, write, position, _permit };
     let lines = stream::unfold(Some(progress), async |progress: Option<ProgressStream>| {
         let (stage, progress) = progress?.next().await;
         let mut line = serde_json::to_vec(&stage).expect("a stage holds only what JSON can say");
@@ -74,7 +74,7 @@ struct ProgressStream {
     api: Arc<Api>,
     write: JoinHandle<Result<WriteReply, Problem>>,
     position: watch::Receiver<Option<Position>>,
-    _place: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl ProgressStream {

@@ -1,4 +1,4 @@
-//! `GET /metrics`. It is open to all, so it holds numbers and never a name.
+//! `GET /metrics`, for Prometheus. The route needs no token, so it shows numbers and never a name.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -64,7 +64,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
-    let now_ms = api.node.reader.leases.wall_clock.unix_ms();
+    let now_ms = api.leases.wall_clock.unix_ms();
     let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
     scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);
     let overdue = api.node.next_expiry.overdue(now_ms).unwrap_or_default();

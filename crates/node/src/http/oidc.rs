@@ -1,4 +1,4 @@
-//! Bearer tokens signed by an OpenID Connect identity provider, checked against its published keys.
+//! The OpenID Connect client: verifies bearer tokens (JWTs) against the provider's published keys.
 
 use std::collections::HashMap;
 use std::sync::Arc;

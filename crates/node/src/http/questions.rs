@@ -1,4 +1,4 @@
-//! An administrator's questions: each is answered by a thread from a pin, while writes go on.
+//! Queries such as `/v1/explain`, answered from a pinned state while writes go on.
 
 use axum::Json;
 use axum::body::Body;

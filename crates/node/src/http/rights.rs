@@ -1,4 +1,4 @@
-//! Administrators and their tokens.
+//! Routes that list, appoint and dismiss administrators, and issue their API tokens.
 
 use std::time::Instant;
 
@@ -91,6 +91,6 @@ pub(super) async fn issue_token(
 
 impl Api {
     pub(super) async fn act(&self, act: Act) -> Result<WriteReply, Problem> {
-        self.commit(Proposal::act(&self.node.writer, act), Instant::now()).await
+        self.commit(Proposal::act(&self.node.writer, act), Instant::now(), |_| ()).await
     }
 }

@@ -10,7 +10,8 @@ use inforce_protocol::{NodeAddress, NodeName};
 
 use super::Shared;
 use super::auth::Operator;
-use crate::roster::RosterError;
+use crate::node::Node;
+use crate::roster::{RosterDriver, RosterError};
 
 /// List the names of the members
 ///
@@ -24,7 +25,8 @@ pub(super) async fn members(
     State(api): Shared,
     _: Operator,
 ) -> Result<Json<Vec<NodeName>>, Problem> {
-    Ok(Json(api.roster().members().await?))
+    api.node.reader.catch_up().await.map_err(RosterError::from)?;
+    Ok(Json(api.node.log().status().members.nodes.iter().map(|node| node.name).collect()))
 }
 
 /// Add, remove or replace a node
@@ -42,7 +44,7 @@ pub(super) async fn change(
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (change, _memory) = api.bodies.json_into(body, well_formed).await?;
-    Ok(Json(api.roster().change(actor, &change).await?))
+    Ok(Json(driver(&api.node).change(actor, &change).await?))
 }
 
 /// Prepare a node to be stopped
@@ -61,7 +63,11 @@ pub(super) async fn drain(
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let (drain, _memory) = api.bodies.json_into(body, Ok::<Drain, _>).await?;
-    Ok(Json(api.roster().drain(&drain).await?))
+    Ok(Json(driver(&api.node).drain(&drain).await?))
+}
+
+fn driver(node: &Node) -> RosterDriver<'_> {
+    RosterDriver { reader: &node.reader, writer: &node.writer }
 }
 
 fn well_formed(change: RosterChange) -> Result<RosterChange, Problem> {

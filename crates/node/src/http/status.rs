@@ -16,27 +16,29 @@ const WAITING_NAMED: usize = 12;
 impl Api {
     /// The cluster and its caches, as this node sees them. It asks no other node.
     pub(super) fn status(&self) -> Status {
-        let in_force = *self.node.reader.leases.watch_in_force().borrow();
-        let log = self.node.reader.log.status();
-        let membership = self.node.reader.leases.membership();
-        let mut caches = self.node.reader.leases.caches();
+        let in_force = *self.leases.watch_in_force().borrow();
+        let log = self.node.log().status();
+        let membership = self.leases.membership();
+        let mut caches = self.leases.caches();
         caches.sort_unstable_by_key(|cache| cache.name);
         let (state, waiting_for) = match log.phase {
-            Phase::Running => (self.state_of(&self.node.name), Vec::new()),
+            Phase::Running => (self.state_of(&self.node.name()), Vec::new()),
             Phase::WaitingFor(nodes) => (NodeState::Repairing, nodes.into_iter().collect()),
             _ => (NodeState::Repairing, Vec::new()),
         };
         let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
-        let grants = |node: &NodeName| {
-            self.node.reader.leases.service_of(node).is_some_and(|it| it.granting)
-        };
+        let grants = |node: &NodeName| self.leases.service_of(node).is_some_and(|it| it.granting);
         let listed: Vec<_> = caches.iter().map(cache_status).collect();
         Status {
-            node: self.node.name,
+            node: self.node.name(),
             state,
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
-            outage: outage(self.node.name, membership.roster.reached_by_majority(grants), &listed),
+            outage: outage(
+                self.node.name(),
+                membership.roster.reached_by_majority(grants),
+                &listed,
+            ),
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),
@@ -58,7 +60,7 @@ impl Api {
     /// Which caches have `position`, and which it waits for. It is for people to watch: what is
     /// in force is decided by vouches alone.
     pub(super) fn spread(&self, position: Position) -> Spread {
-        let caches = self.node.reader.leases.caches();
+        let caches = self.leases.caches();
         let behind = || caches.iter().filter(|cache| cache.applied < position);
         let mut waiting: Vec<_> = behind().filter(|cache| !cache.lease_left.is_zero()).collect();
         waiting.sort_unstable_by_key(|cache| cache.name);
@@ -72,7 +74,7 @@ impl Api {
     }
 
     pub(super) fn waits(&self) -> Waits {
-        let waits = self.node.reader.leases.recent_waits().into_iter();
+        let waits = self.leases.recent_waits().into_iter();
         Waits { longest_ms: waits.map(|wait| Some(wait?.as_millis() as u64)).collect() }
     }
 
@@ -82,12 +84,12 @@ impl Api {
             address: node.address.clone(),
             voter: roster.0.contains(&node.name),
             state: self.state_of(&node.name),
-            vouched: self.node.reader.leases.vouched_by(&node.name),
+            vouched: self.leases.vouched_by(&node.name),
         }
     }
 
     fn state_of(&self, node: &NodeName) -> NodeState {
-        match self.node.reader.leases.service_of(node) {
+        match self.leases.service_of(node) {
             Some(service) if service.stalled => NodeState::Stalled,
             Some(service) if service.granting && service.vouching => NodeState::Serving,
             Some(_) => NodeState::Starting,

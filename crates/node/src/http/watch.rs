@@ -1,5 +1,5 @@
-//! `GET /v1/watch`. It is read from the audit trail, so old and new changes come the same way and
-//! there is no seam to lose one in. A slow reader only falls behind: nothing is queued for it.
+//! `GET /v1/watch`: streams changes from the audit trail, so old and new ones come the same way
+//! and none is lost between them. A slow reader only falls behind: nothing is queued for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,9 +58,9 @@ pub(super) async fn watch(
         return Err(Problem::new(ProblemKind::BadRequest, detail));
     }
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many watchers follow this node");
-    let _place = api.watchers.clone().try_acquire_owned().map_err(busy)?;
-    let mut watcher = Watcher { api, caller, after, _place };
-    // A trail that is trimmed or lacks a volume is found out while a problem can still be sent.
+    let _permit = api.watchers.clone().try_acquire_owned().map_err(busy)?;
+    let mut watcher = Watcher { api, caller, after, _permit };
+    // A trail that is trimmed or lacks a segment is found out while a problem can still be sent.
     let first = watcher.lines(watcher.api.trail(now).await?).await?;
     let rest = stream::unfold(watcher, async |mut watcher| Some((watcher.next().await?, watcher)));
     let body = Body::from_stream(stream::iter([first]).chain(rest).map(Ok::<_, Problem>));
@@ -71,7 +71,7 @@ struct Watcher {
     api: Arc<Api>,
     caller: Caller,
     after: Position,
-    _place: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Watcher {

@@ -1,4 +1,4 @@
-//! What a log entry can say. The order of the variants is part of the disk format.
+//! The commands that a log entry can hold. The order of the variants is part of the disk format.
 
 use bytes::Bytes;
 use inforce_api::RequestId;

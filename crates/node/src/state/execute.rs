@@ -1,4 +1,4 @@
-//! What each command does. Rights are judged here, at the command's own position.
+//! Applies each command to the state. Rights are judged here, at the command's own position.
 
 use std::io;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! What a provider reads: users and groups as of a position that is in force, and discovery.
+//! SCIM reads: users and groups as of a position that is in force, and discovery.
 
 use axum::body::Body;
 use axum::extract::State;

@@ -1,4 +1,4 @@
-//! What a provider changes.
+//! SCIM writes: create, replace, patch and delete users and groups.
 
 use std::time::Instant;
 
