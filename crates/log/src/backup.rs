@@ -100,22 +100,20 @@ pub async fn restore(
     await_formation(dialer, members, FORMATION_TIMEOUT + started.elapsed() * LOADS_PER_UPLOAD).await
 }
 
-impl Run {
-    /// A snapshot that includes `wanted`, taken for the purpose if need be.
-    pub(crate) async fn backup(&self, wanted: Position) -> Result<Backup, Stopped> {
-        let (Some(raft), Some(disk)) = (self.raft.get(), self.disk()) else {
-            return Err(Stopped::Failed("Raft is not running".into()));
-        };
-        while position(disk.contents().snapshot().last) < wanted {
-            if self.status().applied >= wanted && raft.trigger().snapshot().await.is_err() {
-                return Err(self.halt.stopped().await);
-            }
-            sleep(SNAPSHOT_POLL).await;
+/// A snapshot that includes `wanted`, taken for the purpose if need be.
+pub(crate) async fn take(run: &Run, wanted: Position) -> Result<Backup, Stopped> {
+    let (Some(raft), Some(disk)) = (run.raft.get(), run.disk()) else {
+        return Err(Stopped::Failed("Raft is not running".into()));
+    };
+    while position(disk.contents().snapshot().last) < wanted {
+        if run.status().applied >= wanted && raft.trigger().snapshot().await.is_err() {
+            return Err(run.halt.stopped().await);
         }
-        let opened = off_thread(move || disk.snapshot()?.ok_or(io::ErrorKind::NotFound.into()));
-        let snapshot = opened.await.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
-        Ok(Backup(Arc::new(snapshot)))
+        sleep(SNAPSHOT_POLL).await;
     }
+    let opened = off_thread(move || disk.snapshot()?.ok_or(io::ErrorKind::NotFound.into()));
+    let snapshot = opened.await.map_err(|cause| Stopped::disk(&run.config.data, cause))?;
+    Ok(Backup(Arc::new(snapshot)))
 }
 
 /// A backup that is arriving on one connection. The upload is dropped if the connection closes.

@@ -74,7 +74,7 @@ impl Disk {
         self.0.wal.write(Some(edit), contents.committed(), synced);
     }
 
-    /// Notes a commit. The note is synced with the next write, or at once if it settles a change of
+    /// Notes a commit. The note goes out with the next write, or at once if it settles a change of
     /// members, which a repair after a power cut needs to know (D1).
     pub(crate) fn commit(&self, id: LogId) {
         let mut contents = self.contents();

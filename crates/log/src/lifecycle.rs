@@ -10,7 +10,7 @@ use crate::disk::{DataDir, off_thread};
 use crate::poison::Marker;
 use crate::run::Run;
 use crate::types::position;
-use crate::{Machine, Phase, Stopped, engine, repair};
+use crate::{Machine, Phase, Stopped, engine, repair, watchdog};
 
 impl Run {
     /// Blocks until the log has stopped and let go of its directory.
@@ -20,7 +20,7 @@ impl Run {
             runtime.block_on(async {
                 tokio::select! {
                     reason = self.halt.stopped() => reason,
-                    never = self.respond_to_stalls() => match never {},
+                    never = watchdog::respond_to_stalls(&self) => match never {},
                     Err(reason) = self.run(&mut dir, machine) => reason,
                 }
             })

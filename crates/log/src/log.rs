@@ -66,8 +66,8 @@ impl Log {
         let run = self.0.run.clone();
         self.0.run.runtime.spawn(async move {
             let Err(error) = net::serve(run.clone(), peer.clone(), purpose, link).await;
-            if let Identity::Node(peer) = peer {
-                run.hung_up(peer);
+            if matches!(peer, Identity::Node(name) if run.router.leader() == Some(name)) {
+                run.leader_hung_up.notify_one();
             }
             tracing::debug!(?peer, %purpose, %error, "a link has ended");
         });
@@ -111,7 +111,7 @@ impl Log {
 
     /// The state with every entry that had committed before the call. Writes go on meanwhile.
     pub async fn backup(&self) -> Result<Backup, BackupError> {
-        Ok(self.0.run.backup(self.barrier().await?).await?)
+        Ok(crate::backup::take(&self.0.run, self.barrier().await?).await?)
     }
 
     /// Watches the disk under another directory that the machine writes to, like the log's own.

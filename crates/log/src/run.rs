@@ -43,6 +43,7 @@ pub(crate) struct Run {
     pub(crate) changing: Arc<tokio::sync::Mutex<()>>,
     /// Held from seeing that every log is empty until this one no longer is (D3).
     pub(crate) founding: tokio::sync::Mutex<()>,
+    /// Wakes the fast failover when a connection from the leader ends.
     pub(crate) leader_hung_up: Notify,
     /// The members that `init` or `restore` has named, to be asked like the seeds (D3).
     pub(crate) introduced: Mutex<Addresses>,

@@ -76,27 +76,25 @@ fn keep_probing(dir: &Path, probe: &Weak<Mutex<Probe>>) {
     }
 }
 
-impl Run {
-    /// Logs each stall, and hands the leadership over for as long as it lasts.
-    pub(crate) async fn respond_to_stalls(&self) -> Infallible {
-        let mut was_stalled = false;
-        loop {
-            sleep(CHECK_INTERVAL).await;
-            let stalled = self.watchdog.stalled();
-            match &stalled {
-                Some(dir) if !was_stalled => tracing::error!(
-                    "the disk under {} has stalled: a sync has taken over {STALL_TIMEOUT:?}. \
-                     This node leaves writes to the others until the disk recovers",
-                    dir.display()
-                ),
-                None if was_stalled => tracing::info!("the disk has recovered"),
-                _ => {}
-            }
-            was_stalled = stalled.is_some();
-            let leading = self.raft.get().filter(|raft| Raft::is_leader(raft));
-            if let Some(raft) = leading.filter(|_| was_stalled) {
-                _ = timeout(STALL_TIMEOUT, self.hand_over(raft, self.name)).await;
-            }
+/// Logs each stall, and hands the leadership over for as long as it lasts.
+pub(crate) async fn respond_to_stalls(run: &Run) -> Infallible {
+    let mut was_stalled = false;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let stalled = run.watchdog.stalled();
+        match &stalled {
+            Some(dir) if !was_stalled => tracing::error!(
+                "the disk under {} has stalled: a sync has taken over {STALL_TIMEOUT:?}. \
+                 This node leaves writes to the others until the disk recovers",
+                dir.display()
+            ),
+            None if was_stalled => tracing::info!("the disk has recovered"),
+            _ => {}
+        }
+        was_stalled = stalled.is_some();
+        let leading = run.raft.get().filter(|raft| Raft::is_leader(raft));
+        if let Some(raft) = leading.filter(|_| was_stalled) {
+            _ = timeout(STALL_TIMEOUT, run.hand_over(raft, run.name)).await;
         }
     }
 }

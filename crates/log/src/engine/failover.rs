@@ -8,7 +8,6 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use inforce_protocol::NodeName;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::raft::TransferLeaderRequest;
@@ -28,15 +27,6 @@ const CAMPAIGN_DELAY: Duration = Duration::from_millis(10);
 
 /// The followers campaign in the order of their names, this far apart, so as not to split the vote.
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
-
-impl Run {
-    /// Notes that a connection from `peer` has ended.
-    pub(crate) fn hung_up(&self, peer: NodeName) {
-        if self.router.leader() == Some(peer) {
-            self.leader_hung_up.notify_one();
-        }
-    }
-}
 
 pub(super) async fn watch(run: &Run, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
     loop {

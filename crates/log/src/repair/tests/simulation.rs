@@ -166,7 +166,7 @@ impl World for Simulated {
 
 type Repairing = Pin<Box<dyn Future<Output = io::Result<()>>>>;
 
-struct Run {
+struct Simulation {
     size: usize,
     shared: Rc<RefCell<Shared>>,
     random: StdRng,
@@ -177,7 +177,7 @@ struct Run {
     disks_repaired: u64,
 }
 
-impl Run {
+impl Simulation {
     fn new(seed: u64) -> Self {
         let size = 3 + (seed % 3) as usize;
         let (cluster, random) = (Cluster::new(size), StdRng::seed_from_u64(!seed));
@@ -266,7 +266,7 @@ impl Run {
 
     /// Each run draws its own mix of events, so that rare orders are common in some runs.
     fn storm(&mut self) {
-        type Event = fn(&mut Run, usize);
+        type Event = fn(&mut Simulation, usize);
         let events: [(u32, Event); 13] = [
             (120, |run, _| run.deliver(false)),
             (120, Self::repair),
@@ -326,7 +326,7 @@ fn no_commit_is_lost_and_every_cluster_recovers_by_itself() {
     let mut disks_repaired = 0;
     for seed in 0..seeds {
         let outcome = catch_unwind(|| {
-            let mut run = Run::new(seed);
+            let mut run = Simulation::new(seed);
             run.calm();
             run.storm();
             if seed % 2 == 0 {
