@@ -168,7 +168,7 @@ mod tests {
     /// A checkpoint of a state with one `name` in it, cut between its head and its state.
     fn halves(file: &Path, entries: usize, name: &str) -> (Vec<u8>, Vec<u8>) {
         let mut history = History::default();
-        (0..entries).for_each(|_| history.append(Author::Leader { term: 1, life: 1 }));
+        (0..entries).for_each(|_| history.append(Author::Leader { term: 1, run_id: 1 }));
         let mut writer = Writer::create(None, history.origin(), Incarnation([0; 16])).unwrap();
         let mut delta = Delta::default();
         delta.set_name(Space::Subject, Id(0), Some(name));

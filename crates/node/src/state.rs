@@ -162,7 +162,7 @@ impl State {
                 consequences.news.push(skip::record(*stamp, skipped)?);
             }
             Body::Proposed { stamp, command } => {
-                self.head.history.append(Author::Leader { term, life: stamp.run_id });
+                self.head.history.append(Author::Leader { term, run_id: stamp.run_id });
                 if let Some(command) = command {
                     let command = (Edition::First, command);
                     reply = self.execute(position, stamp.unix_ms, command, consequences)?;

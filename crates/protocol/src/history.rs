@@ -1,7 +1,7 @@
 //! H1: a position means something only within one history, which a running hash identifies.
 //!
 //! Hashing every entry would put a hash for each position on the wire, which is more than a
-//! revocation itself costs. But one life of one leader writes only one entry at each position, so
+//! revocation itself costs. But one run of one leader writes only one entry at each position, so
 //! two logs can part only where the author changes. The hash therefore runs over *eras*, the
 //! stretches of the log that have one author, and a short list of them gives the hash anywhere.
 
@@ -27,14 +27,14 @@ pub struct Mark {
 /// What settles an entry's content, given the log before it.
 #[derive(Clone, Copy, Debug)]
 pub enum Author<'a> {
-    /// One life of a leader, which never writes two entries at one position in one term.
+    /// One run of a leader, which never writes two entries at one position in one term.
     Leader {
         /// The term that it led.
         term: u64,
         /// Chosen at random when it started. Terms alone repeat after a restore.
-        life: u64,
+        run_id: u64,
     },
-    /// The consensus engine. Its entries carry no life, so their content is hashed instead.
+    /// The consensus engine. Its entries carry no run id, so their content is hashed instead.
     Consensus {
         /// The entry's term.
         term: u64,
@@ -55,7 +55,7 @@ impl Era {
         let mut hasher = Xxh3::with_seed(self.hash);
         hasher.update(&start.0.to_le_bytes());
         let (term, digest) = match author {
-            Author::Leader { term, life } => (term, life),
+            Author::Leader { term, run_id } => (term, run_id),
             Author::Consensus { term, content } => (term, xxh3_64_with_seed(content, term)),
         };
         hasher.update(&term.to_le_bytes());
@@ -130,7 +130,7 @@ impl History {
         self.mark_from(self.position)
     }
 
-    /// The life of the first leader that wrote to this log. It is known before any lease is
+    /// The run id of the first leader that wrote to this log. It is known before any lease is
     /// granted, because a read index (N4) is an entry written by a leader.
     pub fn origin(&self) -> Origin {
         self.origin.unwrap_or_default()
@@ -139,8 +139,8 @@ impl History {
     /// Advances by one entry.
     pub fn append(&mut self, author: Author<'_>) {
         self.position = self.position.next();
-        if let Author::Leader { life, .. } = author {
-            self.origin.get_or_insert(Origin(life));
+        if let Author::Leader { run_id, .. } = author {
+            self.origin.get_or_insert(Origin(run_id));
         }
         if !matches!(*self.eras, [.., before, last] if before.followed_by(last.start, author) == last)
         {
@@ -225,10 +225,10 @@ fn era_at(eras: &[Era], position: Position) -> Option<Era> {
 pub(crate) mod tests {
     use super::*;
 
-    /// A history with one entry for each life listed.
-    pub(crate) fn written_by(lives: &[u64]) -> History {
+    /// A history with one entry for each run listed.
+    pub(crate) fn written_by(run_ids: &[u64]) -> History {
         let mut history = History::default();
-        lives.iter().for_each(|&life| history.append(Author::Leader { term: 1, life }));
+        run_ids.iter().for_each(|&run_id| history.append(Author::Leader { term: 1, run_id }));
         history
     }
 

@@ -81,7 +81,7 @@ pub struct LeaseReply {
 /// Why a node grants no lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Withheld {
-    /// The node has not yet applied a read index from this life (N4).
+    /// The node has not yet applied a read index from this run (N4).
     Starting,
     /// The cache can use no lease until it has caught up, so another would only delay writes.
     Behind,

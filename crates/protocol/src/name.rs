@@ -1,4 +1,4 @@
-//! Who is who: nodes and caches by their proven names, and one life of a cache.
+//! Who is who: nodes and caches by their proven names, and one run of a cache.
 
 use std::fmt;
 use std::str::FromStr;
@@ -84,7 +84,7 @@ impl From<u64> for NodeName {
     }
 }
 
-/// One life of a cache, named at random. A restart starts a new one.
+/// One run of a cache, named at random. A restart starts a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub [u8; 16]);
 

@@ -22,12 +22,12 @@ pub(crate) enum Event {
 
 /// Numbers the starts of one party, so that a timer dies with the process that set it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Life(pub(crate) u32);
+pub(crate) struct RunId(pub(crate) u32);
 
 #[derive(Clone)]
 pub(crate) enum ToNode {
     Start,
-    Timer(Life, NodeTimer),
+    Timer(RunId, NodeTimer),
     Lease(ServerId, ToGrantor),
     /// With the incarnation that opened the link.
     Feed(ServerId, Incarnation, ToFeeder),
@@ -48,7 +48,7 @@ pub(crate) enum NodeTimer {
 #[derive(Clone)]
 pub(crate) enum ToServer {
     Start,
-    Timer(Life, CacheTimer),
+    Timer(RunId, CacheTimer),
     Reply(NodeId, LeaseReply),
     LeaseLinkClosed(NodeId),
     Range(NodeId, TrueRange),
@@ -83,7 +83,7 @@ pub(crate) struct TrueRange {
 #[derive(Clone)]
 pub(crate) enum Proposal {
     /// N4: a node that has started asks for a read index.
-    ReadIndex(NodeId, Life),
+    ReadIndex(NodeId, RunId),
     /// These nodes become the roster, and the old one's stay as learners (R3).
     Roster(Nodes),
     /// R1: this entry is in force.

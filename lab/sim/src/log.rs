@@ -57,7 +57,7 @@ pub(crate) struct Log {
     /// What nodes have saved. A node may start from any of them: its own, an old one, or a peer's.
     pub(crate) snapshots: Vec<Snapshot>,
     term: u64,
-    life: u64,
+    run_id: u64,
     restored: bool,
     /// What the restore dropped, for as long as the new log repeats it.
     dropped: VecDeque<Rc<Entry>>,
@@ -79,9 +79,9 @@ impl Log {
         &self.entries[position.0 as usize]
     }
 
-    /// A leader in its `life` takes over.
-    pub(crate) fn elect(&mut self, life: u64) {
-        (self.term, self.life) = (self.term + 1, life);
+    /// A leader with this `run_id` takes over.
+    pub(crate) fn elect(&mut self, run_id: u64) {
+        (self.term, self.run_id) = (self.term + 1, run_id);
         self.append(Author::Consensus { term: self.term, content: &[] }, |_| {});
     }
 
@@ -123,7 +123,7 @@ impl Log {
     }
 
     fn leader(&self) -> Author<'static> {
-        Author::Leader { term: self.term, life: self.life }
+        Author::Leader { term: self.term, run_id: self.run_id }
     }
 
     fn append(&mut self, author: Author<'_>, fill: impl FnOnce(&mut Entry)) {

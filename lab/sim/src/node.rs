@@ -9,7 +9,7 @@ use process::Process;
 use crate::clock::{Clock, Time};
 use crate::dice::Dice;
 use crate::env::Env;
-use crate::event::{Life, NodeTimer, ToNode, ToServer};
+use crate::event::{NodeTimer, RunId, ToNode, ToServer};
 use crate::judge::Verdict;
 use crate::party::NodeId;
 use crate::store::Model;
@@ -20,7 +20,7 @@ pub(crate) struct Node<M: Model> {
     pub(crate) paused_until: Time,
     /// Until then it learns of no commit, as if consensus had lost touch with it.
     pub(crate) stalled_until: Time,
-    life: Life,
+    run_id: RunId,
     process: Option<Process<M::Ledger>>,
 }
 
@@ -31,14 +31,14 @@ impl<M: Model> Node<M> {
             clock: Clock::of_node(dice),
             paused_until: Time::ZERO,
             stalled_until: Time::ZERO,
-            life: Life::default(),
+            run_id: RunId::default(),
             process: None,
         }
     }
 
-    /// Its present life, if it is running.
-    pub(crate) fn life(&self) -> Option<Life> {
-        self.process.as_ref().map(|_| self.life)
+    /// Its present run, if it is running.
+    pub(crate) fn run_id(&self) -> Option<RunId> {
+        self.process.as_ref().map(|_| self.run_id)
     }
 
     /// What it would acknowledge.
@@ -62,12 +62,12 @@ impl<M: Model> Node<M> {
         };
         match event {
             ToNode::Start => Ok(()),
-            ToNode::Timer(life, _) if life != self.life => Ok(()),
+            ToNode::Timer(run_id, _) if run_id != self.run_id => Ok(()),
             ToNode::Timer(_, NodeTimer::Learn(_)) if env.now < self.stalled_until => Ok(()),
             ToNode::Timer(_, timer) => process.timer(env, timer),
             ToNode::Lease(from, message) => process.lease(env, from, message),
             ToNode::Feed(from, incarnation, message) => {
-                process.follower(env, from, incarnation, message)
+                process.subscriber(env, from, incarnation, message)
             }
             ToNode::FeedLinkClosed(from) => {
                 process.feed.unfollow(from);
@@ -80,8 +80,8 @@ impl<M: Model> Node<M> {
     fn handle_while_down(&mut self, env: &mut Env, event: &ToNode) {
         match *event {
             ToNode::Start => {
-                self.life.0 += 1;
-                self.process = Some(Process::start(env, self.id, self.life, self.clock));
+                self.run_id.0 += 1;
+                self.process = Some(Process::start(env, self.id, self.run_id, self.clock));
             }
             ToNode::Lease(to, _) => {
                 env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id))

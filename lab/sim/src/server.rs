@@ -15,7 +15,7 @@ use worker::Worker;
 use crate::clock::{Clock, Time, ms};
 use crate::dice::Dice;
 use crate::env::Env;
-use crate::event::{CacheTimer, Event, Life, ToNode, ToServer};
+use crate::event::{CacheTimer, Event, RunId, ToNode, ToServer};
 use crate::judge::{self, Verdict};
 use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Party, ServerId};
@@ -23,7 +23,7 @@ use crate::store::Model;
 use crate::tally::Count;
 
 /// How long a loading cache waits for one node's snapshot before it asks another.
-const LOAD_PATIENCE: Duration = ms(300);
+const LOAD_TIMEOUT: Duration = ms(300);
 
 /// What outlasts any one process on a server.
 pub(crate) struct Host {
@@ -33,7 +33,7 @@ pub(crate) struct Host {
     pub(crate) paused_until: Time,
     /// Until the first time, each range takes the second to apply.
     pub(crate) slow: (Time, Duration),
-    life: Life,
+    run_id: RunId,
     /// When the present process started.
     started: Moment,
     /// Workers may go on reading a region after its writer has died. The last is the current one.
@@ -61,7 +61,7 @@ impl<M: Model> Server<M> {
             lease,
             paused_until: Time::ZERO,
             slow: Default::default(),
-            life: Life::default(),
+            run_id: RunId::default(),
             started: Moment::ZERO,
             regions: Vec::new(),
             checkpoints: Vec::new(),
@@ -77,7 +77,7 @@ impl<M: Model> Server<M> {
     /// Kills the cache. Its region stays as it is, deadline and all.
     pub(crate) fn crash(&mut self) {
         (self.cache, self.host.paused_until) = (Cache::Down, Time::ZERO);
-        self.host.life.0 += 1;
+        self.host.run_id.0 += 1;
     }
 
     pub(crate) fn run_worker(&mut self, env: &mut Env) -> Verdict {
@@ -86,7 +86,7 @@ impl<M: Model> Server<M> {
 
     pub(crate) fn handle(&mut self, env: &mut Env, event: ToServer) -> Verdict {
         match (&mut self.cache, event) {
-            (_, ToServer::Timer(life, _)) if life != self.host.life => {}
+            (_, ToServer::Timer(run_id, _)) if run_id != self.host.run_id => {}
             (Cache::Down, ToServer::Start) => self.start(env)?,
             (Cache::Loading, ToServer::Timer(_, CacheTimer::Load)) => self.load(env),
             (Cache::Loading, ToServer::Snapshot(snapshot)) => self.follow(env, &snapshot)?,
@@ -126,7 +126,7 @@ impl<M: Model> Server<M> {
         self.cache = Cache::Loading;
         let node = env.any_member();
         self.host.tell(env, node, ToNode::Feed(self.host.id, Incarnation([0; 16]), ToFeeder::Load));
-        self.host.set_timer(env, LOAD_PATIENCE, CacheTimer::Load);
+        self.host.set_timer(env, LOAD_TIMEOUT, CacheTimer::Load);
     }
 
     fn follow(&mut self, env: &mut Env, snapshot: &Snapshot) -> Verdict {
@@ -154,7 +154,7 @@ impl Host {
     }
 
     pub(crate) fn set_timer(&self, env: &mut Env, delay: Duration, timer: CacheTimer) {
-        env.after(delay, Event::Server(self.id, ToServer::Timer(self.life, timer)));
+        env.after(delay, Event::Server(self.id, ToServer::Timer(self.run_id, timer)));
     }
 
     fn tell(&self, env: &mut Env, node: NodeId, message: ToNode) {

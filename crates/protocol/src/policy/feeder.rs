@@ -40,7 +40,7 @@ pub(crate) struct Feeders {
     avoided: BTreeMap<NodeName, Range<Moment>>,
     /// The highest position that any node had reported by the last round.
     target: Position,
-    /// Whether the feed has shown life since the last round.
+    /// Whether the feed has been active since the last round.
     active: bool,
     quiet_rounds: u32,
     /// Whether a long range has been arriving or being applied since the last round.

@@ -59,7 +59,7 @@ fn damaged<T: Serialize + DeserializeOwned>(message: &T, damage: &[Damage]) -> O
 /// A range that crosses an election and describes the nodes, so that it has every field.
 fn rich_range(stage: &Stage, head: &Head) -> FromFeeder {
     let mut later = Head { history: head.history.clone(), ..stage.log[0].clone() };
-    (8..11).for_each(|life| later.history.append(Author::Leader { term: 2, life }));
+    (8..11).for_each(|run_id| later.history.append(Author::Leader { term: 2, run_id }));
     FromFeeder::Range(later.range_since(head, Bytes::from_static(b"delta")))
 }
 

@@ -22,7 +22,7 @@ fn a_cache_from_another_history_reloads_although_it_is_called_behind() {
 #[test]
 fn a_cache_from_another_history_reloads_however_many_elections_it_has_seen() {
     let mut head = log_of(50, 8).remove(50);
-    (2..1_000).for_each(|term| head.history.append(Author::Leader { term, life: 8 }));
+    (2..1_000).for_each(|term| head.history.append(Author::Leader { term, run_id: 8 }));
     let mut stage = Stage::with_cache(head, LeaseLength::DEFAULT);
     stage.renew();
     assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Foreign)));
@@ -81,9 +81,9 @@ fn a_suppressed_cache_is_not_let_in_again_by_reloading() {
 fn a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not() {
     let mut stage = Stage::new();
     let mut answers = Vec::new();
-    for life in [2, 3] {
+    for incarnation in [2, 3] {
         let current = stage.commit().0 as usize;
-        let request = request(life, stage.log[current].history.mark(), LeaseLength::DEFAULT);
+        let request = request(incarnation, stage.log[current].history.mark(), LeaseLength::DEFAULT);
         stage.nodes[0].request(stage.now, server("ward"), request).floor.unwrap();
 
         let missed = stage.commit().0 as usize;

@@ -175,9 +175,9 @@ fn compare_in_force(all_news: Vec<News>) {
     }
 }
 
-fn history_of(lives: &[u64]) -> History {
+fn history_of(run_ids: &[u64]) -> History {
     let mut history = History::default();
-    lives.iter().for_each(|&life| history.append(Author::Leader { term: 1, life }));
+    run_ids.iter().for_each(|&run_id| history.append(Author::Leader { term: 1, run_id }));
     history
 }
 

@@ -28,14 +28,14 @@ pub(crate) fn server(name: &str) -> CacheName {
 }
 
 /// The heads of a log of `length` entries by one leader, from position zero on.
-pub(crate) fn log_of(length: usize, life: u64) -> Vec<Head> {
+pub(crate) fn log_of(length: usize, run_id: u64) -> Vec<Head> {
     let nodes = (0..3).map(|number| NodeAddress { name: node(number), address: String::new() });
     let membership =
         Arc::new(Membership { nodes: nodes.collect(), roster: roster(0..3), revoked: Vec::new() });
     let mut head = Head { membership, ..Head::default() };
     let mut log = vec![head.clone()];
     for _ in 0..length {
-        head.history.append(Author::Leader { term: 1, life });
+        head.history.append(Author::Leader { term: 1, run_id });
         log.push(head.clone());
     }
     log

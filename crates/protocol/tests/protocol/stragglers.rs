@@ -70,7 +70,7 @@ fn play(size: usize, peers_take: Duration, straggler_takes: Duration, burst_ever
         revoked: Vec::new(),
     });
     let (mut head, author) =
-        (Head { membership, ..Head::default() }, Author::Leader { term: 1, life: 7 });
+        (Head { membership, ..Head::default() }, Author::Leader { term: 1, run_id: 7 });
     head.history.append(author);
     let start = Moment::ZERO + MAX_LEASE;
     let mut nodes: Vec<_> = (0..size).map(|_| Grantor::new(Moment::ZERO)).collect();

@@ -49,7 +49,7 @@ impl Ward {
         for step in 0..span.div_duration_f64(SURVEY_EVERY) as u32 {
             self.now = self.now + SURVEY_EVERY;
             if !self.held_up {
-                self.history.append(Author::Leader { term: 1, life: 7 });
+                self.history.append(Author::Leader { term: 1, run_id: 7 });
                 self.node.advance(self.now, self.history.clone());
             }
             self.hear_caches(step % 10 == 0);
@@ -110,19 +110,26 @@ impl Ward {
 #[test]
 fn an_agent_that_crashes_every_few_seconds_stops_delaying_writes() {
     let mut ward = Ward::with([0]);
-    for life in 0..20 {
-        let held_up = ward.fail(life, ms(1_000), life + 1) + ward.run(ms(3_000));
-        assert_eq!(held_up.is_zero(), life >= 3, "life {life} cost {held_up:?}");
+    for incarnation in 0..20 {
+        let held_up = ward.fail(incarnation, ms(1_000), incarnation + 1) + ward.run(ms(3_000));
+        assert_eq!(
+            held_up.is_zero(),
+            incarnation >= 3,
+            "incarnation {incarnation} cost {held_up:?}"
+        );
     }
 }
 
 #[test]
 fn so_does_one_that_is_restarted_at_once_and_leaves_for_its_predecessor() {
     let mut ward = Ward::with([0]);
-    for life in 0..30 {
-        let held_up = ward.fail(life, ms(150), life + 1);
-        ward.node.report(ward.now, Report::Left(Incarnation([life; 16])));
-        assert!(life < 15 || held_up.is_zero(), "life {life} cost {held_up:?}");
+    for incarnation in 0..30 {
+        let held_up = ward.fail(incarnation, ms(150), incarnation + 1);
+        ward.node.report(ward.now, Report::Left(Incarnation([incarnation; 16])));
+        assert!(
+            incarnation < 15 || held_up.is_zero(),
+            "incarnation {incarnation} cost {held_up:?}"
+        );
         ward.run(ms(2_200));
     }
 }
@@ -184,10 +191,10 @@ fn a_cache_with_short_pauses_and_short_good_spells_stops_delaying_writes() {
 }
 
 #[test]
-fn a_life_that_never_catches_up_does_not_let_its_successor_in() {
+fn an_incarnation_that_never_catches_up_does_not_let_its_successor_in() {
     let mut ward = Ward::with([0]);
-    for life in 0..3 {
-        ward.fail(life, ms(1_000), life + 1);
+    for incarnation in 0..3 {
+        ward.fail(incarnation, ms(1_000), incarnation + 1);
         ward.run(ms(3_000));
     }
     ward.running.remove(&3);
@@ -218,13 +225,13 @@ fn a_reload_is_not_taken_for_another_crash() {
 #[test]
 fn the_suppression_grows_ends_within_five_seconds_of_the_crash_and_decays() {
     let mut ward = Ward::with([0]);
-    let crash = |ward: &mut Ward, life| {
-        ward.fail(life, LEASE, life + 1);
-        let away = LEASE + ward.time_to_lease(life + 1);
+    let crash = |ward: &mut Ward, incarnation| {
+        ward.fail(incarnation, LEASE, incarnation + 1);
+        let away = LEASE + ward.time_to_lease(incarnation + 1);
         ward.run(ms(500));
         away
     };
-    let away: Vec<_> = (0..10).map(|life| crash(&mut ward, life)).collect();
+    let away: Vec<_> = (0..10).map(|incarnation| crash(&mut ward, incarnation)).collect();
     assert_eq!(away[0], LEASE + SURVEY_EVERY);
     assert!(away[0] < away[1] && away[1] < away[2], "{away:?}");
     assert!(away.iter().all(|&it| it < ms(5_000) - LEASE / 2), "{away:?}");
@@ -237,12 +244,15 @@ fn the_suppression_grows_ends_within_five_seconds_of_the_crash_and_decays() {
 fn a_private_cache_keeps_its_leases_while_its_sibling_keeps_crashing() {
     const SIBLING: u8 = 100;
     let mut ward = Ward::with([0, SIBLING]);
-    for life in 0..10 {
+    for incarnation in 0..10 {
         // The successor appears before its predecessor is missed.
-        ward.fail(life, ms(50), life + 1);
+        ward.fail(incarnation, ms(50), incarnation + 1);
         for _ in 0..30 {
             let held_up = ward.run(ms(100));
-            assert!(ward.running[&SIBLING] && (life < 4 || held_up.is_zero()), "life {life}");
+            assert!(
+                ward.running[&SIBLING] && (incarnation < 4 || held_up.is_zero()),
+                "incarnation {incarnation}"
+            );
         }
     }
 }
@@ -318,9 +328,12 @@ fn a_node_that_keeps_hearing_nobody_blames_nobody() {
 #[test]
 fn a_server_that_invents_incarnations_and_claims_an_old_process_stops_delaying_writes() {
     let mut ward = Ward::with([0]);
-    for life in 0..60 {
-        ward.pauses.insert(life + 1, PauseDetector::new(Moment::ZERO, LeaseLength::DEFAULT));
-        let held_up = ward.fail(life, ms(0), life + 1) + ward.run(ms(300));
-        assert!(life < 15 || held_up.is_zero(), "incarnation {life} cost {held_up:?}");
+    for incarnation in 0..60 {
+        ward.pauses.insert(incarnation + 1, PauseDetector::new(Moment::ZERO, LeaseLength::DEFAULT));
+        let held_up = ward.fail(incarnation, ms(0), incarnation + 1) + ward.run(ms(300));
+        assert!(
+            incarnation < 15 || held_up.is_zero(),
+            "incarnation {incarnation} cost {held_up:?}"
+        );
     }
 }

@@ -12,7 +12,7 @@ use crate::party::{NodeId, ServerId};
 pub(super) struct Feed {
     node: NodeId,
     window: Window<TrueRange>,
-    /// How far each follower has been served.
+    /// How far each subscriber has been served.
     sent: BTreeMap<ServerId, Position>,
 }
 

@@ -1,4 +1,4 @@
-//! One life of a node: a model of the driver around the production grantor and collector.
+//! One run of a node: a model of the driver around the production grantor and collector.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -12,7 +12,7 @@ use inforce_protocol::{
 use super::feed::Feed;
 use crate::clock::{Clock, Time, ms};
 use crate::env::Env;
-use crate::event::{Event, Life, NodeTimer, Proposal, ToNode, ToServer, TrueRange};
+use crate::event::{Event, NodeTimer, Proposal, RunId, ToNode, ToServer, TrueRange};
 use crate::judge::{Lease, Verdict, require};
 use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Party, ServerId};
@@ -28,7 +28,7 @@ const FAR_BEHIND: u64 = 8;
 
 pub(super) struct Process<L> {
     id: NodeId,
-    life: Life,
+    run_id: RunId,
     clock: Clock,
     applied: Rc<Entry>,
     ledger: L,
@@ -47,12 +47,12 @@ pub(super) struct Process<L> {
 
 impl<L: Ledger> Process<L> {
     /// Starts from any disk at all: empty, old or fresh.
-    pub(super) fn start(env: &mut Env, id: NodeId, life: Life, clock: Clock) -> Self {
+    pub(super) fn start(env: &mut Env, id: NodeId, run_id: RunId, clock: Clock) -> Self {
         let disk = env.log.snapshots.get(env.dice.within(0..env.log.snapshots.len() + 1)).cloned();
         let applied = disk.as_ref().map_or(env.log.at(Position::ZERO), |disk| &disk.entry).clone();
         let mut process = Self {
             id,
-            life,
+            run_id,
             clock,
             ledger: L::restore(disk.as_ref().map(|disk| &*disk.bytes)),
             feed: Feed::new(env, id, applied.position()),
@@ -73,7 +73,7 @@ impl<L: Ledger> Process<L> {
         process.set_timer(env, Duration::ZERO, NodeTimer::Vouch);
         let (survey, barrier) = (env.lag(), env.lag());
         process.set_timer(env, survey, NodeTimer::Survey);
-        env.after(barrier, Event::Commit(Proposal::ReadIndex(id, life)));
+        env.after(barrier, Event::Commit(Proposal::ReadIndex(id, run_id)));
         process
     }
 
@@ -105,7 +105,7 @@ impl<L: Ledger> Process<L> {
         self.vouch(env)
     }
 
-    pub(super) fn follower(
+    pub(super) fn subscriber(
         &mut self,
         env: &mut Env,
         from: ServerId,
@@ -283,6 +283,6 @@ impl<L: Ledger> Process<L> {
     }
 
     fn set_timer(&self, env: &mut Env, delay: Duration, timer: NodeTimer) {
-        env.after(delay, Event::Node(self.id, ToNode::Timer(self.life, timer)));
+        env.after(delay, Event::Node(self.id, ToNode::Timer(self.run_id, timer)));
     }
 }

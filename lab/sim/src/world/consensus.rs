@@ -6,7 +6,7 @@ use inforce_protocol::Position;
 
 use super::{World, Write};
 use crate::clock::ms;
-use crate::event::{Event, Life, NodeTimer, Proposal, ToNode};
+use crate::event::{Event, NodeTimer, Proposal, RunId, ToNode};
 use crate::party::{NodeId, Nodes};
 use crate::store::Model;
 use crate::tally::Count;
@@ -37,7 +37,7 @@ impl<M: Model> World<M> {
         let last = self.env.log.last().clone();
         let unsettled = last.rosters.unsettled().is_some();
         match proposal {
-            Proposal::ReadIndex(node, life) => return self.confirm_read_index(node, life),
+            Proposal::ReadIndex(node, run_id) => return self.confirm_read_index(node, run_id),
             Proposal::Roster(roster) => {
                 self.env.tally.count(Count::RosterChanges);
                 self.env.log.set_members(&last.members | &roster, roster);
@@ -99,13 +99,15 @@ impl<M: Model> World<M> {
     }
 
     /// N4. Only a member that consensus can reach gets one.
-    fn confirm_read_index(&mut self, id: NodeId, life: Life) {
+    fn confirm_read_index(&mut self, id: NodeId, run_id: RunId) {
         let node = &self.nodes[id.0];
-        if node.life() != Some(life) {
+        if node.run_id() != Some(run_id) {
             return;
         }
         if self.env.now < node.stalled_until || !self.env.log.last().members.contains(&id) {
-            return self.env.after(READ_INDEX_RETRY, Event::Commit(Proposal::ReadIndex(id, life)));
+            return self
+                .env
+                .after(READ_INDEX_RETRY, Event::Commit(Proposal::ReadIndex(id, run_id)));
         }
         self.env.log.barrier();
         self.replicate();
@@ -121,9 +123,9 @@ impl<M: Model> World<M> {
     }
 
     fn tell_later(&mut self, node: NodeId, news: NodeTimer) {
-        if let Some(life) = self.nodes[node.0].life() {
+        if let Some(run_id) = self.nodes[node.0].run_id() {
             let lag = self.env.lag();
-            self.env.after(lag, Event::Node(node, ToNode::Timer(life, news)));
+            self.env.after(lag, Event::Node(node, ToNode::Timer(run_id, news)));
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::judge::{Verdict, require};
 use crate::plan::{LONGEST_FAULT, Plan, Weather};
 use crate::store::Model;
 
-/// After the last fault has ended: a redial or a node's silence, a probation, and slack.
+/// After the last fault has ended: a redial or a node's silence, a suppression, and slack.
 const RECOVERY: Duration = ms(8_000);
 
 /// How long the cluster must stay well to count as such. It spans a renewal of the longest lease.

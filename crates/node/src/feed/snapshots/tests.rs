@@ -25,10 +25,10 @@ async fn settle() {
 
 /// Has a cache ask to share `snapshot`, and returns its end of the link.
 async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
-    let folder = tempfile::tempdir().unwrap();
-    let authority = Authority::create(folder.path()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let authority = Authority::create(directory.path()).unwrap();
     let issue = |identity: Identity| {
-        let tls = folder.path().join(identity.to_string());
+        let tls = directory.path().join(identity.to_string());
         authority.issue(&identity, Authority::DEFAULT_LIFETIME, &tls).unwrap();
         Credentials::load(&tls).unwrap()
     };
