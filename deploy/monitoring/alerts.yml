@@ -121,7 +121,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks {{ $value }} volumes of the audit trail."
+          summary: "{{ $labels.instance }} lacks {{ $value }} segments of the audit trail."
           runbook: missing-audit-volumes
 
       - alert: InforceCertificateExpiring

@@ -22,7 +22,7 @@ import sys
 from contextlib import contextmanager
 from subprocess import PIPE
 
-from cluster import TIMEOUT, ROOT, eventually, started
+from cluster import ROOT, TIMEOUT, eventually, started
 
 # Where `cargo xtask test LANGUAGE` leaves what it builds.
 BUILT = ROOT / "target/sdks"

@@ -136,7 +136,7 @@ def test_names_are_compared_byte_for_byte(sdk, cluster, ana):
         "é" * 512: "é" * 511 + "è",
         "😀" * 256: "😀" * 255,
     }
-    for names, verdict in [(lookalikes.keys(), "allow"), (twins.values(), "deny")]:
+    for names, verdict in [(lookalikes.keys(), "allow"), (lookalikes.values(), "deny")]:
         questions = [question for name in names for question in in_each_place(name, ana)]
         if verdict == "allow":
             cluster.write(*(grant(*question) for question in questions))
