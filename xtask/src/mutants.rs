@@ -28,7 +28,6 @@ pub(crate) struct Args {
 struct Catalogue {
     /// Arguments for `cargo test`, by name.
     tests: BTreeMap<String, String>,
-    #[serde(rename = "weakening")]
     mutant: Vec<Mutant>,
 }
 

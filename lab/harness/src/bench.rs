@@ -39,7 +39,7 @@ use tokio::runtime::{Builder, Runtime};
 pub(crate) use crate::bench::report::Format;
 use crate::bench::scenario::Scenario;
 use crate::bench::size::SizeFlags;
-use crate::build::Build;
+use crate::binaries::Build;
 
 /// Enough to send a burst of single requests without being what is measured.
 const LOAD_THREADS: usize = 8;

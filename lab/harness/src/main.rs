@@ -3,7 +3,7 @@
 //! Thousands of workers run this binary too, so nothing here starts a thread or a runtime.
 
 mod bench;
-mod build;
+mod binaries;
 mod verify;
 
 use std::process::ExitCode;

@@ -18,7 +18,7 @@ use crate::bench::servers::{Servers, Site};
 use crate::bench::size::Size;
 use crate::bench::traffic::Traffic;
 use crate::bench::{Machine, Plan, cpu_priority, hostile};
-use crate::build::Build;
+use crate::binaries::Build;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {

@@ -18,7 +18,7 @@ use self::canary::{Canary, Stalls};
 use self::phases::Phases;
 use crate::bench::data::Data;
 use crate::bench::{Format, Machine};
-use crate::build::Build;
+use crate::binaries::Build;
 
 /// Measure a cluster that holds 60 million grants: import, memory, restarts and snapshots
 ///

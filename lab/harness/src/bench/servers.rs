@@ -25,7 +25,7 @@ use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{FaultKind, Scenario, Victim};
 use crate::bench::size::Size;
 use crate::bench::usage::{Meter, Pids, Role};
-use crate::build::Build;
+use crate::binaries::Build;
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 

@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::build::Build;
+use crate::binaries::Build;
 use crate::verify::{
     administrator::Administrator,
     clock::Clock,
