@@ -4,7 +4,7 @@ use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, time};
 use inforce_ledger::{Fact, Op};
 
 use crate::bloom::administrator;
-use crate::segment::Linked;
+use crate::segment::ChainedRecord;
 
 /// Past this [`weight`] an entry shows no more facts about roles. Each repeats its role's name, so
 /// they can take hundreds of times the size of the `define_role` changes, which say the same.
@@ -14,7 +14,7 @@ const ROLE_EFFECTS_BYTES: usize = 32 << 20;
 const NAME_OVERHEAD: usize = 32;
 
 /// The entry and its [`weight`], if it has the query's actor, subject and resource.
-pub(crate) fn matching(linked: &Linked, query: &AuditQuery) -> Option<(AuditEntry, usize)> {
+pub(crate) fn matching(linked: &ChainedRecord, query: &AuditQuery) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
     let changes = || record.request.changes.iter().filter(|op| change_matches(op, query));
     let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query));

@@ -10,7 +10,7 @@ use inforce_protocol::Position;
 use inforce_rights::{Act, EXPIRY_ACTOR};
 use serde::{Deserialize, Serialize};
 
-use crate::stored::Stored;
+use crate::stored::EncodedRecord;
 
 /// A node saw `position` come into force at `unix_ms`.
 ///
@@ -63,7 +63,7 @@ pub enum EventKind {
 
 /// The start of a record, which can be read without the rest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Heading {
+pub(crate) struct Header {
     pub(crate) position: Position,
     pub(crate) unix_ms: u64,
     pub(crate) in_force: InForceStamp,
@@ -71,7 +71,7 @@ pub(crate) struct Heading {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record<'a> {
-    pub(crate) heading: Heading,
+    pub(crate) header: Header,
     pub(crate) outcome: AuditOutcome,
     #[serde(borrow)]
     pub(crate) request: Request<'a>,
@@ -109,7 +109,7 @@ impl Event {
             }
     }
 
-    pub(crate) fn encode(&self) -> Stored {
+    pub(crate) fn encode(&self) -> EncodedRecord {
         let (request, effects, administration) = match &self.kind {
             EventKind::Write(request, effects) => {
                 (Request::decode(request).expect("the ledger has read it"), Some(effects), None)
@@ -126,7 +126,7 @@ impl Event {
         };
         let implied = effects.map(Effects::implied).unwrap_or_default();
         let record = Record {
-            heading: Heading {
+            header: Header {
                 position: self.position,
                 unix_ms: self.unix_ms,
                 in_force: self.in_force,
@@ -138,7 +138,7 @@ impl Event {
             implied: Vec::new(),
         };
         let token = self.api_token.as_ref().filter(|_| self.edition > Edition::First);
-        Stored::new(record, &implied, token)
+        EncodedRecord::new(record, &implied, token)
     }
 }
 

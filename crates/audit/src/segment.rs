@@ -9,8 +9,8 @@ use inforce_api::ApiToken;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Heading, InForceStamp, Record};
-use crate::stored::Stored;
+use crate::record::{Header, InForceStamp, Record};
+use crate::stored::EncodedRecord;
 
 /// One record's place in the chain. The default is where the chain starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,12 +55,12 @@ impl SegmentMeta {
 }
 
 #[derive(Clone)]
-pub(crate) struct Linked {
+pub(crate) struct ChainedRecord {
     pub(crate) link: ChainLink,
-    stored: Stored,
+    stored: EncodedRecord,
 }
 
-impl Linked {
+impl ChainedRecord {
     pub(crate) fn record(&self) -> Record<'_> {
         self.parts().0
     }
@@ -76,7 +76,7 @@ impl Linked {
 #[derive(Clone)]
 pub(crate) struct Segment {
     pub(crate) meta: SegmentMeta,
-    pub(crate) records: Vector<Linked>,
+    pub(crate) records: Vector<ChainedRecord>,
     /// What its records say came into force, with rising positions.
     stamps: Vector<InForceStamp>,
 }
@@ -98,7 +98,7 @@ impl Segment {
     pub(crate) fn read(meta: &SegmentMeta, mut bytes: Bytes) -> Option<Self> {
         let mut segment = Self::after(meta.after);
         while bytes.has_remaining() {
-            segment.push(Stored::take(&mut bytes)?)?;
+            segment.push(EncodedRecord::take(&mut bytes)?)?;
         }
         segment.meta.in_force_ms = meta.in_force_ms;
         (segment.meta == *meta).then_some(segment)
@@ -109,15 +109,15 @@ impl Segment {
     }
 
     /// Chains an encoded record to the last. Returns none if it does not even start like one.
-    pub(crate) fn push(&mut self, stored: Stored) -> Option<()> {
-        let Heading { position, unix_ms, in_force } = stored.heading()?;
+    pub(crate) fn push(&mut self, stored: EncodedRecord) -> Option<()> {
+        let Header { position, unix_ms, in_force } = stored.header()?;
         let meta = &mut self.meta;
         let (hash, length) = stored.digest(&meta.last.hash)?;
         meta.last = ChainLink { position, unix_ms, hash };
         meta.earliest_ms = meta.earliest_ms.min(unix_ms);
         meta.latest_ms = meta.latest_ms.max(unix_ms);
         meta.bytes += size_of::<u64>() as u64 + length;
-        self.records.push_back(Linked { link: meta.last, stored });
+        self.records.push_back(ChainedRecord { link: meta.last, stored });
         if self.stamps.last().is_none_or(|last| last.position < in_force.position) {
             self.stamps.push_back(in_force);
         }
@@ -125,7 +125,7 @@ impl Segment {
     }
 
     /// The records with positions in `(after, through]`.
-    pub(crate) fn between(&self, after: Position, through: Position) -> Vector<Linked> {
+    pub(crate) fn between(&self, after: Position, through: Position) -> Vector<ChainedRecord> {
         let count_through = |position| {
             let found = self.records.binary_search_by_key(&position, |it| it.link.position);
             found.map_or_else(|before| before, |index| index + 1)

@@ -11,7 +11,7 @@ use inforce_api::ApiToken;
 use inforce_ledger::Implied;
 use postcard::ser_flavors::Size;
 
-use crate::record::{Heading, Record};
+use crate::record::{Header, Record};
 use crate::trail::FULL_BYTES;
 
 /// The bit of a record's length that says that it is packed.
@@ -22,13 +22,13 @@ const HASHED_AT_ONCE: usize = 64 << 10;
 
 /// An encoded [`Record`].
 #[derive(Clone)]
-pub(crate) struct Stored {
+pub(crate) struct EncodedRecord {
     bytes: Bytes,
     /// Whether the record's implied facts follow it, as an [`Implied`].
     is_packed: bool,
 }
 
-impl Stored {
+impl EncodedRecord {
     /// Encodes a record that has no implied facts yet, with these, and then its `token`.
     ///
     /// Only a record that fills a segment is packed. So the open segment holds none, and is as long
@@ -66,7 +66,7 @@ impl Stored {
         to.write_all(&self.bytes)
     }
 
-    pub(crate) fn heading(&self) -> Option<Heading> {
+    pub(crate) fn header(&self) -> Option<Header> {
         postcard::from_bytes(&self.bytes).ok()
     }
 
@@ -133,10 +133,10 @@ mod tests {
             .write(&mut file)
             .unwrap();
         assert!(file.len() < 200_000, "{} bytes", file.len());
-        let stored = Stored::take(&mut file.into()).unwrap();
+        let stored = EncodedRecord::take(&mut file.into()).unwrap();
         let record = stored.parts().unwrap().0;
         assert_eq!(record.effects().filter(|(fact, _)| fact.to == role).count(), 10_000);
-        let plain = Stored { bytes: encode(&record).into(), is_packed: false };
+        let plain = EncodedRecord { bytes: encode(&record).into(), is_packed: false };
         assert_eq!(stored.digest(&[7; 32]), plain.digest(&[7; 32]));
     }
 }

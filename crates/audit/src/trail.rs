@@ -87,7 +87,7 @@ impl Trail {
             self.seal(store)?;
         }
         self.note(event.in_force);
-        self.open.push(event.encode()).expect("a record starts with its heading");
+        self.open.push(event.encode()).expect("a record starts with its header");
         if self.open.meta.bytes >= FULL_BYTES {
             self.seal(store)?;
         }

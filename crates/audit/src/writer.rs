@@ -41,7 +41,7 @@ enum Job {
 struct Backlog {
     /// The bytes of queued input, and why the writer has stopped.
     state: Mutex<(usize, Option<String>)>,
-    lighter: Condvar,
+    drained: Condvar,
 }
 
 impl TrailWriter {
@@ -54,7 +54,7 @@ impl TrailWriter {
         std::thread::Builder::new().name("audit".into()).spawn(move || {
             if let Err(error) = work(&queue, &publish, &store, &backlog) {
                 backlog.state.lock().1 = Some(error.to_string());
-                backlog.lighter.notify_all();
+                backlog.drained.notify_all();
             }
         })?;
         Ok((Self { jobs, backlog: Arc::clone(&archive.backlog) }, archive))
@@ -67,7 +67,7 @@ impl TrailWriter {
         let full = |(waiting, failure): &mut (usize, Option<_>)| {
             *waiting > MAX_BACKLOG_BYTES && failure.is_none()
         };
-        self.backlog.lighter.wait_while(&mut state, full);
+        self.backlog.drained.wait_while(&mut state, full);
         state.0 += weight;
         drop(state);
         self.send(Job::Record { inputs, through, weight });
@@ -110,7 +110,7 @@ fn work(
                 }
                 trail.position = through;
                 backlog.state.lock().0 -= weight;
-                backlog.lighter.notify_all();
+                backlog.drained.notify_all();
             }
             Job::Copy(reply) => drop(reply.send(trail.clone())),
             Job::Replace(restored) => {

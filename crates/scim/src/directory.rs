@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::access::Access;
 use crate::removals::{Entitlement, LastRemovals};
 use crate::schema::{ACTIVE, EMAILS, EXTERNAL_ID, items};
-use crate::{Error, Id, Kind, Object, Operation, Revision, Turn};
+use crate::{Error, Id, Kind, LogEntry, Object, Operation, Revision};
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -89,13 +89,13 @@ impl Directory {
         &self,
         operation: &Operation,
         ledger: &Ledger,
-        turn: Turn,
+        entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        self.apply_whole(operation, ledger, turn).or_else(|error| match *operation {
+        self.apply_whole(operation, ledger, entry).or_else(|error| match *operation {
             Operation::Revise(id, ref revision)
-                if turn.edition >= Edition::Second && revision.active() == Some(false) =>
+                if entry.edition >= Edition::Second && revision.active() == Some(false) =>
             {
-                self.apply_whole(&Operation::Revise(id, Revision::deactivation()), ledger, turn)
+                self.apply_whole(&Operation::Revise(id, Revision::deactivation()), ledger, entry)
             }
             _ => Err(error),
         })
@@ -143,19 +143,19 @@ impl Directory {
         &self,
         operation: &Operation,
         ledger: &Ledger,
-        turn: Turn,
+        entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        let (mut directory, mut access) = (self.clone(), Access::new(ledger, turn.edition));
+        let (mut directory, mut access) = (self.clone(), Access::new(ledger, entry.edition));
         let resource = match *operation {
             Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
                 if matches!(operation, Operation::Revise(..)) {
                     self.record(id).ok_or(Error::NotFound)?;
                 }
-                directory.revise(id, revision, turn, &mut access)?;
+                directory.revise(id, revision, entry, &mut access)?;
                 let is_shown = revision.is_whole || id.kind == Kind::User;
                 is_shown.then(|| directory.resource(id, true)).flatten()
             }
-            Operation::Delete(id) => directory.delete(id, turn, &mut access).map(|()| None)?,
+            Operation::Delete(id) => directory.delete(id, entry, &mut access).map(|()| None)?,
         };
         Ok(Provisioned { directory, changes: access.finish(), resource })
     }
@@ -186,14 +186,14 @@ impl Directory {
         &mut self,
         id: Id,
         revision: &Revision,
-        turn: Turn,
+        entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let old = self.take(id);
         let mut attributes =
             revision.apply(old.as_deref().map(Record::attributes).unwrap_or_default())?;
         let subject = self.free_subject(id.kind, &attributes)?;
-        if id.kind == Kind::User && turn.edition >= Edition::Second {
+        if id.kind == Kind::User && entry.edition >= Edition::Second {
             let before = old.as_ref().map(|old| &old.subject);
             if before != Some(&subject) && access.is_group(&subject) {
                 return Err(Error::Taken(id.kind.named_by().to_owned()));
@@ -209,8 +209,8 @@ impl Directory {
         let record = Record {
             subject: subject.clone(),
             attributes: Value::from(attributes).to_string().into(),
-            created_unix_ms: old.as_ref().map_or(turn.unix_ms, |old| old.created_unix_ms),
-            modified_unix_ms: turn.unix_ms,
+            created_unix_ms: old.as_ref().map_or(entry.unix_ms, |old| old.created_unix_ms),
+            modified_unix_ms: entry.unix_ms,
         };
         self.by_key.extend(record.keys(id));
         self.by_subject.insert((self.subject_key(&subject), id));
@@ -221,37 +221,37 @@ impl Directory {
             access.rename(before, &subject)?;
         }
         if id.kind == Kind::Group {
-            return self.revise_members(id, revision, [before, &subject], turn, access);
+            return self.revise_members(id, revision, [before, &subject], entry, access);
         }
         let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
-        self.revise_login(active, [before, &subject], turn, access)
+        self.revise_login(active, [before, &subject], entry, access)
     }
 
     fn revise_login(
         &mut self,
         active: bool,
         [before, now]: [&Name; 2],
-        turn: Turn,
+        entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         if active {
             for name in [before, now].into_iter().filter(|name| access.is_deactivated(name)) {
-                self.removals.may_restore(Entitlement::Login(name), turn)?;
+                self.removals.may_restore(Entitlement::Login(name), entry)?;
             }
         }
         if before != now {
-            self.deactivate(before, turn, access)?;
+            self.deactivate(before, entry, access)?;
         }
-        if active { access.activate(now) } else { self.deactivate(now, turn, access) }
+        if active { access.activate(now) } else { self.deactivate(now, entry, access) }
     }
 
     fn deactivate(
         &mut self,
         user: &Name,
-        turn: Turn,
+        entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        self.removals.record(Entitlement::Login(user), turn);
+        self.removals.record(Entitlement::Login(user), entry);
         access.deactivate(user)
     }
 
@@ -262,12 +262,12 @@ impl Directory {
         group: Id,
         revision: &Revision,
         [before, now]: [&Name; 2],
-        turn: Turn,
+        entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let (mut wanted, earlier) = (BTreeMap::new(), self.removals.clone());
         if revision.clears_members {
-            self.removals.record(Entitlement::Group(group), turn);
+            self.removals.record(Entitlement::Group(group), entry);
             wanted.extend(paired(&self.members, group).map(|member| (member, false)));
         }
         wanted.extend(revision.members.iter().copied());
@@ -277,13 +277,13 @@ impl Directory {
             let was_in = self.has_member(group, member);
             match (was_in, is_in) {
                 (false, true) => {
-                    earlier.may_restore(Entitlement::Group(group), turn)?;
-                    earlier.may_restore(Entitlement::Membership(group, member), turn)?;
+                    earlier.may_restore(Entitlement::Group(group), entry)?;
+                    earlier.may_restore(Entitlement::Membership(group, member), entry)?;
                     access.enroll(record.subject.clone(), now.clone())?;
                 }
                 (true, true) => continue,
                 (_, false) => {
-                    self.removals.record(Entitlement::Membership(group, member), turn);
+                    self.removals.record(Entitlement::Membership(group, member), entry);
                     leaving.push(record);
                 }
             }
@@ -294,11 +294,11 @@ impl Directory {
         access.remove(leaving.iter().map(|record| record.subject.clone()), [before, now])
     }
 
-    fn delete(&mut self, id: Id, turn: Turn, access: &mut Access<'_>) -> Result<(), Error> {
+    fn delete(&mut self, id: Id, entry: LogEntry, access: &mut Access<'_>) -> Result<(), Error> {
         let record = self.take(id).ok_or(Error::NotFound)?;
         access.vacate(&record.subject)?;
         match id.kind {
-            Kind::User => self.deactivate(&record.subject, turn, access)?,
+            Kind::User => self.deactivate(&record.subject, entry, access)?,
             Kind::Group => access.disband(&record.subject)?,
         }
         let (members, groups) = (self.members.clone(), self.groups.clone());

@@ -23,7 +23,7 @@ pub use error::Error;
 pub use id::{Id, Kind};
 pub use operation::Operation;
 pub use query::Query;
-pub use removals::Turn;
+pub use removals::LogEntry;
 pub use revision::Revision;
 pub use view::{Projection, View};
 

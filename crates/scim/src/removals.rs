@@ -12,9 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, Id};
 
-/// Where an operation stands in the log.
+/// The log entry that holds an operation.
 #[derive(Clone, Copy, Debug)]
-pub struct Turn {
+pub struct LogEntry {
     /// Whatever the log holds after this may have been sent later than the operation was.
     pub arrived: Position,
     /// The operation's own position.
@@ -42,18 +42,18 @@ pub(crate) enum Entitlement<'a> {
 pub(crate) struct LastRemovals(OrdMap<u16, Position>);
 
 impl LastRemovals {
-    pub(crate) fn record(&mut self, entitlement: Entitlement<'_>, turn: Turn) {
-        self.0.insert(entitlement.slot(), turn.position);
+    pub(crate) fn record(&mut self, entitlement: Entitlement<'_>, entry: LogEntry) {
+        self.0.insert(entitlement.slot(), entry.position);
     }
 
     /// Fails if the entitlement has been removed since the operation arrived.
     pub(crate) fn may_restore(
         &self,
         entitlement: Entitlement<'_>,
-        turn: Turn,
+        entry: LogEntry,
     ) -> Result<(), Error> {
         match self.0.get(&entitlement.slot()) {
-            Some(&closed) if closed > turn.arrived => Err(Error::overtaken()),
+            Some(&removed) if removed > entry.arrived => Err(Error::overtaken()),
             _ => Ok(()),
         }
     }

@@ -55,10 +55,7 @@ async fn a_worker_rides_out_its_agents_absence_and_restarts() {
 async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
     const LEASE: Duration = Duration::from_secs(1);
     const UPTIME: Duration = Duration::from_secs(2);
-    let cluster = Cluster::start_with(|config| {
-        (config.servers, config.server.lease) = (3, LEASE.try_into().unwrap());
-    })
-    .await;
+    let cluster = Cluster::start_with_lease(3, LEASE).await;
     let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
     let crashes = async |_: &_| {
         for crash in 0..5 {
@@ -78,29 +75,26 @@ async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
     cluster.under_load(crashes).await;
 }
 
-/// No node finds it silent for a lease, and each good spell clears its debt.
+/// No node finds it silent for a lease, and each healthy period clears its debt.
 #[tokio::test]
 async fn an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops() {
     const PAUSE: Duration = Duration::from_millis(750);
-    const SPELL: Duration = Duration::from_millis(2_200);
-    let cluster = Cluster::start_with(|config| {
-        (config.servers, config.server.lease) = (3, Duration::from_secs(1).try_into().unwrap());
-    })
-    .await;
+    const HEALTHY: Duration = Duration::from_millis(2_200);
+    let cluster = Cluster::start_with_lease(3, Duration::from_secs(1)).await;
     let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
     let pauses = async |_: &_| {
         for pause in 0..7 {
             server.freeze();
             sleep(PAUSE).await;
             server.thaw();
-            sleep(SPELL).await;
+            sleep(HEALTHY).await;
             match pause {
                 0 => assert_eq!(worker.check(&ana).await, Deny, "one pause is forgiven"),
                 1..5 => {}
                 _ => assert_eq!(worker.check(&ana).await, Refused, "after pause {pause}"),
             }
         }
-        sleep(Duration::from_secs(5) - SPELL).await;
+        sleep(Duration::from_secs(5) - HEALTHY).await;
         assert_eq!(worker.check(&ana).await, Deny, "five seconds after its last pause");
     };
     cluster.under_load(pauses).await;

@@ -18,7 +18,7 @@ async fn failed_checks(cluster: &Cluster) -> Vec<String> {
 }
 
 #[tokio::test]
-async fn the_doctor_names_each_ailment() {
+async fn the_doctor_names_each_problem() {
     let cluster = Cluster::start(1).await;
     assert_eq!(failed_checks(&cluster).await, [""; 0]);
 
@@ -38,7 +38,7 @@ async fn the_doctor_names_each_ailment() {
 }
 
 #[tokio::test]
-async fn the_probe_takes_refusals_calmly_and_leaves_no_canary() {
+async fn the_probe_tolerates_refusals_and_leaves_no_canary() {
     let cluster = Cluster::start(2).await;
     cluster.inforce("admin appoint probe --change-under inforce-probe").run().await.succeeded();
     let token = cluster.inforce("admin issue-token probe").run().await.succeeded();

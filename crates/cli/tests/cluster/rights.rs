@@ -90,17 +90,17 @@ async fn every_endpoint_needs_a_token_and_a_right_unless_it_is_listed_here() {
 }
 
 #[tokio::test]
-async fn each_right_opens_its_own_doors_and_no_others() {
+async fn each_right_allows_its_own_endpoints_and_no_others() {
     let cluster = Cluster::start(0).await;
-    let doors = [
+    let endpoints = [
         ("--read", Method::GET, "/v1/export"),
         ("--change", Method::POST, "/v1/changes"),
         ("--operate", Method::POST, "/v1/tokens"),
         ("--provision", Method::POST, "/scim/v2/Users"),
     ];
-    for (held, ..) in &doors {
+    for (held, ..) in &endpoints {
         let token = cluster.appoint("maria", held).await;
-        for (needed, method, path) in doors.clone() {
+        for (needed, method, path) in endpoints.clone() {
             let status = cluster.status_for(&token, method, path).await;
             assert_eq!(status == 403, *held != needed, "{held} at {path}: {status}");
         }
@@ -306,7 +306,7 @@ async fn a_late_retry_of_an_appointment_does_not_undo_a_dismissal() {
 }
 
 #[tokio::test]
-async fn the_register_refuses_what_would_mislead() {
+async fn misleading_appointments_and_tokens_are_refused() {
     let cluster = Cluster::start(0).await;
     cluster.appoint("maria", "--read").await;
     let cases = [

@@ -20,7 +20,7 @@ const TICKET: Ticket = Ticket([7; 16]);
 const GAVE_UP: &str = "loading from the node";
 
 /// A cluster of one node, an agent that is yet to start, and servers that the test plays.
-struct Stage {
+struct Fixture {
     cluster: Cluster,
     /// Where all of those listen.
     listener: TcpListener,
@@ -28,7 +28,7 @@ struct Stage {
     waiting: Option<(Link, Source)>,
 }
 
-impl Stage {
+impl Fixture {
     async fn new() -> Self {
         let cluster = Cluster::start_with(|config| {
             (config.nodes, config.server.args) = (1, vec!["--share=127.0.0.1:0".into()]);
@@ -99,64 +99,64 @@ async fn snapshot(link: &mut Link) -> Vec<Frame> {
 
 #[tokio::test]
 async fn an_agent_loads_from_another_server_and_passes_the_snapshot_to_those_whom_the_node_sends() {
-    let mut stage = Stage::new().await;
-    let frames = stage.begin_wave().await;
-    let _link = stage.supply_the_agent(&frames).await;
-    assert!(!stage.loaded().await.contains(GAVE_UP));
+    let mut fixture = Fixture::new().await;
+    let frames = fixture.begin_wave().await;
+    let _link = fixture.supply_the_agent(&frames).await;
+    assert!(!fixture.loaded().await.contains(GAVE_UP));
 
     let agent = loop {
-        let source = stage.join().await.1.expect("the node keeps to its snapshot");
-        if source.name.as_str() == stage.cluster.server(0).name {
+        let source = fixture.join().await.1.expect("the node keeps to its snapshot");
+        if source.name.as_str() == fixture.cluster.server(0).name {
             break source;
         }
     };
-    let mut sent = stage.new_server().dial_source(&agent).await.unwrap();
+    let mut sent = fixture.new_server().dial_source(&agent).await.unwrap();
     sent.send(&agent.ticket).await.unwrap();
     assert!(snapshot(&mut sent).await == frames);
 
     // As a server would whose certificate only the nodes know to be revoked.
-    let mut uninvited = stage.new_server().dial_source(&agent).await.unwrap();
+    let mut uninvited = fixture.new_server().dial_source(&agent).await.unwrap();
     uninvited.send(&TICKET).await.unwrap();
     assert!(uninvited.receive_frame().await.is_err());
 }
 
 #[tokio::test]
 async fn a_server_cannot_slip_another_a_grant_that_was_revoked() {
-    let mut stage = Stage::new().await;
-    let mut forged = snapshot(&mut stage.join().await.0).await;
-    stage.cluster.write([reader(7).revoke()]).await;
-    forged[0] = stage.begin_wave().await.swap_remove(0);
-    let _link = stage.supply_the_agent(&forged).await;
-    assert_eq!(stage.cluster.worker(0).check_waiting(&reader(7)).await, Deny);
-    assert!(stage.loaded().await.contains("something else than the node's snapshot"));
+    let mut fixture = Fixture::new().await;
+    let mut forged = snapshot(&mut fixture.join().await.0).await;
+    fixture.cluster.write([reader(7).revoke()]).await;
+    forged[0] = fixture.begin_wave().await.swap_remove(0);
+    let _link = fixture.supply_the_agent(&forged).await;
+    assert_eq!(fixture.cluster.worker(0).check_waiting(&reader(7)).await, Deny);
+    assert!(fixture.loaded().await.contains("something else than the node's snapshot"));
 }
 
 #[tokio::test]
 async fn the_node_sends_the_rest_when_a_server_hangs_up_or_falls_silent() {
     for hangs_up in [true, false] {
-        let mut stage = Stage::new().await;
-        let frames = stage.begin_wave().await;
+        let mut fixture = Fixture::new().await;
+        let frames = fixture.begin_wave().await;
         assert!(frames.len() > 3, "the snapshot must have several parts");
-        let link = stage.supply_the_agent(&frames[..2]).await;
+        let link = fixture.supply_the_agent(&frames[..2]).await;
         let _kept_open = (!hangs_up).then_some(link);
-        let log = stage.loaded().await;
+        let log = fixture.loaded().await;
         assert!(log.contains(GAVE_UP) && !log.contains("no snapshot yet"), "{log}");
     }
 }
 
 #[tokio::test]
 async fn after_a_spoilt_attempt_an_agent_asks_only_the_node() {
-    let mut stage = Stage::new().await;
-    let frames = stage.begin_wave().await;
-    let link = stage.supply_the_agent(&frames[..2]).await;
-    let agent = stage.cluster.server(0);
+    let mut fixture = Fixture::new().await;
+    let frames = fixture.begin_wave().await;
+    let link = fixture.supply_the_agent(&frames[..2]).await;
+    let agent = fixture.cluster.server(0);
     agent.freeze();
     drop(link);
-    stage.cluster.nodes()[0].restart().unwrap();
-    stage.cluster.write([reader("ana").grant()]).await;
+    fixture.cluster.nodes()[0].restart().unwrap();
+    fixture.cluster.write([reader("ana").grant()]).await;
     // Asking to share again would bring it back here.
-    stage.begin_wave().await;
+    fixture.begin_wave().await;
     agent.thaw();
-    assert!(stage.loaded().await.contains("no snapshot yet"));
-    assert!(timeout(Duration::ZERO, stage.listener.accept()).await.is_err());
+    assert!(fixture.loaded().await.contains("no snapshot yet"));
+    assert!(timeout(Duration::ZERO, fixture.listener.accept()).await.is_err());
 }

@@ -40,7 +40,7 @@ pub(crate) struct Provision {
     /// SCIM has no idempotency keys, so the node that takes the request makes one up.
     pub(crate) id: RequestId,
     pub(crate) in_force: InForceStamp,
-    /// See [`inforce_scim::Turn::arrived`].
+    /// See [`inforce_scim::LogEntry::arrived`].
     pub(crate) arrived: Position,
 }
 

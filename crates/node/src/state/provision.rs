@@ -9,7 +9,7 @@ use inforce_audit::{Event, EventKind};
 use inforce_ledger::{Edition, Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Context, Need, Refusal};
-use inforce_scim::{Error, Operation, Provisioned, Resource, Turn};
+use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource};
 
 use super::command::Provision;
 use super::{Consequences, State};
@@ -30,8 +30,8 @@ impl State {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };
         let judged = self.administrators.admit(actor, Need::Provision, context);
-        let turn = Turn { arrived: *arrived, position, unix_ms, edition };
-        let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, turn));
+        let entry = LogEntry { arrived: *arrived, position, unix_ms, edition };
+        let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, entry));
         let reason = operation.reason();
         let mut request = Request {
             id,

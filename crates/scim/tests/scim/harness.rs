@@ -4,7 +4,7 @@ use inforce_api::{Change, Grant, Verdict, WriteRequest};
 use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 use inforce_scim::{
-    Directory, Error, Id, Kind, Operation, Projection, Query, Revision, Turn, View,
+    Directory, Error, Id, Kind, LogEntry, Operation, Projection, Query, Revision, View,
 };
 use serde_json::{Value, json};
 
@@ -72,13 +72,13 @@ impl Hospital {
     pub(crate) fn apply(&mut self, operation: &Operation) -> Result<(), Error> {
         let logged = Operation::decode(&operation.encode()).unwrap();
         let now = self.ledger.position();
-        let turn = Turn {
+        let entry = LogEntry {
             arrived: self.held_since.unwrap_or(now),
             position: now.next(),
             unix_ms: 0,
             edition: self.edition,
         };
-        let provisioned = self.directory.apply(&logged, &self.ledger, turn)?;
+        let provisioned = self.directory.apply(&logged, &self.ledger, entry)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);
         Ok(())
