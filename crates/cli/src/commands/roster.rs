@@ -94,7 +94,10 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     let client = options.connection.client()?;
     if let Some(name) = remove {
         // Nodes take a removal that is already done as a success, and so would a misspelt one.
-        ensure!(client.members().await?.contains(&name), "{name} is not a member");
+        // A replacement whose newcomer is a member is being run again, and so may be complete.
+        let members = client.members().await?;
+        let is_rerun = add.as_ref().is_some_and(|node| members.contains(&node.name));
+        ensure!(is_rerun || members.contains(&name), "{name} is not a member");
     }
     let change = RosterChange { add, remove, force: options.force };
     let done = pursue(&options, output, async || client.change_roster(&change).await).await?;
