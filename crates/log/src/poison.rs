@@ -1,7 +1,7 @@
 //! Recovery from a poison entry: one that crashes every process that applies it (S1).
 //!
 //! A node finds the entry by a [`marker`] that outlives the process, and then goes on [`hold`]
-//! instead of crashing again. An operator's [`skip`](command::skip) has one node [`refound`] the
+//! instead of crashing again. An operator's [`skip`] has one node [`refound`] the
 //! cluster from its log without that entry.
 
 mod command;
