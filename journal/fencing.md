@@ -167,7 +167,7 @@ The simulation refuted two drafts:
 - **1 of 30,000 seeds** (6680). A healthy cache whose feeder lagged reloaded four times in 1.5 s, and paid 4 s for each, even for an incarnation that lived for 3 ms. Now an
   incarnation pays for leaving only if it has itself been late for over 62.5 ms. A node still cannot tell such a reload from a crash when the cache leaves.
 
-The third draft passes all 30,000 seeds and the 20 scenarios. **We still kept the old rules**, behind the `Policy` trait. The draft is commit `COMMIT_OF_DAMPING`. It lost for 3 reasons:
+The third draft passes all 30,000 seeds and the 20 scenarios. **We still kept the old rules**, behind the `Policy` trait. The draft is commit `2ab0384`. It lost for 3 reasons:
 
 - **It believes the cache.** The slot and the age of the process are the cache's own word, and the node no longer looks for silence. A server that invents incarnations and claims an old
   process is never suppressed, and delays every write. The old rules suppress it within 15 incarnations (`a_server_that_invents_incarnations_and_claims_an_old_process_stops_delaying_writes`).
