@@ -27,7 +27,7 @@ pub struct Config {
     /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
     /// The longest that this server can delay a write by falling silent.
-    pub lease: LeaseLength,
+    pub lease: Option<LeaseLength>,
     /// Where workers find the region.
     pub cache: PathBuf,
     /// The directory for the checkpoint.

@@ -13,8 +13,8 @@ pub struct Config {
     pub dialer: Dialer,
     /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
-    /// The longest that this cache can delay a write by falling silent.
-    pub lease: LeaseLength,
+    /// A fixed length for its leases. Without one, the length adapts.
+    pub lease: Option<LeaseLength>,
     /// Who reads the cache.
     pub layout: Layout,
     /// A directory for the checkpoint. Without one, every start downloads a snapshot.

@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_index::{Gate, Writer, boottime};
@@ -17,6 +18,9 @@ use crate::lease_links::{self, LeaseLinks};
 use crate::state::State;
 use crate::timer::Timer;
 use crate::{CacheError, Config, Progress, backoff};
+
+/// How often the checkpoint and the metrics are seen to, if the cache is awake anyway.
+const CHORES_EVERY: Duration = Duration::from_millis(50);
 
 type Applying = JoinHandle<Result<Writer, inforce_index::WriteError>>;
 
@@ -37,6 +41,7 @@ pub(crate) struct Driver<'a> {
     feed: Option<FeedLink>,
     feed_failures: u32,
     bytes_this_turn: u64,
+    next_chores: Moment,
     reload: Option<Reload>,
 }
 
@@ -69,6 +74,7 @@ impl<'a> Driver<'a> {
             feed: None,
             feed_failures: 0,
             bytes_this_turn: 0,
+            next_chores: Moment::ZERO,
             reload: None,
         }
     }
@@ -87,17 +93,19 @@ impl<'a> Driver<'a> {
     }
 
     async fn serve(&mut self, known: &mut Vec<NodeAddress>) -> Result<(), CacheError> {
-        let turn = Timer::new()?;
-        turn.set(self.replica.next_tick())?;
+        let mut timer = Timer::new()?;
         while self.reload.is_none() {
             self.link_to_members(known);
+            timer.set(self.replica.next_tick())?;
             tokio::select! {
                 biased;
                 (node, event) = self.leases.next() => self.on_lease_event(node, event),
-                rung = turn.rung() => rung.and_then(|()| turn.set(self.tick()))?,
                 writer = applied(&mut self.applying) => self.on_applied(writer?),
-                event = fed(&mut self.feed), if self.writer.is_some() => self.on_feed_event(event),
+                event = fed(&mut self.feed, self.writer.is_some()) => self.on_feed_event(event),
+                // Last, since after a stall the grants that have come meanwhile may make it needless.
+                rung = timer.rung() => rung?,
             }
+            self.tick();
             self.carry_out_effects()?;
         }
         Ok(())
@@ -121,9 +129,18 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Returns when it is next due.
-    fn tick(&mut self) -> Moment {
-        self.replica.tick(boottime());
+    fn tick(&mut self) {
+        let now = boottime();
+        if now >= self.replica.next_tick() {
+            self.replica.tick(now);
+        }
+        if now >= self.next_chores {
+            self.next_chores = now + CHORES_EVERY;
+            self.do_chores();
+        }
+    }
+
+    fn do_chores(&mut self) {
         if let Some(writer) = &self.writer {
             self.checkpoints.write_if_due(self.replica.head(), writer);
         }
@@ -134,7 +151,6 @@ impl<'a> Driver<'a> {
             progress.region_bytes =
                 self.writer.as_ref().map_or(progress.region_bytes, Writer::bytes);
         });
-        self.replica.next_tick()
     }
 
     fn on_lease_event(&mut self, node: NodeName, event: lease_links::Event) {
@@ -160,6 +176,10 @@ impl<'a> Driver<'a> {
             Some(feed_link::Event::Range(range)) => {
                 self.feed_failures = 0;
                 self.replica.range(boottime(), range);
+            }
+            Some(feed_link::Event::Grants(grants)) => {
+                self.feed_failures = 0;
+                self.replica.grants(boottime(), &grants);
             }
             Some(feed_link::Event::Part) => self.replica.part_arrived(),
             Some(feed_link::Event::Compacted(node)) => {
@@ -226,9 +246,9 @@ async fn applied(applying: &mut Option<Applying>) -> Result<Writer, CacheError> 
     Ok(outcome.map_err(|_| CacheError::Panicked)??)
 }
 
-async fn fed(feed: &mut Option<FeedLink>) -> Option<feed_link::Event> {
+async fn fed(feed: &mut Option<FeedLink>, ready: bool) -> Option<feed_link::Event> {
     match feed {
-        Some(feed) => feed.next().await,
+        Some(feed) => feed.next(ready).await,
         None => pending().await,
     }
 }

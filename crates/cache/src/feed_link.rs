@@ -1,10 +1,13 @@
-//! The link to the feeder: ranges come in, and reports go out.
+//! The link to the feeder: ranges and grants come in, and reports and lease requests go out.
 
 use std::convert::Infallible;
+use std::future::pending;
 
 use bytes::{Bytes, BytesMut};
 use inforce_link::{Dialer, LinkError, Purpose, Receiver, Sender};
-use inforce_protocol::{FromFeeder, NodeAddress, NodeName, Range, ToFeeder};
+use inforce_protocol::{
+    FromFeeder, Grant, LeaseRequest, NodeAddress, NodeName, Range, RequestId, ToFeeder,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -24,6 +27,7 @@ const LIKELY_DELTA_BYTES: usize = 4 << 20;
 
 /// What comes from the feeder.
 pub(crate) enum Event {
+    Grants(Vec<Grant>),
     Range(Range),
     /// A long range is on its way.
     Part,
@@ -33,37 +37,68 @@ pub(crate) enum Event {
 /// One attempt to follow one node. Dropping it closes the link.
 pub(crate) struct FeedLink {
     events: mpsc::Receiver<Event>,
-    /// Each report outdates the last, so only the latest need be sent.
-    report: watch::Sender<ToFeeder>,
+    /// Apart from the ranges, so that leases are renewed while a long one is being applied.
+    grants: mpsc::Receiver<Vec<Grant>>,
+    outbox: watch::Sender<Outbox>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// Each report or request outdates the last, so only the latest need be sent.
+#[derive(Clone, Copy)]
+struct Outbox {
+    report: ToFeeder,
+    request: Option<LeaseRequest>,
+}
+
+impl Outbox {
+    /// One message for both. A request that has not been `sent` takes the latest report along.
+    fn message(self, sent: &mut RequestId) -> ToFeeder {
+        let Some(request) = self.request.filter(|it| std::mem::replace(sent, it.id) != it.id)
+        else {
+            return self.report;
+        };
+        match self.report {
+            ToFeeder::Applied(applied) => ToFeeder::Renew(LeaseRequest { applied, ..request }),
+            _ => ToFeeder::Renew(request),
+        }
+    }
 }
 
 impl FeedLink {
     /// Dials `node` and sends it `first`. `failures` counts the feeders that failed just before.
     pub(crate) fn open(dialer: Dialer, node: NodeAddress, first: ToFeeder, failures: u32) -> Self {
         let (arrived, events) = mpsc::channel(QUEUE);
-        let (report, reports) = watch::channel(first);
+        let (granted, grants) = mpsc::channel(QUEUE);
+        let (outbox, unsent) = watch::channel(Outbox { report: first, request: None });
         let task = tokio::spawn(async move {
             let Err(error) = async {
                 let mut link = backoff::dial(&dialer, &node, Purpose::Feed, failures).await?;
                 link.send(&first).await?;
                 let (sender, link) = link.split();
-                carry(Reports { link: sender, reports }, Ranges { link, node: node.name, arrived })
-                    .await
+                let reports = Reports { link: sender, unsent, sent: RequestId::default() };
+                carry(reports, Ranges { link, node: node.name, arrived, granted }).await
             }
             .await;
             tracing::debug!(%node, %error, "lost the feeder");
         });
-        Self { events, report, _task: AbortOnDropHandle::new(task) }
+        Self { events, grants, outbox, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// The next event, or `None` once the link is lost.
-    pub(crate) async fn next(&mut self) -> Option<Event> {
-        self.events.recv().await
+    /// The next event, or `None` once the link is lost. Only grants come unless it is `ready` for more.
+    pub(crate) async fn next(&mut self, ready: bool) -> Option<Event> {
+        tokio::select! {
+            biased;
+            Some(grants) = self.grants.recv() => Some(Event::Grants(grants)),
+            event = self.events.recv(), if ready => event,
+            else => pending().await,
+        }
     }
 
     pub(crate) fn report(&self, report: ToFeeder) {
-        self.report.send_replace(report);
+        self.outbox.send_modify(|outbox| match report {
+            ToFeeder::Renew(request) => outbox.request = Some(request),
+            report => outbox.report = report,
+        });
     }
 }
 
@@ -83,7 +118,8 @@ async fn carry(mut reports: Reports, mut ranges: Ranges) -> Result<Infallible, L
 /// The half of the link that goes to the feeder.
 struct Reports {
     link: Sender,
-    reports: watch::Receiver<ToFeeder>,
+    unsent: watch::Receiver<Outbox>,
+    sent: RequestId,
 }
 
 impl Reports {
@@ -93,9 +129,9 @@ impl Reports {
         work: impl Future<Output = Result<T, LinkError>>,
     ) -> Result<T, LinkError> {
         let sending = async {
-            while self.reports.changed().await.is_ok() {
-                let report = *self.reports.borrow_and_update();
-                self.link.send(&report).await?;
+            while self.unsent.changed().await.is_ok() {
+                let message = self.unsent.borrow_and_update().message(&mut self.sent);
+                self.link.send(&message).await?;
             }
             Err(LinkError::Closed)
         };
@@ -111,6 +147,7 @@ struct Ranges {
     link: Receiver,
     node: NodeName,
     arrived: mpsc::Sender<Event>,
+    granted: mpsc::Sender<Vec<Grant>>,
 }
 
 impl Ranges {
@@ -125,12 +162,13 @@ impl Ranges {
             };
             match message {
                 FromFeeder::Range(mut range) => {
-                    unread = join_buffered(&mut range, &mut self.link)?;
+                    unread = self.join_buffered(&mut range)?;
                     self.pass_on(Event::Range(range)).await?;
                 }
                 FromFeeder::Part(first) => {
                     return self.pass_on(Event::Part).await.map(|()| first);
                 }
+                FromFeeder::Grants(grants) => self.pass_on_grants(grants),
                 FromFeeder::Compacted => self.pass_on(Event::Compacted(self.node)).await?,
                 FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
             }
@@ -158,17 +196,23 @@ impl Ranges {
         }
     }
 
+    /// Joins to `range` those that have already arrived behind it. Returns the message that ended the run.
+    fn join_buffered(&mut self, range: &mut Range) -> Result<Option<FromFeeder>, LinkError> {
+        loop {
+            match self.link.receive_buffered()? {
+                Some(FromFeeder::Range(next)) if range.join(&next) => {}
+                Some(FromFeeder::Grants(grants)) => self.pass_on_grants(grants),
+                other => return Ok(other),
+            }
+        }
+    }
+
+    /// Grants pile up only while the cache is paused, and then the later ones are empty anyway.
+    fn pass_on_grants(&self, grants: Vec<Grant>) {
+        self.granted.try_send(grants).ok();
+    }
+
     async fn pass_on(&self, event: Event) -> Result<(), LinkError> {
         self.arrived.send(event).await.map_err(|_| LinkError::Closed)
-    }
-}
-
-/// Joins to `range` those that have already arrived behind it. Returns the message that ended the run.
-fn join_buffered(range: &mut Range, link: &mut Receiver) -> Result<Option<FromFeeder>, LinkError> {
-    loop {
-        match link.receive_buffered()? {
-            Some(FromFeeder::Range(next)) if range.join(&next) => {}
-            other => return Ok(other),
-        }
     }
 }

@@ -61,7 +61,7 @@ impl Config {
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     /// The lease that its agent asks for.
-    pub lease: LeaseLength,
+    pub lease: Option<LeaseLength>,
     /// Whether its agent answers checks over HTTP as well.
     pub http: bool,
     /// Whether its links run through the [`Router`].
@@ -72,6 +72,6 @@ pub struct ServerConfig {
 
 impl Default for ServerConfig {
     fn default() -> Self {
-        Self { lease: LeaseLength::DEFAULT, http: true, proxied: false, args: Vec::new() }
+        Self { lease: None, http: true, proxied: false, args: Vec::new() }
     }
 }

@@ -77,7 +77,7 @@ impl Fleet {
             .flag("--http", http)
             .flag("--node", &nodes)
             .flag("--route", &routes)
-            .flag("--lease", [humantime::format_duration(config.lease.get())])
+            .flag("--lease", config.lease.map(|it| humantime::format_duration(it.get())))
             .finish(&config.args);
         let process = Process::new(argv, directory.log(&name));
         let server =

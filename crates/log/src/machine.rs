@@ -50,6 +50,16 @@ pub struct Committed {
     pub body: Body,
 }
 
+impl Committed {
+    /// The size of its command, which hints at how long it takes to apply.
+    pub fn command_bytes(&self) -> usize {
+        match &self.body {
+            Body::Proposed { command: Some(command), .. } => command.len(),
+            _ => 0,
+        }
+    }
+}
+
 /// What an entry says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Body {

@@ -7,17 +7,20 @@ mod subscriber;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use inforce_link::Frame;
 use inforce_protocol::Position;
 use inforce_protocol::node::Window;
+use inforce_protocol::policy::FeedLoad;
 use tokio::sync::watch;
 
 pub(crate) use self::batcher::Batcher;
 use self::pacing::Pacing;
 pub(crate) use self::snapshots::Snapshots;
-pub(crate) use self::subscriber::serve_subscriber;
+pub(crate) use self::subscriber::Subscriber;
 
 /// How much of the log a cache can miss and still need no snapshot: hours, at 500 changes a second.
 const WINDOW_BYTES: usize = 256 << 20;
@@ -36,14 +39,36 @@ struct EncodedRange {
 pub(crate) struct Feed {
     window: watch::Sender<Window<EncodedRange>>,
     pacing: Pacing,
+    in_force: watch::Receiver<Position>,
+    /// The end of the last burst that was announced.
+    burst_upto: AtomicU64,
 }
 
 impl Feed {
     /// An empty feed, and the batcher that fills it.
     pub(crate) fn start(in_force: watch::Receiver<Position>) -> io::Result<(Arc<Self>, Batcher)> {
         let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
-        let feed = Arc::new(Self { window, pacing: Pacing::default() });
-        Ok((Arc::clone(&feed), Batcher::start(feed, in_force)?))
+        let feed =
+            Arc::new(Self { window, pacing: Pacing::default(), in_force, burst_upto: 0.into() });
+        Ok((Arc::clone(&feed), Batcher::start(feed)?))
+    }
+
+    /// A large range up to `upto` is coming. Subscribers are woken, to get long leases ahead of it.
+    fn announce_burst(&self, upto: Position) {
+        let was_in_burst = self.load().burst;
+        self.burst_upto.fetch_max(upto.0, Relaxed);
+        self.window.send_if_modified(|_| !was_in_burst);
+    }
+
+    fn is_in_force(&self, position: Position) -> bool {
+        *self.in_force.borrow() >= position
+    }
+
+    fn load(&self) -> FeedLoad {
+        FeedLoad {
+            batch_interval: self.pacing.interval(self.subscribers()),
+            burst: !self.is_in_force(Position(self.burst_upto.load(Relaxed))),
+        }
     }
 
     /// How many caches this node feeds.

@@ -2,6 +2,7 @@
 
 mod caches;
 mod gossip;
+mod relays;
 mod tally;
 mod waits;
 
@@ -20,7 +21,9 @@ use tokio::time::sleep;
 
 pub(crate) use self::caches::{qualify, serve_cache};
 use self::gossip::Outbox;
-pub(crate) use self::gossip::{Service, tell_peer};
+pub(crate) use self::gossip::{Service, serve_peer};
+pub(crate) use self::relays::RelayHandle;
+use self::relays::Relays;
 use self::tally::Tally;
 use crate::clock;
 
@@ -31,6 +34,7 @@ pub(crate) struct Leases {
     /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
     tally: Mutex<Tally>,
     outbox: Outbox,
+    relays: Relays,
     /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
     pub(crate) stalled: AtomicBool,
     /// No lease depends on it. It is here because the messages carry the nodes' clocks.
@@ -45,6 +49,7 @@ pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases
         grantor: Mutex::new(Grantor::new(clock::now())),
         tally: Mutex::default(),
         outbox: Outbox::default(),
+        relays: Relays::default(),
         stalled: AtomicBool::new(false),
         wall_clock: WallClock::default(),
         membership: watch::Sender::default(),

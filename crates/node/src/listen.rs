@@ -11,9 +11,9 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::audit::{self, Audit};
-use crate::feed::{self, Feed, Snapshots};
+use crate::feed::{Feed, Snapshots, Subscriber};
 use crate::incarnations::Incarnations;
-use crate::leases::{self, Leases};
+use crate::leases::{self, Leases, RelayHandle};
 use crate::runtimes::Runtimes;
 
 /// A cache says what it wants as soon as its link is open.
@@ -56,9 +56,9 @@ async fn greet(
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
         (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.archive.store()).await?,
         (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
-        (Purpose::Vouch, _) => {
-            hand_over(&runtimes.vouches, link, move |link| {
-                leases::tell_peer(node.leases.clone(), link)
+        (Purpose::Vouch, Identity::Node(peer)) => {
+            hand_over(&runtimes.vouches, link, async move |link| {
+                leases::serve_peer(&node.leases, peer, link).await
             });
         }
         (Purpose::Lease, Identity::Cache(name)) => {
@@ -68,7 +68,7 @@ async fn greet(
         }
         (Purpose::Feed, Identity::Cache(name)) => feed_cache(node, name, link).await?,
         (Purpose::Share, Identity::Cache(name)) => share_snapshot(&node, name, link).await?,
-        (Purpose::Lease | Purpose::Feed | Purpose::Share, identity) => {
+        (Purpose::Lease | Purpose::Feed | Purpose::Share | Purpose::Vouch, identity) => {
             return Err(LinkError::Forbidden { identity, purpose });
         }
     }
@@ -81,14 +81,16 @@ async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Res
         // Until then the node may be far behind, and the cache is better off with another.
         _ if !node.leases.is_granting() => {}
         ToFeeder::Load => node.snapshots.recent().send(link).await?,
-        ToFeeder::Follow { incarnation, applied } => {
+        ToFeeder::Follow { incarnation, applied, relayed } => {
             node.incarnations.admit(Instant::now(), name, incarnation)?;
             hand_over(&node.runtimes.feeds.clone(), link, async move |link| {
+                let relay = relayed.then(|| RelayHandle::open(&node.leases, name, incarnation));
                 let incarnation = leases::qualify(name, incarnation);
-                feed::serve_subscriber(&node.feed, &node.leases, incarnation, applied, link).await
+                let subscriber = Subscriber::new(&node.feed, &node.leases, incarnation, relay);
+                subscriber.serve(applied, link).await
             })
         }
-        ToFeeder::Applied(_) => {}
+        ToFeeder::Applied(_) | ToFeeder::Renew(_) => {}
     }
     Ok(())
 }

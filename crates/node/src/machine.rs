@@ -30,7 +30,9 @@ pub(crate) struct Machine {
 
 impl inforce_log::Machine for Machine {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
-        self.leases.expect(entries.last().map_or(Position::ZERO, |entry| entry.position));
+        let upto = entries.last().map_or(Position::ZERO, |entry| entry.position);
+        self.leases.expect(upto);
+        self.batcher.expect(upto, entries.iter().map(Committed::command_bytes).sum());
         let mut state = self.state.lock();
         let mut consequences = Consequences::default();
         let membership = state.head.membership.clone();

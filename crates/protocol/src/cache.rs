@@ -2,6 +2,7 @@
 
 mod effect;
 mod leases;
+mod relayed;
 mod replica;
 
 pub use effect::{Effect, Reload};

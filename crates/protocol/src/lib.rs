@@ -31,8 +31,8 @@ pub use backoff::Backoff;
 pub use head::{Head, Membership, Range};
 pub use history::{Author, History, Mark, Misfit, Span};
 pub use message::{
-    Census, Condition, FromFeeder, Gossip, LeaseReply, LeaseRequest, Pause, Report, RequestId,
-    ToFeeder, ToGrantor, Vouch, Withheld,
+    Census, Condition, FromFeeder, Gossip, Grant, LeaseReply, LeaseRequest, Pause, Report,
+    RequestId, ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
 pub use position::Position;

@@ -1,13 +1,14 @@
 //! What caches and nodes say to each other. Any message may be lost, repeated or overtaken.
 //!
-//! Leases and data travel on separate links, so that a renewal never queues behind a snapshot.
+//! Leases ride on the feed while it flows. They have links of their own to fall back on, so that a
+//! renewal never has to queue behind data.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Head, Incarnation, LeaseLength, Mark, Origin, Position, Range};
+use crate::{CacheName, Head, Incarnation, LeaseLength, Mark, NodeName, Origin, Position, Range};
 
 /// From a cache to every node, on the lease link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,8 +38,7 @@ pub struct LeaseRequest {
     pub condition: Condition,
 }
 
-/// A cache's account of its own failures. It decides who is suppressed and what operators are
-/// shown, never what is safe.
+/// What a cache says of itself. It informs the policy and `status`, and never decides what is safe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
     /// Since its process started, which may have been before this incarnation did.
@@ -47,6 +47,10 @@ pub struct Condition {
     pub pause: Option<Pause>,
     /// Whether its deadline has passed. No one node can tell that from its own leases.
     pub refusing: bool,
+    /// Since it last heard from any node.
+    pub unheard_for: Duration,
+    /// Whether its lease length adapts, or was fixed by the operator.
+    pub adaptive: bool,
 }
 
 /// A spell in which a cache could ask no node for a lease.
@@ -78,6 +82,15 @@ pub struct LeaseReply {
     pub warning: bool,
 }
 
+/// A node's answer to a relayed request, as the feeder passes it on (N5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The node that answered, by the name that it proved to the feeder.
+    pub node: NodeName,
+    /// Its answer, which may withhold the lease.
+    pub reply: LeaseReply,
+}
+
 /// Why a node grants no lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Withheld {
@@ -102,9 +115,13 @@ pub enum ToFeeder {
         incarnation: Incarnation,
         /// What its workers can see.
         applied: Mark,
+        /// Whether its leases are to ride on this link.
+        relayed: bool,
     },
     /// Its workers can now see this much (C4).
     Applied(Mark),
+    /// A report that is also a request to every node for a lease. It answers [`FromFeeder::Grants`].
+    Renew(LeaseRequest),
 }
 
 /// From a feeder to a cache.
@@ -118,6 +135,8 @@ pub enum FromFeeder {
     Snapshot(Head),
     /// The feeder no longer has the log after the position asked for.
     Compacted,
+    /// The nodes' answers to earlier requests, and a prompt for the next.
+    Grants(Vec<Grant>),
 }
 
 /// A fact about a cache. It is true whoever tells it, so nodes pass reports on to each other.
@@ -152,6 +171,8 @@ pub struct Census {
 pub struct Gossip {
     /// What the sender has heard from caches since its last message.
     pub reports: Vec<Report>,
+    /// The requests that it relays, each with its server. The answers go back to the sender.
+    pub requests: Vec<(CacheName, LeaseRequest)>,
     /// The sender's highest vouch.
     pub vouch: Vouch,
 }

@@ -4,14 +4,17 @@
 //! reference, and never sees a floor or a vouch. The simulation shows it by running a random policy.
 
 pub(crate) mod feeder;
+pub(crate) mod length;
+mod load;
 mod pauses;
 mod progress;
 mod suppression;
-mod tuning;
+pub(crate) mod tuning;
 pub(crate) mod turns;
 
 use std::fmt::Debug;
 
+pub use load::FeedLoad;
 pub use pauses::PauseDetector;
 pub use suppression::Suppression;
 

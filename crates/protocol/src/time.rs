@@ -57,7 +57,7 @@ pub struct LeaseLength(Duration);
 pub struct BadLeaseLength(Duration);
 
 impl LeaseLength {
-    /// The length that a cache asks for unless told otherwise.
+    /// What a cache asks for until it has measured its renewals.
     pub const DEFAULT: Self = Self(Duration::from_millis(500));
 
     /// The longest that a cache may ask for.

@@ -20,7 +20,7 @@ pub struct PrivateConfig {
     /// Addresses to use instead of those that the log gives.
     pub routes: Vec<NodeAddress>,
     /// The longest that this worker can delay a write by being paused or cut off.
-    pub lease: LeaseLength,
+    pub lease: Option<LeaseLength>,
 }
 
 /// Why a private cache could not start, or has stopped.

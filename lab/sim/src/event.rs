@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use inforce_protocol::{Gossip, Incarnation, LeaseReply, Position, Range, ToFeeder, ToGrantor};
+use inforce_protocol::{
+    Gossip, Grant, Incarnation, LeaseReply, Position, Range, ToFeeder, ToGrantor,
+};
 
 use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Nodes, ServerId};
@@ -33,6 +35,8 @@ pub(crate) enum ToNode {
     Feed(ServerId, Incarnation, ToFeeder),
     FeedLinkClosed(ServerId),
     Gossip(NodeId, Gossip),
+    /// A node's answers to the requests that this one relayed.
+    Answers(NodeId, Vec<LeaseReply>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +47,8 @@ pub(crate) enum NodeTimer {
     Vouch,
     Gossip,
     Survey,
+    /// Some cache is due its grants.
+    Deliver,
 }
 
 #[derive(Clone)]
@@ -51,6 +57,7 @@ pub(crate) enum ToServer {
     Timer(RunId, CacheTimer),
     Reply(NodeId, LeaseReply),
     LeaseLinkClosed(NodeId),
+    Grants(NodeId, Vec<Grant>),
     Range(NodeId, TrueRange),
     Snapshot(Snapshot),
     Compacted(NodeId),

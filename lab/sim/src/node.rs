@@ -74,6 +74,10 @@ impl<M: Model> Node<M> {
                 Ok(())
             }
             ToNode::Gossip(from, gossip) => process.gossip(env, from, gossip),
+            ToNode::Answers(from, replies) => {
+                replies.into_iter().for_each(|reply| process.feed.answer(from, reply));
+                Ok(())
+            }
         }
     }
 
@@ -87,7 +91,10 @@ impl<M: Model> Node<M> {
                 env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id))
             }
             ToNode::Feed(to, ..) => env.refuse_feed(self.id, to),
-            ToNode::Timer(..) | ToNode::FeedLinkClosed(_) | ToNode::Gossip(..) => {}
+            ToNode::Timer(..)
+            | ToNode::FeedLinkClosed(_)
+            | ToNode::Gossip(..)
+            | ToNode::Answers(..) => {}
         }
     }
 }

@@ -48,6 +48,10 @@ impl ServerId {
     pub(crate) fn name(self) -> CacheName {
         SERVER_NAMES[self.0].parse().expect("a well-formed name")
     }
+
+    pub(crate) fn of(name: CacheName) -> Self {
+        Self(SERVER_NAMES.iter().position(|known| *known == name.as_str()).expect("a known server"))
+    }
 }
 
 pub(crate) fn roster_of(nodes: &Nodes) -> Roster {

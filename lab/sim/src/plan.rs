@@ -22,7 +22,9 @@ const LEASES_MS: [u64; 7] = [100, 250, 500, 500, 1_000, 2_000, 2_000];
 pub(crate) enum Regime {
     /// Each server asks for a length of its own, and the nodes have the product's policy.
     Fixed,
-    /// The nodes grant any length, or withhold, at random. Nothing need make progress, but every
+    /// Most servers' leases ride on the feed, and adapt.
+    Adaptive,
+    /// The same, but the nodes grant any length, or withhold, at random. Nothing need make progress, but every
     /// promise must hold: that shows that none of them rests on the policy.
     RandomPolicy,
 }
@@ -32,8 +34,8 @@ pub(crate) enum Regime {
 pub(crate) struct Plan {
     pub(crate) regime: Regime,
     pub(crate) nodes: usize,
-    /// One for each server.
-    pub(crate) leases: Vec<LeaseLength>,
+    /// For each server, its fixed lease if it has one.
+    pub(crate) leases: Vec<Option<LeaseLength>>,
     /// How many ranges a feeder keeps.
     pub(crate) window: usize,
     /// Whether the log carries the product's ledger and index, which cost more than a word of bits.
@@ -102,8 +104,12 @@ impl Plan {
     pub(crate) fn draw(regime: Regime, dice: &mut Dice) -> Self {
         let servers = dice.within(1..ServerId::MAX_COUNT + 1);
         let (usual, mixed) = (dice.pick(&LEASES_MS), dice.chance(0.3));
-        let leases = (0..servers).map(|_| if mixed { dice.pick(&LEASES_MS) } else { usual });
-        let leases = leases.map(|it| ms(it).try_into().expect("a lease's length")).collect();
+        let mut lease = || {
+            let length =
+                LeaseLength::clamped(ms(if mixed { dice.pick(&LEASES_MS) } else { usual }));
+            (regime == Regime::Fixed || mixed && dice.chance(0.5)).then_some(length)
+        };
+        let leases = (0..servers).map(|_| lease()).collect();
         let mut faults = vec![Fault::Election];
         for &fault in Fault::VARIANTS {
             faults.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 1, 4])));

@@ -29,7 +29,8 @@ const LOAD_TIMEOUT: Duration = ms(300);
 pub(crate) struct Host {
     id: ServerId,
     clock: Clock,
-    pub(crate) lease: LeaseLength,
+    /// Without one, the length adapts.
+    pub(crate) lease: Option<LeaseLength>,
     pub(crate) paused_until: Time,
     /// Until the first time, each range takes the second to apply.
     pub(crate) slow: (Time, Duration),
@@ -54,7 +55,7 @@ pub(crate) struct Server<M: Model> {
 }
 
 impl<M: Model> Server<M> {
-    pub(crate) fn new(id: ServerId, lease: LeaseLength, dice: &mut Dice) -> Self {
+    pub(crate) fn new(id: ServerId, lease: Option<LeaseLength>, dice: &mut Dice) -> Self {
         let host = Host {
             id,
             clock: Clock::of_cache(dice),

@@ -14,7 +14,10 @@ impl Event {
         matches!(
             self,
             Self::Worker(_)
-                | Self::Node(_, ToNode::Timer(_, NodeTimer::Survey | NodeTimer::Gossip))
+                | Self::Node(
+                    _,
+                    ToNode::Timer(_, NodeTimer::Survey | NodeTimer::Gossip | NodeTimer::Deliver)
+                )
                 | Self::Server(_, ToServer::Timer(_, CacheTimer::Round))
         )
     }
@@ -43,6 +46,12 @@ impl Display for ToNode {
             Self::Lease(from, message) => write!(f, "<- {from}: {}", to_grantor(message)),
             Self::Feed(from, _, message) => write!(f, "<- {from}: {}", to_feeder(message)),
             Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
+            Self::Answers(from, replies) => {
+                write!(f, "<- {from}")?;
+                replies
+                    .iter()
+                    .try_for_each(|it| write!(f, ", s{}'s {}", it.incarnation.0[0], reply(it)))
+            }
             Self::Gossip(from, gossip) => {
                 write!(f, "<- {from}: vouches for {}", gossip.vouch.position())?;
                 gossip.reports.iter().try_for_each(|report| match report {
@@ -61,12 +70,10 @@ impl Display for ToServer {
         match self {
             Self::Start => write!(f, "is started"),
             Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
-            Self::Reply(from, LeaseReply { id, floor, latest, .. }) => {
-                write!(f, "<- {from} (at {}): request {} ", latest.position, id.0)?;
-                match floor {
-                    Ok(floor) => write!(f, "is granted with floor {}", floor.position),
-                    Err(why) => write!(f, "is withheld: {why:?}"),
-                }
+            Self::Reply(from, it) => write!(f, "<- {from}: {}", reply(it)),
+            Self::Grants(from, grants) => {
+                write!(f, "<- {from} relays")?;
+                grants.iter().try_for_each(|it| write!(f, "; {}: {}", it.node, reply(&it.reply)))
             }
             Self::LeaseLinkClosed(to) => write!(f, "loses its lease link to {to}"),
             Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
@@ -93,6 +100,16 @@ pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
     })
 }
 
+fn reply(LeaseReply { id, floor, length, latest, .. }: &LeaseReply) -> impl Display {
+    fmt::from_fn(move |f| {
+        write!(f, "request {}, at {}, ", id.0, latest.position)?;
+        match floor {
+            Ok(floor) => write!(f, "is granted {:?} with floor {}", length.get(), floor.position),
+            Err(why) => write!(f, "is withheld: {why:?}"),
+        }
+    })
+}
+
 fn to_grantor(message: &ToGrantor) -> impl Display {
     fmt::from_fn(move |f| match message {
         ToGrantor::Request(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
@@ -104,6 +121,7 @@ fn to_feeder(message: &ToFeeder) -> impl Display {
     fmt::from_fn(move |f| match message {
         ToFeeder::Load => write!(f, "asks for a snapshot"),
         ToFeeder::Follow { applied, .. } => write!(f, "follows from {}", applied.position),
+        ToFeeder::Renew(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
         ToFeeder::Applied(mark) => write!(f, "has {}", mark.position),
     })
 }

@@ -38,9 +38,9 @@ pub(crate) struct Args {
     /// Dial a node at another address than its own.
     #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
     routes: Vec<NodeAddress>,
-    /// The longest that this server can delay a write by falling silent.
-    #[arg(long, value_name = "TIME", default_value = "500ms", value_parser = lease_length)]
-    lease: LeaseLength,
+    /// Fix the length of leases [default: it adapts, from 100ms up]
+    #[arg(long, value_name = "TIME", value_parser = lease_length)]
+    lease: Option<LeaseLength>,
     /// Share the download with servers that start without a checkpoint at the same time, by
     /// listening for them at IP:PORT.
     #[arg(long, value_name = "ADDR")]

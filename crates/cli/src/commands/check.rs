@@ -64,7 +64,7 @@ pub(crate) struct Args {
     /// Dial a node at another address than its own.
     #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',', help_heading = PRIVATE)]
     routes: Vec<NodeAddress>,
-    /// The longest that this process delays a write by falling silent [default: 500ms]
+    /// Fix the length of leases [default: it adapts, from 100ms up]
     #[arg(long, value_name = "TIME", value_parser = lease_length, help_heading = PRIVATE)]
     lease: Option<LeaseLength>,
 }
@@ -105,7 +105,7 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
         (Some(path), _) => ask(&Cache::open(path), args, output),
         (None, Some(tls)) if !args.nodes.is_empty() => {
             let (tls, nodes, routes) = (tls.clone(), args.nodes.clone(), args.routes.clone());
-            let lease = args.lease.unwrap_or(LeaseLength::DEFAULT);
+            let lease = args.lease;
             let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease });
             ask(&*cache.context(BadInput)?, args, output)
         }

@@ -47,7 +47,7 @@ pub(crate) struct Args {
     /// Servers, each with an agent [default: 4, or as before]
     #[arg(long, value_name = "N")]
     servers: Option<u16>,
-    /// The longest that a silent server delays a write [default: 500ms, or as before]
+    /// Fix the length of leases [default: it adapts, from 100ms up; or as before]
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     lease: Option<LeaseLength>,
     /// A grants file to start with. Resuming does not import the same file again.
@@ -63,7 +63,7 @@ pub(crate) struct Args {
 struct Shape {
     nodes: u16,
     servers: u16,
-    lease: LeaseLength,
+    lease: Option<LeaseLength>,
     /// Importing one of these again would grant what has since been revoked.
     imported: Vec<String>,
 }
@@ -122,14 +122,14 @@ impl Shape {
             Ok(text) => serde_json::from_slice(&text).context(path.display().to_string())?,
             // The longest lease gives a visitor time to see a write wait for it.
             Err(_) if args.demo => {
-                Self { nodes: 3, servers: 12, lease: LeaseLength::MAX, imported: vec![] }
+                Self { nodes: 3, servers: 12, lease: Some(LeaseLength::MAX), imported: vec![] }
             }
-            Err(_) => Self { nodes: 3, servers: 4, lease: LeaseLength::DEFAULT, imported: vec![] },
+            Err(_) => Self { nodes: 3, servers: 4, lease: None, imported: vec![] },
         };
         Ok(Self {
             nodes: args.nodes.unwrap_or(before.nodes),
             servers: args.servers.unwrap_or(before.servers),
-            lease: args.lease.unwrap_or(before.lease),
+            lease: args.lease.or(before.lease),
             imported: before.imported,
         })
     }

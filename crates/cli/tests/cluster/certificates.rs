@@ -55,7 +55,7 @@ async fn lie_about(
         applied = lease.receive::<LeaseReply>().await?.latest;
     }
     let mut feed = liar.dial(node, Purpose::Feed).await?;
-    feed.send(&ToFeeder::Follow { incarnation: victim, applied }).await?;
+    feed.send(&ToFeeder::Follow { incarnation: victim, applied, relayed: false }).await?;
     feed.send(&ToFeeder::Applied(applied)).await?;
     lease.send(&ToGrantor::Left(victim)).await
 }
@@ -201,7 +201,9 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
     let applied = ask(&mut dial(Purpose::Lease).await, 0).await.unwrap().latest;
 
     let mut feed = dial(Purpose::Feed).await;
-    feed.send(&ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied }).await.unwrap();
+    feed.send(&ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied, relayed: false })
+        .await
+        .unwrap();
     feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); 1_000]).await.unwrap();
     let closed = async { while feed.receive_frame().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();

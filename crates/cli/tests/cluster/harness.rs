@@ -59,13 +59,14 @@ impl Cluster {
 
     pub(crate) async fn start_with_lease(servers: usize, lease: Duration) -> Self {
         let lease = lease.try_into().unwrap();
-        Self::start_with(|config| (config.servers, config.server.lease) = (servers, lease)).await
+        Self::start_with(|config| (config.servers, config.server.lease) = (servers, Some(lease)))
+            .await
     }
 
     pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
-        config.server.lease = LEASE.try_into().unwrap();
+        config.server.lease = Some(LEASE.try_into().unwrap());
         let network = Arc::new(Network::default());
         config.router = Some(network.clone());
         shape(&mut config);

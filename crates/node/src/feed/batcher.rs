@@ -13,7 +13,6 @@ use inforce_index::Delta;
 use inforce_link::Frame;
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Head, Position, Range};
-use tokio::sync::watch;
 
 use super::pacing::LONGEST_INTERVAL;
 use super::{EncodedRange, Feed, PART_BYTES, WINDOW_BYTES};
@@ -21,6 +20,9 @@ use super::{EncodedRange, Feed, PART_BYTES, WINDOW_BYTES};
 /// No write after a range of this size can be in force before that range is. Until then, more
 /// ranges would only take time and bandwidth from the caches that are still busy with it.
 const BURST_BYTES: usize = 32 << 10;
+
+/// About 2,000 changes, as the log holds them.
+const BURST_COMMAND_BYTES: usize = 64 << 10;
 
 /// How often the batcher looks whether a burst is in force.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
@@ -39,31 +41,40 @@ enum Step {
 }
 
 /// The way into the feed, whose ranges are cut and encoded on a thread of its own.
-pub(crate) struct Batcher(SyncSender<Step>);
+pub(crate) struct Batcher {
+    steps: SyncSender<Step>,
+    feed: Arc<Feed>,
+}
 
 impl Batcher {
-    pub(super) fn start(feed: Arc<Feed>, in_force: watch::Receiver<Position>) -> io::Result<Self> {
+    pub(super) fn start(feed: Arc<Feed>) -> io::Result<Self> {
         let (steps, queue) = sync_channel(QUEUE);
         let pending = Pending {
-            feed,
+            feed: Arc::clone(&feed),
             from: Head::default(),
             upto: Head::default(),
             delta: Delta::default(),
             cut_at: Instant::now(),
             burst_upto: Position::ZERO,
         };
-        thread::Builder::new()
-            .name("batcher".into())
-            .spawn(move || pending.run(&queue, &in_force))?;
-        Ok(Self(steps))
+        thread::Builder::new().name("batcher".into()).spawn(move || pending.run(&queue))?;
+        Ok(Self { steps, feed })
+    }
+
+    /// Commands of this many `bytes` are about to be applied, up to `upto`. Applying a burst takes
+    /// long enough for its leases to be granted meanwhile.
+    pub(crate) fn expect(&self, upto: Position, bytes: usize) {
+        if bytes > BURST_COMMAND_BYTES {
+            self.feed.announce_burst(upto);
+        }
     }
 
     pub(crate) fn add(&self, head: Head, delta: Delta) {
-        self.0.send(Step::Applied(head, delta)).expect("the batcher outlives its queue");
+        self.steps.send(Step::Applied(head, delta)).expect("the batcher outlives its queue");
     }
 
     pub(crate) fn restart(&self, head: Head) {
-        self.0.send(Step::Restored(head)).expect("the batcher outlives its queue");
+        self.steps.send(Step::Restored(head)).expect("the batcher outlives its queue");
     }
 }
 
@@ -79,11 +90,11 @@ struct Pending {
 }
 
 impl Pending {
-    fn run(mut self, steps: &Receiver<Step>, in_force: &watch::Receiver<Position>) {
+    fn run(mut self, steps: &Receiver<Step>) {
         while let Ok(first) = steps.recv() {
             self.take(first);
             loop {
-                let awaiting_burst = *in_force.borrow() < self.burst_upto;
+                let awaiting_burst = !self.feed.is_in_force(self.burst_upto);
                 let interval = if awaiting_burst {
                     LONGEST_INTERVAL
                 } else {
@@ -120,6 +131,7 @@ impl Pending {
             let bytes = RANGE_OVERHEAD + frames.iter().map(Frame::size).sum::<usize>();
             if bytes > BURST_BYTES {
                 self.burst_upto = upto;
+                self.feed.announce_burst(upto);
             }
             self.cut_at = Instant::now();
             let cut = EncodedRange { at: self.cut_at, frames };

@@ -1,5 +1,6 @@
-//! One cache's feed link: ranges go out from its own position on, and reports come back.
+//! One cache's feed link: ranges and grants go out, and reports and lease requests come back.
 
+use std::pin::pin;
 use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -8,11 +9,11 @@ use inforce_link::{Frame, Link, LinkError, Receiver, Sender};
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, Report, ToFeeder};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::pacing::Stopwatch;
 use super::{EncodedRange, Feed};
-use crate::leases::Leases;
+use crate::leases::{Leases, RelayHandle};
 
 /// A cache that is catching up gets this many ranges in one write.
 const RANGES_A_WRITE: usize = 256;
@@ -20,87 +21,106 @@ const RANGES_A_WRITE: usize = 256;
 /// A cache that takes nothing for this long asks again if it ever wakes.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A cache reports once for a range at most, and may still be applying what another feeder sent.
+/// A cache reports once for a frame at most, and may still be applying what another feeder sent.
 const SPARE_REPORTS: isize = 16;
 
-/// Feeds the cache that has `applied` this much, until the link ends.
-pub(crate) async fn serve_subscriber(
-    feed: &Feed,
-    leases: &Leases,
-    incarnation: Incarnation,
-    applied: Mark,
-    link: Link,
-) -> Result<(), LinkError> {
-    leases.report(Report::Applied(incarnation, applied));
-    let subscriber = Subscriber {
-        feed,
-        leases,
-        incarnation,
-        stopwatch: Mutex::default(),
-        reports_due: SPARE_REPORTS.into(),
-    };
-    let (sender, receiver) = link.split();
-    tokio::select! {
-        ended = subscriber.send_ranges(applied.position, sender) => ended,
-        ended = subscriber.hear_reports(receiver) => ended,
-    }
-}
-
-struct Subscriber<'a> {
+/// The cache at the far end of one feed link.
+pub(crate) struct Subscriber<'a> {
     feed: &'a Feed,
     leases: &'a Leases,
     incarnation: Incarnation,
+    /// None for a cache with a fixed lease.
+    relay: Option<RelayHandle<'a>>,
     stopwatch: Mutex<Stopwatch>,
     reports_due: AtomicIsize,
 }
 
-impl Subscriber<'_> {
-    async fn send_ranges(&self, mut sent: Position, mut link: Sender) -> Result<(), LinkError> {
+impl<'a> Subscriber<'a> {
+    pub(crate) fn new(
+        feed: &'a Feed,
+        leases: &'a Leases,
+        incarnation: Incarnation,
+        relay: Option<RelayHandle<'a>>,
+    ) -> Self {
+        let (stopwatch, reports_due) = (Mutex::default(), SPARE_REPORTS.into());
+        Self { feed, leases, incarnation, relay, stopwatch, reports_due }
+    }
+
+    /// Feeds the cache, which has `applied` this much, until the link ends.
+    pub(crate) async fn serve(self, applied: Mark, link: Link) -> Result<(), LinkError> {
+        self.leases.report(Report::Applied(self.incarnation, applied));
+        let (sender, receiver) = link.split();
+        tokio::select! {
+            ended = self.send(applied.position, sender) => ended,
+            ended = self.hear_reports(receiver) => ended,
+        }
+    }
+
+    async fn send(&self, mut sent: Position, mut link: Sender) -> Result<(), LinkError> {
         let mut window = self.feed.window.subscribe();
-        let mut frames = Vec::new();
+        let mut heartbeat = pin!(sleep(Duration::ZERO));
+        let (mut frames, mut was_in_burst) = (Vec::new(), false);
         loop {
-            let next = next_frames(&window.borrow_and_update(), sent, &mut frames);
-            match next {
-                Next::Compacted => return link.send(&FromFeeder::Compacted).await,
-                Next::Nothing => window.changed().await.map_err(|_| LinkError::Closed)?,
-                Next::Frames { upto, cut_at } => {
-                    self.reports_due.fetch_add(frames.len() as isize, Relaxed);
-                    self.stopwatch.lock().start(upto, cut_at);
-                    timeout(SEND_TIMEOUT, link.send_frames(&frames))
-                        .await
-                        .map_err(|_| LinkError::TimedOut)??;
-                    sent = upto;
+            if !self.take_ranges(&window.borrow_and_update(), &mut sent, &mut frames) {
+                return link.send(&FromFeeder::Compacted).await;
+            }
+            if let Some(relay) = &self.relay {
+                let load = self.feed.load();
+                if !std::mem::replace(&mut was_in_burst, load.burst) && load.burst {
+                    relay.repeat(load);
                 }
+                if let Some(grants) = relay.deliver(load, !frames.is_empty()) {
+                    frames.insert(0, Frame::encode(&FromFeeder::Grants(grants)));
+                }
+                heartbeat.as_mut().reset((Instant::now() + relay.until_heartbeat(load)).into());
+            }
+            if frames.is_empty() {
+                tokio::select! {
+                    changed = window.changed() => changed.map_err(|_| LinkError::Closed)?,
+                    () = &mut heartbeat, if self.relay.is_some() => {}
+                }
+            } else {
+                self.reports_due.fetch_add(frames.len() as isize, Relaxed);
+                let sending = timeout(SEND_TIMEOUT, link.send_frames(&frames));
+                sending.await.map_err(|_| LinkError::TimedOut)??;
+                frames.clear();
             }
         }
     }
 
+    /// Adds to `frames` the ranges that follow `sent`. Returns false if some of those are gone.
+    fn take_ranges(
+        &self,
+        window: &Window<EncodedRange>,
+        sent: &mut Position,
+        frames: &mut Vec<Frame>,
+    ) -> bool {
+        let Some(ranges) = window.after(*sent) else { return false };
+        let taken =
+            ranges.take(RANGES_A_WRITE).inspect(|(_, it)| frames.extend_from_slice(&it.frames));
+        if let Some((upto, last)) = taken.last() {
+            self.stopwatch.lock().start(upto, last.at);
+            *sent = upto;
+        }
+        true
+    }
+
     async fn hear_reports(&self, mut link: Receiver) -> Result<(), LinkError> {
-        while let ToFeeder::Applied(mark) = link.receive().await?
-            && self.reports_due.fetch_sub(1, Relaxed) > 0
-        {
-            self.leases.report(Report::Applied(self.incarnation, mark));
+        while self.reports_due.fetch_sub(1, Relaxed) > 0 {
+            let (mark, relayed) = match (link.receive().await?, &self.relay) {
+                (ToFeeder::Applied(mark), _) => (mark, false),
+                (ToFeeder::Renew(it), Some(relay)) => {
+                    (it.applied, relay.request(it, self.feed.load()))
+                }
+                _ => break,
+            };
+            if !relayed {
+                self.leases.report(Report::Applied(self.incarnation, mark));
+            }
             if let Some(queued) = self.stopwatch.lock().stop(mark.position, Instant::now()) {
                 self.feed.pacing.observe(queued, self.feed.subscribers());
             }
         }
         Ok(())
     }
-}
-
-/// What the window has for a subscriber.
-enum Next {
-    Compacted,
-    Nothing,
-    Frames { upto: Position, cut_at: Instant },
-}
-
-/// Replaces `frames` with those that follow `sent`.
-fn next_frames(window: &Window<EncodedRange>, sent: Position, frames: &mut Vec<Frame>) -> Next {
-    frames.clear();
-    let Some(ranges) = window.after(sent) else { return Next::Compacted };
-    ranges.take(RANGES_A_WRITE).fold(Next::Nothing, |_, (upto, cut)| {
-        frames.extend_from_slice(&cut.frames);
-        Next::Frames { upto, cut_at: cut.at }
-    })
 }

@@ -1,4 +1,4 @@
-//! Nodes tell each other their vouches, and pass on in bulk what caches have reported.
+//! Nodes tell each other their vouches, and pass on in bulk what caches have reported and asked.
 //!
 //! The listener dials, so that it is the one to notice a dead link and replace it.
 
@@ -7,9 +7,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Dialer, Frame, Link, LinkError, Purpose};
+use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
 use inforce_log::WallClock;
-use inforce_protocol::{Gossip, NodeAddress, NodeName, Position, Report, Vouch};
+use inforce_protocol::{
+    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Position, Report, Vouch,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, broadcast};
@@ -33,6 +35,7 @@ const REDIAL_BACKOFF: Duration = Duration::from_millis(50);
 /// vouch, and each lease request repeats the cache's report.
 const MAX_MESSAGES: usize = 256;
 const MAX_REPORTS: usize = 100_000;
+const MAX_REQUESTS: usize = 20_000;
 
 /// What a node is doing for the caches.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -85,6 +88,16 @@ impl Outbox {
         }
     }
 
+    pub(super) fn relay(&self, server: CacheName, request: LeaseRequest) {
+        let mut unsent = self.unsent.lock();
+        if unsent.requests.is_empty() {
+            self.reported.notify_one();
+        }
+        if unsent.requests.len() < MAX_REQUESTS {
+            unsent.requests.push((server, request));
+        }
+    }
+
     pub(super) fn announce(&self, vouch: Vouch) {
         let mut unsent = self.unsent.lock();
         // Two threads may get here in the opposite order to their vouches.
@@ -117,7 +130,8 @@ impl Outbox {
 
     fn take(&self) -> Gossip {
         let mut unsent = self.unsent.lock();
-        Gossip { reports: std::mem::take(&mut unsent.reports), vouch: unsent.vouch }
+        let vouch = unsent.vouch;
+        std::mem::replace(&mut unsent, Gossip { vouch, ..Gossip::default() })
     }
 }
 
@@ -148,8 +162,26 @@ pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
     }
 }
 
-/// Sends messages to a peer that has dialed, until it is gone or too far behind.
-pub(crate) async fn tell_peer(leases: Arc<Leases>, mut link: Link) -> Result<(), LinkError> {
+/// Serves a `peer` that has dialed. Its answers to relayed requests come back on the same link.
+pub(crate) async fn serve_peer(
+    leases: &Leases,
+    peer: NodeName,
+    link: Link,
+) -> Result<(), LinkError> {
+    let (sender, mut receiver) = link.split();
+    let route_answers = async {
+        loop {
+            leases.relays.route(peer, receiver.receive().await?);
+        }
+    };
+    tokio::select! {
+        ended = tell_peer(leases, sender) => ended,
+        ended = route_answers => ended,
+    }
+}
+
+/// Sends messages to a peer until it is gone or too far behind.
+async fn tell_peer(leases: &Leases, mut link: Sender) -> Result<(), LinkError> {
     let mut messages = leases.outbox.messages.subscribe();
     while let Ok(message) = messages.recv().await {
         timeout(PEER_TIMEOUT, link.send_frame(&message))
@@ -198,13 +230,15 @@ async fn hear(
     loop {
         let Message { gossip, service, unix_ms } = link.receive_within(PEER_TIMEOUT).await?;
         leases.wall_clock.hear(peer.name, unix_ms);
-        if !gossip.reports.is_empty() {
-            leases.update(|grantor, now| {
-                gossip.reports.iter().for_each(|&report| grantor.report(now, report))
-            });
-        }
+        let answers = leases.update(|grantor, now| -> Vec<LeaseReply> {
+            gossip.reports.iter().for_each(|&report| grantor.report(now, report));
+            gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
+        });
         leases.tally.lock().hear(peer.name, gossip.vouch);
         let word = (Instant::now(), service, gossip.vouch.position());
         leases.outbox.peers.lock().insert(peer.name, word);
+        if !answers.is_empty() {
+            timeout(PEER_TIMEOUT, link.send(&answers)).await.map_err(|_| LinkError::TimedOut)??;
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! A cache's leases from one node (C2).
 
+use crate::policy::tuning::KEEPALIVE;
 use crate::{History, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
 
 /// A lease as its holder counts it.
@@ -18,16 +19,16 @@ struct Asked {
 
 /// The leases that one node has granted, and the conversation with it.
 ///
-/// There is one request at a time. A cache that is heard but hears nothing therefore stops
+/// There is one direct request at a time. A cache that is heard but hears nothing therefore stops
 /// collecting leases that it cannot use and that writes would have to wait out.
 #[derive(Debug, Default)]
 pub(crate) struct Leases {
     held: Vec<Held>,
     asked: Option<Asked>,
+    last_asked: Moment,
     connected: bool,
     renewal_due: bool,
     last_reply: Option<LeaseReply>,
-    /// When the last request that was answered had been sent.
     answered: Moment,
 }
 
@@ -47,6 +48,11 @@ impl Leases {
         self.renewal_due = true;
     }
 
+    /// Whether the direct link has carried no request for so long that it should.
+    pub(super) fn needs_keepalive(&self, now: Moment) -> bool {
+        now.since(self.last_asked) >= KEEPALIVE
+    }
+
     /// Whether the node could be asked now.
     pub(super) fn is_ready(&self) -> bool {
         self.connected && self.asked.is_none()
@@ -57,7 +63,7 @@ impl Leases {
         let ask = self.is_ready() && self.renewal_due;
         if ask {
             self.asked = Some(Asked { id, at: now });
-            self.renewal_due = false;
+            (self.renewal_due, self.last_asked) = (false, now);
         }
         ask
     }
@@ -67,15 +73,26 @@ impl Leases {
         self.asked.map(|asked| asked.at)
     }
 
-    /// C2: a lease counts from the moment that its own request was sent, since the node's
+    /// When the direct request `id` was sent, if it is the one that is waited for. It no longer is.
+    pub(super) fn take_request(&mut self, id: RequestId) -> Option<Moment> {
+        self.asked.take_if(|asked| asked.id == id).map(|asked| asked.at)
+    }
+
+    /// C2: a lease counts from the moment that its own request was `sent`, since the node's
     /// clock may have started at any time after that.
-    pub(super) fn receive(&mut self, now: Moment, reply: LeaseReply) {
-        let Some(asked) = self.asked.take_if(|asked| asked.id == reply.id) else { return };
+    pub(super) fn receive(&mut self, now: Moment, sent: Moment, reply: LeaseReply) {
         self.held.retain(|lease| now < lease.until);
         if let Ok(floor) = reply.floor {
-            self.held.push(Held { floor, until: asked.at + reply.length.usable() });
+            self.held.push(Held { floor, until: sent + reply.length.usable() });
         }
-        (self.last_reply, self.answered) = (Some(reply), asked.at);
+        if sent >= self.answered {
+            (self.last_reply, self.answered) = (Some(reply), sent);
+        }
+    }
+
+    /// When the newest request that the node has answered was sent.
+    pub(super) fn answered(&self) -> Moment {
+        self.answered
     }
 
     /// Since when the newest lease counts, if the node has granted the last thing that it was asked.

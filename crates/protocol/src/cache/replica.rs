@@ -1,20 +1,20 @@
 //! One incarnation of a cache (C1 to C5, R2, H1).
 
+mod renewals;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use super::effect::{Effect, Reload};
 use super::leases::Leases;
+use super::relayed::RelayedRequests;
 use crate::policy::PauseDetector;
 use crate::policy::feeder::{Feeders, Progress};
+use crate::policy::length::AdaptiveLength;
 use crate::policy::turns::Turns;
 use crate::{
-    Condition, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Misfit, Moment,
-    NodeName, Range, Reason, RequestId, ToFeeder, ToGrantor, Withheld,
+    Grant, Head, Incarnation, LeaseLength, LeaseReply, Misfit, Moment, NodeName, Range, Reason,
+    RequestId, ToFeeder, ToGrantor, Withheld,
 };
-
-/// A link that has brought no reply for this long could not bring a usable one.
-const REDIAL_AFTER: Duration = MAX_LEASE;
 
 /// The state machine of one incarnation, from a loaded state until it leaves.
 ///
@@ -24,13 +24,16 @@ const REDIAL_AFTER: Duration = MAX_LEASE;
 #[derive(Debug)]
 pub struct Replica {
     incarnation: Incarnation,
-    length: LeaseLength,
+    length: Length,
     /// What workers can see.
     head: Head,
     /// What they will see once the range that is being applied is published.
     applying: Option<Head>,
     nodes: BTreeMap<NodeName, Leases>,
     last_request: RequestId,
+    relayed: RelayedRequests,
+    /// When any node was last heard.
+    heard_at: Moment,
     turns: Turns,
     pauses: PauseDetector,
     feeders: Feeders,
@@ -42,18 +45,28 @@ pub struct Replica {
     effects: VecDeque<Effect>,
 }
 
+/// How long a lease to ask for.
+#[derive(Debug)]
+enum Length {
+    /// The operator's choice. Such leases are renewed on the direct links alone.
+    Fixed(LeaseLength),
+    Adaptive(AdaptiveLength),
+}
+
 impl Replica {
     /// An incarnation whose region has published the state that `head` describes, and no deadline.
+    /// Unless it is given a `fixed` length, its leases ride on the feed and their length adapts.
     pub fn new(
         now: Moment,
         process_started: Moment,
         incarnation: Incarnation,
-        length: LeaseLength,
+        fixed: Option<LeaseLength>,
         head: Head,
     ) -> Self {
+        let length = fixed.unwrap_or(LeaseLength::DEFAULT);
         Self {
             incarnation,
-            length,
+            length: fixed.map_or(Length::Adaptive(AdaptiveLength::new(now)), Length::Fixed),
             nodes: head
                 .membership
                 .nodes
@@ -63,6 +76,8 @@ impl Replica {
             head,
             applying: None,
             last_request: RequestId::default(),
+            relayed: RelayedRequests::default(),
+            heard_at: now,
             turns: Turns::new(now, length),
             pauses: PauseDetector::new(process_started, length),
             feeders: Feeders::new(incarnation),
@@ -89,29 +104,6 @@ impl Replica {
         self.feeders.current()
     }
 
-    /// When [`Self::tick`] is next due.
-    pub fn next_tick(&self) -> Moment {
-        self.turns.next_turn()
-    }
-
-    /// Renews the leases whose turn it is, and once a round reconsiders the feeder.
-    pub fn tick(&mut self, now: Moment) {
-        if self.left || now < self.turns.next_turn() {
-            return;
-        }
-        let mut first = None;
-        if self.turns.begin(now, &self.head.membership.roster) {
-            self.review_feeder(now);
-            self.pursue_the_rest(now);
-            // The next review judges the feeder by its reply.
-            first = self.feeders.current();
-        }
-        for node in self.turns.pick(now, &self.head.membership.roster, &self.nodes, first) {
-            self.nodes.entry(node).or_default().renew();
-        }
-        self.ask_for_leases(now);
-    }
-
     /// A lease link has opened to the node that proved to be `node`.
     pub fn connected(&mut self, now: Moment, node: NodeName) {
         self.nodes.entry(node).or_default().set_connected(true);
@@ -125,20 +117,32 @@ impl Replica {
 
     /// `node` has answered a request for a lease.
     pub fn lease_reply(&mut self, now: Moment, node: NodeName, reply: LeaseReply) {
-        // C5: leaving is final, whatever was still on its way.
-        if self.left || reply.incarnation != self.incarnation {
-            return;
+        if self.admit(now, &reply) {
+            let leases = self.nodes.entry(node).or_default();
+            if let Some(sent) = leases.take_request(reply.id) {
+                leases.receive(now, sent, reply);
+            }
+            self.publish_deadline();
+            self.adapt(now);
+            self.ask_for_leases(now);
         }
-        // H1. A cache from another history looks behind, so a lease is not to be waited for. Only a
-        // node that is starting is not believed: it may yet replace its own disk.
-        if reply.floor != Err(Withheld::Starting)
-            && self.head.history.excludes(reply.origin, reply.latest)
-        {
-            return self.reload(Reload::Foreign);
+    }
+
+    /// The feeder has delivered the nodes' answers, and is owed the next request (N5).
+    pub fn grants(&mut self, now: Moment, grants: &[Grant]) {
+        for &Grant { node, reply } in grants {
+            if self.admit(now, &reply)
+                && let Some(sent) = self.relayed.sent_at(reply.id)
+            {
+                self.nodes.entry(node).or_default().receive(now, sent, reply);
+            }
         }
-        self.nodes.entry(node).or_default().receive(now, reply);
-        self.publish_deadline();
-        self.ask_for_leases(now);
+        if !self.left {
+            self.publish_deadline();
+            self.adapt(now);
+            self.ride(now, grants);
+            self.tick(now);
+        }
     }
 
     /// Part of a long range has arrived.
@@ -205,6 +209,23 @@ impl Replica {
         }
     }
 
+    /// Whether `reply` is for this incarnation, from its own history.
+    fn admit(&mut self, now: Moment, reply: &LeaseReply) -> bool {
+        // C5: leaving is final, whatever was still on its way.
+        if self.left || reply.incarnation != self.incarnation {
+            return false;
+        }
+        self.heard_at = now;
+        // H1. A cache from another history looks behind, so a lease is not to be waited for. Only a
+        // node that is starting is not believed: it may yet replace its own disk.
+        if reply.floor != Err(Withheld::Starting)
+            && self.head.history.excludes(reply.origin, reply.latest)
+        {
+            self.reload(Reload::Foreign);
+        }
+        !self.left
+    }
+
     fn reload(&mut self, why: Reload) {
         if !self.left {
             self.leave();
@@ -212,52 +233,11 @@ impl Replica {
         }
     }
 
-    fn review_feeder(&mut self, now: Moment) {
-        if self.applying.is_some() {
-            self.feeders.keep_busy();
-        }
-        let (applied, nodes) = (self.head.history.position(), self.progress());
-        let warned = self.nodes.values().any(Leases::has_warned);
-        let better = (warned.then(|| self.feeders.heed_warning(now, &nodes)).flatten())
-            .or_else(|| self.feeders.review(now, self.turns.round(), applied, &nodes));
-        self.follow(better);
-    }
-
-    /// Nodes that take no turns are asked every round: those that are silent or withholding, and
-    /// those that may be about to join the roster (R3).
-    fn pursue_the_rest(&mut self, now: Moment) {
-        for (&node, leases) in &mut self.nodes {
-            if leases.renewed().is_none() || !self.head.membership.roster.0.contains(&node) {
-                leases.renew();
-            }
-            if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
-                leases.set_connected(false);
-                self.effects.push_back(Effect::Redial(node));
-            }
-        }
-    }
-
     fn follow(&mut self, feeder: Option<NodeName>) {
-        let first =
-            ToFeeder::Follow { incarnation: self.incarnation, applied: self.head.history.mark() };
+        let (incarnation, applied) = (self.incarnation, self.head.history.mark());
+        let relayed = matches!(self.length, Length::Adaptive(_));
+        let first = ToFeeder::Follow { incarnation, applied, relayed };
         self.effects.extend(feeder.map(|node| Effect::Follow(node, first)));
-    }
-
-    fn ask_for_leases(&mut self, now: Moment) {
-        if self.nodes.values().any(Leases::is_ready) {
-            self.pauses.present(now);
-        }
-        let condition = Condition { refusing: self.deadline <= now, ..self.pauses.condition(now) };
-        let (incarnation, length, applied) =
-            (self.incarnation, self.length, self.head.history.mark());
-        for (&node, leases) in &mut self.nodes {
-            let id = RequestId(self.last_request.0 + 1);
-            if !self.left && leases.ask_if_due(now, id) {
-                self.last_request = id;
-                let request = LeaseRequest { incarnation, id, length, applied, condition };
-                self.effects.push_back(Effect::Tell(node, ToGrantor::Request(request)));
-            }
-        }
     }
 
     /// C3: the time until which a majority of the published state's roster lets the cache answer.

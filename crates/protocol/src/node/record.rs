@@ -25,6 +25,7 @@ pub struct Record {
     applied: Position,
     advanced_at: Option<Moment>,
     leases: Vec<Granted>,
+    length: Duration,
     left: bool,
     refusing: bool,
     heard_at: Moment,
@@ -46,6 +47,11 @@ impl Record {
     /// When it last reported or asked.
     pub fn heard_at(&self) -> Moment {
         self.heard_at
+    }
+
+    /// The length of its latest lease.
+    pub fn length(&self) -> Duration {
+        self.length
     }
 
     /// Whether it holds an unexpired lease.
@@ -112,8 +118,11 @@ impl Record {
     pub(super) fn grant(&mut self, now: Moment, lease: Granted) {
         assert!(!self.left, "N1: no lease for an incarnation that has left");
         assert!(lease.expiry <= now + MAX_LEASE, "N4 waits for no longer lease");
-        self.leases.retain(|earlier| now < earlier.expiry);
+        // An earlier lease matters only if it outlasts this one, or lets the cache answer from less.
+        let lets_less = |earlier: &Granted| earlier.floor.max(self.applied) < lease.floor;
+        self.leases.retain(|it| now < it.expiry && (lease.expiry < it.expiry || lets_less(it)));
         self.leases.push(lease);
+        self.length = lease.expiry.since(now);
     }
 
     /// N3: the lowest position that it might still answer from under a lease of this node.

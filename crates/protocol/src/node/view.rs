@@ -20,6 +20,8 @@ pub struct CacheView {
     pub standing: Standing,
     /// Whether it has said that it refuses checks in spite of this node's lease.
     pub refusing: bool,
+    /// The length of the latest lease that this node granted it.
+    pub lease: Duration,
     /// Until the last of this node's leases to it runs out.
     pub lease_left: Duration,
     /// Since anything was heard of it.
@@ -60,6 +62,7 @@ impl CacheView {
             applied: record.applied(),
             standing,
             refusing: record.is_refusing(),
+            lease: record.length(),
             lease_left: record.last_expiry().since(now),
             silent_for: now.since(record.heard_at()),
         })

@@ -76,6 +76,11 @@ impl Feeders {
         self.active = true;
     }
 
+    /// The feed has failed to bring a renewal, so what it brought before proves nothing.
+    pub(crate) fn suspect(&mut self) {
+        self.active = self.busy;
+    }
+
     /// A long range is arriving or being applied. Changing feeders would only start it again.
     pub(crate) fn keep_busy(&mut self) {
         (self.active, self.busy) = (true, true);

@@ -23,6 +23,10 @@ impl PauseDetector {
         Self { process_started, scale: Scale::of(length), last_present: None, last_pause: None }
     }
 
+    pub(crate) fn rescale(&mut self, scale: Scale) {
+        self.scale = scale;
+    }
+
     /// The cache is running, and some node has answered all that it was asked.
     pub fn present(&mut self, now: Moment) {
         if let Some(last) = self.last_present.replace(now)
@@ -40,6 +44,6 @@ impl PauseDetector {
             .as_ref()
             .filter(|it| now.since(it.end) < OUTAGE.at(self.scale))
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
-        Condition { running_for: now.since(self.process_started), pause, refusing: false }
+        Condition { running_for: now.since(self.process_started), pause, ..Condition::default() }
     }
 }

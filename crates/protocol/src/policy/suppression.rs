@@ -10,16 +10,17 @@ mod servers;
 mod spells;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use self::flaps::Outage;
 use self::lateness::Penalty;
 use self::servers::ServerPenalties;
 use self::spells::Spells;
 use super::progress::FleetProgress;
-use super::tuning::{NODE_STALL, OUTAGE, SLOW_ROUND, STUCK, Scale, TOLERATED_LAG};
+use super::tuning::{NODE_STALL, OUTAGE, SHORTEST_ADAPTIVE, STUCK, Scale, TOLERATED_LAG};
 use super::{Cache, Decision, Policy};
-use crate::node::Record;
-use crate::{CacheName, LeaseLength, LeaseRequest, Moment, Position, Report, Withheld};
+use crate::node::{Record, SURVEY_EVERY};
+use crate::{CacheName, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Report, Withheld};
 
 /// Grants every lease that is asked for, except to caches that would only delay writes.
 #[derive(Debug, Default)]
@@ -31,6 +32,8 @@ pub struct Suppression {
     left_behind: BTreeMap<CacheName, Penalty>,
     surveyed_at: Moment,
     had_leaseholders: bool,
+    /// The mean length of the adaptive leases at the last survey.
+    usual_lease: Duration,
 }
 
 /// What is held against one incarnation. Boxed to keep the lease table small, since a vouch scans it.
@@ -42,6 +45,7 @@ pub struct Account(Option<Box<Watched>>);
 struct Watched {
     server: CacheName,
     scale: Scale,
+    adaptive: bool,
     penalty: Penalty,
     /// It has had no lease and inherited no penalty, so the time that it takes to catch up is free.
     newcomer: bool,
@@ -58,7 +62,7 @@ impl Policy for Suppression {
         request: &LeaseRequest,
         Cache { record, account }: Cache<'_, Account>,
     ) -> Decision {
-        let scale = Scale::of(request.length);
+        let scale = Scale::of_request(request, self.usual_lease);
         self.charge_past_faults(now, server, request, account);
         let length = if self.is_suppressed(now, account) {
             Err(Withheld::Suppressed)
@@ -67,6 +71,7 @@ impl Policy for Suppression {
         } else {
             let watched = account.watch(now, server, scale);
             (watched.scale, watched.newcomer) = (scale, false);
+            watched.adaptive = request.condition.adaptive;
             self.servers.readmit(server, watched.spells.present_since());
             Ok(self.length(now, request, record))
         };
@@ -98,8 +103,14 @@ impl Policy for Suppression {
         self.left_behind.retain(|_, penalty| !penalty.is_clean(now));
         self.servers.forget_decayed(now);
         self.find_silent(now, caches);
-        let leaseholders = caches.iter().filter(|cache| cache.record.holds_lease(now));
-        let mut reported: Vec<_> = leaseholders.map(|cache| cache.record.applied()).collect();
+        let (mut reported, mut adaptive) = (Vec::with_capacity(caches.len()), (Duration::ZERO, 0));
+        for Cache { record, account } in caches.iter().filter(|it| it.record.holds_lease(now)) {
+            reported.push(record.applied());
+            if account.0.as_ref().is_some_and(|watched| watched.adaptive) {
+                adaptive = (adaptive.0 + record.length(), adaptive.1 + 1);
+            }
+        }
+        self.usual_lease = adaptive.0.checked_div(adaptive.1).unwrap_or_default();
         (self.surveyed_at, self.had_leaseholders) = (now, !reported.is_empty());
         self.progress.observe(now, &mut reported);
     }
@@ -118,7 +129,7 @@ impl Suppression {
         request: &LeaseRequest,
         account: &mut Account,
     ) {
-        let scale = Scale::of(request.length);
+        let scale = Scale::of_request(request, self.usual_lease);
         if let Some(watched) = &mut account.0 {
             let pause = request.condition.pause.filter(|_| self.may_judge(now));
             if let Some(pause) = pause
@@ -147,12 +158,20 @@ impl Suppression {
         trails_log && !gaining || self.progress.late_since(now, record.applied(), scale).is_some()
     }
 
-    /// A cache that has gone deaf is still heard for a round, and is granted leases that never reach
-    /// it. So that a write waits for one lease and no more, these count from when it fell behind.
+    /// What was asked for, less what would harm a write or the cache itself.
     fn length(&self, now: Moment, request: &LeaseRequest, record: &Record) -> LeaseLength {
-        let behind = self.progress.behind_peers(now, record.applied());
-        let deaf_for = behind.min(SLOW_ROUND.at(Scale::of(request.length)));
-        LeaseLength::clamped(request.length.get().saturating_sub(deaf_for))
+        // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
+        // that a write waits for one lease only, these count from when the cache fell behind.
+        // The cache's clock may be an eighth slow.
+        let unheard_for = request.condition.unheard_for.min(MAX_LEASE) * 8 / 7;
+        let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
+        let mut length = request.length.get().saturating_sub(deaf_for);
+        if request.condition.adaptive {
+            // N2 would lift a longer lease's floor above the cache, which could then not use it.
+            let usable = MAX_LEASE.saturating_sub(self.progress.behind_log(now, record.applied()));
+            length = length.min(usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE));
+        }
+        LeaseLength::clamped(length)
     }
 
     /// A node that has itself been paused or cut off blames nobody.
@@ -192,7 +211,7 @@ impl Account {
     fn watch(&mut self, now: Moment, server: CacheName, scale: Scale) -> &mut Watched {
         self.0.get_or_insert_with(|| {
             let (penalty, spells) = (Penalty::default(), Spells::new(now));
-            Box::new(Watched { server, scale, penalty, newcomer: true, spells })
+            Box::new(Watched { server, scale, adaptive: false, penalty, newcomer: true, spells })
         })
     }
 }

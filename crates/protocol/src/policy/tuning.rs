@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use crate::LeaseLength;
+use crate::{LeaseLength, LeaseRequest, MAX_LEASE};
 
-/// A threshold, as it stands for every cache with the default lease.
+/// A threshold, as it stands while leases adapt and are under 500 ms.
 ///
-/// An operator who gives a distant server a longer lease wants it judged more leniently too, so
-/// thresholds stretch in proportion to a lease that was chosen by hand.
+/// Longer leases mean a slower fleet or network, which is judged more leniently. So thresholds
+/// stretch in proportion to longer leases, and to any lease that was fixed by hand.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Threshold(Duration);
 
@@ -18,6 +18,16 @@ pub(crate) struct Scale(LeaseLength);
 impl Scale {
     pub(crate) fn of(lease: LeaseLength) -> Self {
         Self(lease)
+    }
+
+    pub(super) fn adaptive(lease: Duration) -> Self {
+        Self(LeaseLength::clamped(lease).max(LeaseLength::DEFAULT))
+    }
+
+    /// An adaptive cache is judged by the `usual` lease of its fleet, and not by its own. Otherwise
+    /// a slow cache would earn leniency by being slow.
+    pub(super) fn of_request(request: &LeaseRequest, usual: Duration) -> Self {
+        if request.condition.adaptive { Self::adaptive(usual) } else { Self::of(request.length) }
     }
 }
 
@@ -36,8 +46,8 @@ impl Threshold {
 /// In this time a cache renews with a majority of the nodes, and reviews its feeder once.
 pub(super) const ROUND: Threshold = Threshold::micros(125_000);
 
-/// A round, on a clock that runs as slow as C2 allows.
-pub(super) const SLOW_ROUND: Threshold = Threshold::micros(142_857);
+/// A cache whose feed has brought no grants for this long renews directly, in turns.
+pub(super) const QUIET_FEED: Threshold = Threshold::micros(250_000);
 
 /// A cache that could ask no node for this long was paused, or cut off from all of them.
 pub(super) const PAUSE: Threshold = Threshold::micros(187_500);
@@ -71,10 +81,31 @@ pub(super) const BACK_WITHIN: Duration = Duration::from_millis(4_750);
 /// A node that has made no survey for this long was paused itself, and blames no cache.
 pub(super) const NODE_STALL: Duration = Duration::from_millis(100);
 
+/// The least that a cache asks for, and so what a silent server costs a write in a healthy fleet.
+pub(super) const SHORTEST_ADAPTIVE: Duration = Duration::from_millis(100);
+
+/// The most that a cache asks for. The rest of [`MAX_LEASE`] is how far it may trail the log (N2).
+pub(super) const LONGEST_ADAPTIVE: Duration = Duration::from_millis(1_500);
+
+/// A lease is this many times as long as the age that recent ones reached before their renewal.
+pub(super) const SAFETY_FACTOR: u32 = 2;
+
+/// While renewals are on time, the length falls to 37% in this time.
+pub(super) const LENGTH_DECAY: Duration = Duration::from_secs(2);
+
+/// With one part in this many of its lease left, a cache asks every node directly.
+pub(super) const RESCUE_ONE_IN: u32 = 5;
+
+/// The least lease ahead of a large range, whose bytes hold up the grants behind them.
+pub(super) const BURST_LEASE: Duration = Duration::from_millis(500);
+
+/// A direct link that has been idle for this long is used once, which keeps it open and tests it.
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
+
 const _: () = {
+    assert!(LONGEST_ADAPTIVE.as_millis() < MAX_LEASE.as_millis());
     let (round, outage) = (ROUND.0.as_micros(), OUTAGE.0.as_micros());
-    assert!(round < SLOW_ROUND.0.as_micros(), "a slow clock stretches a round");
-    assert!(SLOW_ROUND.0.as_micros() < PAUSE.0.as_micros(), "a round must not pass for a pause");
+    assert!(round * 8 / 7 < PAUSE.0.as_micros(), "a round must not pass for a pause");
     assert!(outage < SUPPRESS_AT.0.as_micros(), "one outage is forgiven");
     assert!(WARN_AT.0.as_micros() < SUPPRESS_AT.0.as_micros(), "the warning comes first");
     assert!(2 * LATENESS_SUPPRESSION.as_millis() < BACK_WITHIN.as_millis());

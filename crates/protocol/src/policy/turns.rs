@@ -1,4 +1,4 @@
-//! Which nodes to ask for a lease, and when.
+//! Which nodes to ask for a lease directly, and when, while no leases ride on the feed.
 //!
 //! The deadline rests on the oldest lease of the freshest majority, and a write that meets a silent
 //! cache waits for that same lease. Renewing with all nodes at once swings its age between nothing
@@ -23,6 +23,15 @@ pub(crate) struct Turns {
 impl Turns {
     pub(crate) fn new(now: Moment, length: LeaseLength) -> Self {
         Self { round: ROUND.at(Scale::of(length)), next_round: now, next_turn: now }
+    }
+
+    pub(crate) fn rescale(&mut self, scale: Scale) {
+        self.round = ROUND.at(scale);
+    }
+
+    /// Every node has just been asked, so the next turn is a round away, and begins a new round.
+    pub(crate) fn restart(&mut self, now: Moment) {
+        (self.next_round, self.next_turn) = (now + self.round, now + self.round);
     }
 
     pub(crate) fn round(&self) -> Duration {

@@ -93,13 +93,13 @@ fn garble_for_node(stage: &mut Stage, collector: &mut Collector, damage: &[Damag
         let floor = grantor.request(now, server("ward"), request).floor;
         assert!(floor.into_iter().all(|floor| history.contains(floor)));
     }
-    let follow = ToFeeder::Follow { incarnation: who, applied: mark };
-    if let Some(ToFeeder::Follow { incarnation, applied }) = damaged(&follow, damage) {
+    let follow = ToFeeder::Follow { incarnation: who, applied: mark, relayed: false };
+    if let Some(ToFeeder::Follow { incarnation, applied, .. }) = damaged(&follow, damage) {
         grantor.report(now, Report::Applied(incarnation, applied));
     }
     let reports = vec![Report::Applied(who, mark), Report::Left(Incarnation([2; 16]))];
-    let gossip = Gossip { reports, vouch: Vouch { mark, ..Vouch::default() } };
-    if let Some(Gossip { reports, vouch }) = damaged(&gossip, damage) {
+    let gossip = Gossip { reports, vouch: Vouch { mark, ..Vouch::default() }, ..Gossip::default() };
+    if let Some(Gossip { reports, vouch, .. }) = damaged(&gossip, damage) {
         reports.into_iter().for_each(|report| grantor.report(now, report));
         collector.hear(node(1), vouch);
     }

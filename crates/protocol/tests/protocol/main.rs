@@ -5,6 +5,7 @@ mod pauses;
 mod races;
 mod recoveries;
 mod reference_models;
+mod riding;
 mod stage;
 mod stragglers;
 mod suppression;

@@ -74,7 +74,7 @@ impl Stage {
             nodes: [(); 3].map(|()| Grantor::new(Moment::ZERO)),
             collector: Collector::default(),
             committed: 0,
-            cache: Replica::new(now, Moment::ZERO, Incarnation([0; 16]), lease, head),
+            cache: Replica::new(now, Moment::ZERO, Incarnation([0; 16]), Some(lease), head),
             deadline: Moment::ZERO,
             requests: Vec::new(),
             effects: Vec::new(),

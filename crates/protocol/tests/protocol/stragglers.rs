@@ -29,7 +29,7 @@ impl Cache {
     fn new(now: Moment, number: u8, head: &Head, takes: Duration) -> Self {
         let (start, incarnation) = (now + ms(13) * number.into(), Incarnation([number; 16]));
         let mut replica =
-            Replica::new(start, start, incarnation, LeaseLength::DEFAULT, head.clone());
+            Replica::new(start, start, incarnation, Some(LeaseLength::DEFAULT), head.clone());
         head.membership.nodes.iter().for_each(|it| replica.connected(now, it.name));
         Self { number, replica, takes, done_at: None, deadline: Moment::ZERO }
     }

@@ -50,7 +50,7 @@ impl Report {
         if let Some(out) = &output.out {
             fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
-        let title = format!("{} caches, leases of {:?}", size.caches(), size.lease);
+        let title = format!("{} caches, leases of {}", size.caches(), size.lease_in_words());
         let heading = format!("{size}; a worker's checks fall due together every {:?}", size.tick);
         Ok(Self { output, format, size, title, heading, scenarios: Vec::new() })
     }

@@ -202,7 +202,7 @@ impl Plan<'_> {
     /// flapping one is away for longer than its lease, and then well for a second.
     fn slow_servers(&mut self) -> Vec<Fault> {
         let slow = (Duration::from_millis(180), Duration::from_millis(20));
-        let flapping = (self.size.lease * 3 / 2, SECOND);
+        let flapping = (self.size.lease.unwrap_or(SECOND / 2) * 3 / 2, SECOND);
         let servers = self.some_servers(SLOW_SERVERS.min(self.size.servers.div_ceil(4)));
         let mut faults = Vec::new();
         for (victim, (lasts, runs)) in servers.into_iter().zip([slow, flapping].iter().cycle()) {

@@ -54,9 +54,9 @@ pub(crate) struct SizeFlags {
     /// A worker's checks fall due in batches, this often: waking costs more than checking does
     #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
     tick: Duration,
-    /// The length of a cache's leases
-    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
-    lease: Duration,
+    /// Fix the length of a cache's leases [default: that of the binary]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    lease: Option<Duration>,
     /// How long each scenario is measured
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -74,7 +74,7 @@ pub(crate) struct Size {
     pub grants: u64,
     pub checks_per_second: u64,
     pub tick: Duration,
-    pub lease: Duration,
+    pub lease: Option<Duration>,
     /// Of each scenario.
     pub length: Duration,
     pub seed: u64,
@@ -128,6 +128,10 @@ impl SizeFlags {
 }
 
 impl Size {
+    pub(crate) fn lease_in_words(&self) -> String {
+        self.lease.map_or("the default length".into(), |lease| format!("{lease:?}"))
+    }
+
     pub(crate) fn data(&self) -> Data {
         Data::new(self.seed, self.grants)
     }
@@ -149,7 +153,7 @@ impl Size {
             grants: FULL_GRANTS,
             checks_per_second: FULL_CHECKS_PER_SECOND,
             tick: Duration::from_millis(200),
-            lease: Duration::from_millis(500),
+            lease: None,
             length: Duration::from_secs(60),
             seed: 1,
         }
@@ -172,6 +176,12 @@ impl fmt::Display for Size {
                 write!(f, "{size} {axis} (of {full}), ")?;
             }
         }
-        write!(f, "{} caches, lease {:?}, seed {}", self.caches(), self.lease, self.seed)
+        write!(
+            f,
+            "{} caches, leases of {}, seed {}",
+            self.caches(),
+            self.lease_in_words(),
+            self.seed
+        )
     }
 }

@@ -90,9 +90,9 @@ fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
 }
 
 fn private_config(args: &Args) -> Result<PrivateConfig> {
-    let (tls, lease) = args.tls.clone().zip(args.lease).context("--tls and --lease are missing")?;
+    let tls = args.tls.clone().context("--tls is missing")?;
     let (nodes, routes) = (args.node.clone(), args.route.clone());
-    Ok(PrivateConfig { tls, nodes, routes, lease: lease.try_into()? })
+    Ok(PrivateConfig { tls, nodes, routes, lease: args.lease.map(TryInto::try_into).transpose()? })
 }
 
 fn ask(cache: &Cache, names: &Names) -> Reply {

@@ -75,7 +75,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let Some(tls) = args.tls.clone() else {
         return probe(args, &Cache::open(args.cache.as_ref().context("no cache")?));
     };
-    let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), args.lease);
+    let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), Some(args.lease));
     let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease })?;
     probe(args, &cache)?;
     Ok(cache.leave()?)

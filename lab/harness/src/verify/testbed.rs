@@ -222,7 +222,7 @@ impl ProbeFlags<'_> {
         let http = wired && self.args.layout == Layout::Shared;
         let share = shares(self.args.layout, index).then(|| "--share=127.0.0.1:0".into());
         let args = share.into_iter().collect();
-        let config = ServerConfig { lease: self.args.lease, http, proxied: wired, args };
+        let config = ServerConfig { lease: Some(self.args.lease), http, proxied: wired, args };
         let server = self.fleet.plan_server(&config)?;
         let log = self.fleet.dir().join("logs").join(format!("{}-workers.log", server.name));
         let workers = (0..self.args.workers)

@@ -50,7 +50,7 @@ impl Lab {
     pub(crate) async fn cluster(&self, servers: usize) -> Fleet {
         let mut config = Config::new(inforce_binary(), self.dir.path());
         (config.servers, config.timeout) = (servers, TIMEOUT);
-        config.server.lease = LEASE.try_into().unwrap();
+        config.server.lease = Some(LEASE.try_into().unwrap());
         Fleet::start(config).await.unwrap()
     }
 

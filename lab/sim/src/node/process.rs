@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
 use inforce_protocol::{
-    Gossip, Incarnation, LeaseRequest, MAX_LEASE, Moment, Position, Report, ToFeeder, ToGrantor,
+    Gossip, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Moment, Position, Report, ToFeeder,
+    ToGrantor,
 };
 
 use super::feed::Feed;
@@ -16,6 +17,7 @@ use crate::event::{Event, NodeTimer, Proposal, RunId, ToNode, ToServer, TrueRang
 use crate::judge::{Lease, Verdict, require};
 use crate::log::{Entry, Snapshot};
 use crate::party::{NodeId, Party, ServerId};
+use crate::plan::Weather;
 use crate::policy::SimPolicy;
 use crate::store::Ledger;
 use crate::tally::Count;
@@ -40,6 +42,9 @@ pub(super) struct Process<L> {
     news: Gossip,
     gossip_due: bool,
     wake_at: Option<Moment>,
+    deliver_at: Option<Moment>,
+    /// The feed counts as in a burst until this position is in force.
+    burst_upto: Position,
     next_heartbeat: Time,
     /// What it has applied and not yet vouched for, and when. Promise 5 is judged by this.
     unvouched: VecDeque<(Moment, Position)>,
@@ -55,7 +60,7 @@ impl<L: Ledger> Process<L> {
             run_id,
             clock,
             ledger: L::restore(disk.as_ref().map(|disk| &*disk.bytes)),
-            feed: Feed::new(env, id, applied.position()),
+            feed: Feed::new(env, id, clock, applied.position()),
             applied,
             grantor: Grantor::with_policy(clock.read(env.now), SimPolicy::new(env)),
             collector: Collector::default(),
@@ -63,6 +68,8 @@ impl<L: Ledger> Process<L> {
             news: Gossip::default(),
             gossip_due: false,
             wake_at: None,
+            deliver_at: None,
+            burst_upto: Position::ZERO,
             next_heartbeat: env.now,
             unvouched: VecDeque::new(),
         };
@@ -90,6 +97,10 @@ impl<L: Ledger> Process<L> {
             NodeTimer::Learn(upto) => self.learn(env, upto)?,
             NodeTimer::ReadIndex(position) => self.grantor.confirm_read_index(position),
             NodeTimer::Vouch => self.wake_at = None,
+            NodeTimer::Deliver => {
+                self.deliver_at.take_if(|at| *at <= self.clock.read(env.now));
+                self.feed.serve(env);
+            }
             NodeTimer::Gossip => self.spread_news(env),
             // No vouch follows, so that polling cannot hide a wake-up that was never asked for.
             NodeTimer::Survey => return self.survey(env),
@@ -99,7 +110,10 @@ impl<L: Ledger> Process<L> {
 
     pub(super) fn lease(&mut self, env: &mut Env, from: ServerId, message: ToGrantor) -> Verdict {
         match message {
-            ToGrantor::Request(request) => self.grant(env, from, request),
+            ToGrantor::Request(request) => {
+                let reply = self.grant(env, from, request);
+                env.tell_server(self.id, from, ToServer::Reply(self.id, reply));
+            }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
         }
         self.vouch(env)
@@ -120,11 +134,15 @@ impl<L: Ledger> Process<L> {
                 let snapshot = Snapshot { entry, bytes: self.ledger.snapshot() };
                 env.tell_server(self.id, from, ToServer::Snapshot(snapshot));
             }
-            ToFeeder::Follow { incarnation, applied } => {
+            ToFeeder::Follow { incarnation, applied, relayed } => {
                 self.report(env, Report::Applied(incarnation, applied));
-                self.feed.follow(env, from, applied.position);
+                self.feed.follow(env, (from, incarnation), applied.position, relayed);
             }
             ToFeeder::Applied(mark) => self.report(env, Report::Applied(incarnation, mark)),
+            ToFeeder::Renew(asked) => match self.feed.request(self.clock.read(env.now), asked) {
+                Some(request) => self.relay(env, from, request),
+                None => self.report(env, Report::Applied(incarnation, asked.applied)),
+            },
         }
         self.vouch(env)
     }
@@ -135,6 +153,11 @@ impl<L: Ledger> Process<L> {
         }
         let now = self.clock.read(env.now);
         gossip.reports.into_iter().for_each(|report| self.grantor.report(now, report));
+        if !gossip.requests.is_empty() {
+            let grant = |(server, request)| self.grant(env, ServerId::of(server), request);
+            let replies = gossip.requests.into_iter().map(grant).collect();
+            env.tell_node(Party::Node(self.id), from, ToNode::Answers(self.id, replies));
+        }
         if gossip.vouch.position() > self.collector.vouched_by(&from.name()) {
             self.collector.hear(from.name(), gossip.vouch);
             self.collect(env)?;
@@ -142,7 +165,7 @@ impl<L: Ledger> Process<L> {
         self.vouch(env)
     }
 
-    fn grant(&mut self, env: &mut Env, to: ServerId, request: LeaseRequest) {
+    fn grant(&mut self, env: &mut Env, to: ServerId, request: LeaseRequest) -> LeaseReply {
         let now = self.clock.read(env.now);
         let reply = self.grantor.request(now, to.name(), request);
         if let Ok(floor) = reply.floor {
@@ -151,7 +174,29 @@ impl<L: Ledger> Process<L> {
             let expiry = self.clock.reaches(now + reply.length.get());
             env.judge.granted(env.now, request.incarnation, Lease { node: self.id, floor, expiry });
         }
-        env.tell_server(self.id, to, ToServer::Reply(self.id, reply));
+        reply
+    }
+
+    /// Answers a request that came on a feed link, and passes it on to the other nodes.
+    fn relay(&mut self, env: &mut Env, from: ServerId, request: LeaseRequest) {
+        env.tally.count(Count::RequestsRelayed);
+        let reply = self.grant(env, from, request);
+        self.feed.answer(self.id, reply);
+        self.news.requests.push((from.name(), request));
+        self.gossip_soon(env);
+    }
+
+    /// Where ranges are slow to apply, some are taken for bursts, ahead of which leases lengthen.
+    fn vary_load(&mut self, env: &mut Env, upto: Position) {
+        self.feed.load.batch_interval = env.weather.latency;
+        let is_slow = env.weather.lag > Weather::CALM.lag;
+        if self.feed.next_heartbeat().is_some() && is_slow && env.dice.chance(0.1) {
+            (self.burst_upto, self.feed.load.burst) = (upto, true);
+            for (server, request) in self.feed.repeat(self.clock.read(env.now)) {
+                env.tally.count(Count::RequestsRepeatedAheadOfABurst);
+                self.relay(env, server, request);
+            }
+        }
     }
 
     fn report(&mut self, env: &mut Env, report: Report) {
@@ -180,6 +225,7 @@ impl<L: Ledger> Process<L> {
     }
 
     fn apply(&mut self, env: &mut Env, upto: Position) {
+        self.vary_load(env, upto);
         let positions = (self.applied.position().0 + 1..=upto.0).map(Position);
         let delta = self.ledger.apply(positions.map(|at| (at, env.log.at(at).command.as_deref())));
         let end = Rc::clone(env.log.at(upto));
@@ -215,12 +261,20 @@ impl<L: Ledger> Process<L> {
             self.wake_at = Some(due);
             self.set_timer(env, self.clock.reaches(due) - env.now, NodeTimer::Vouch);
         }
+        if let Some(due) = self.feed.next_heartbeat().map(|due| due.max(now))
+            && self.deliver_at.is_none_or(|planned| due < planned)
+        {
+            self.deliver_at = Some(due);
+            let delay = self.clock.reaches(due).saturating_sub(env.now);
+            self.set_timer(env, delay, NodeTimer::Deliver);
+        }
         Ok(())
     }
 
     fn collect(&mut self, env: &mut Env) -> Verdict {
         let Entry { head, rosters, .. } = &*self.applied;
         self.in_force = self.collector.in_force(&head.history, rosters).position;
+        self.feed.load.burst = self.in_force < self.burst_upto;
         env.judge.acknowledge(&env.log, self.in_force)
     }
 
@@ -279,6 +333,7 @@ impl<L: Ledger> Process<L> {
             env.tell_node(Party::Node(self.id), peer, ToNode::Gossip(self.id, self.news.clone()));
         }
         self.news.reports.clear();
+        self.news.requests.clear();
         self.gossip_due = false;
     }
 

@@ -10,7 +10,7 @@ use inforce_protocol::{Incarnation, Moment, Position, ToFeeder};
 
 use super::Host;
 use super::region::Region;
-use crate::clock::ms;
+use crate::clock::{Time, ms};
 use crate::env::Env;
 use crate::event::{CacheTimer, ToNode, ToServer, TrueRange};
 use crate::judge::{Verdict, Violation, require};
@@ -49,6 +49,8 @@ pub(super) struct Process<I> {
     busy: bool,
     applying: Option<(Bytes, Position)>,
     leaving: bool,
+    /// When the round timer is set for.
+    tick_at: Time,
 }
 
 impl<I: Index> Process<I> {
@@ -74,6 +76,7 @@ impl<I: Index> Process<I> {
             busy: false,
             applying: None,
             leaving: false,
+            tick_at: env.now,
         };
         process.check_state(env, host, entry)?;
         host.regions.retain(|region| now < region.deadline());
@@ -105,10 +108,15 @@ impl<I: Index> Process<I> {
                 self.replica.disconnected(node.name());
                 self.dial(env, host, node, REDIAL_BACKOFF);
             }
+            ToServer::Grants(from, grants) if self.feeder == Some(from) => {
+                self.replica.grants(now, &grants);
+            }
             ToServer::Range(from, range) if self.feeder == Some(from) => {
                 self.inbox.push_back(range)
             }
-            ToServer::Range(from, _) => host.tell(env, from, ToNode::FeedLinkClosed(host.id)),
+            ToServer::Range(from, _) | ToServer::Grants(from, _) => {
+                host.tell(env, from, ToNode::FeedLinkClosed(host.id))
+            }
             ToServer::Compacted(from) if self.feeder == Some(from) => {
                 self.replica.compacted(now, from.name());
             }
@@ -117,16 +125,27 @@ impl<I: Index> Process<I> {
             }
             _ => {}
         }
+        if self.next_tick(env, host) < self.tick_at {
+            self.set_round_timer(env, host);
+        }
         self.work(env, host)
+    }
+
+    fn next_tick(&self, env: &Env, host: &Host) -> Time {
+        host.clock.reaches(self.replica.next_tick()).max(env.now + ms(1))
+    }
+
+    fn set_round_timer(&mut self, env: &mut Env, host: &Host) {
+        self.tick_at = self.next_tick(env, host);
+        host.set_timer(env, self.tick_at - env.now, CacheTimer::Round);
     }
 
     fn timer(&mut self, env: &mut Env, host: &Host, now: Moment, timer: CacheTimer) {
         match timer {
-            CacheTimer::Round if !self.leaving => {
+            CacheTimer::Round if !self.leaving && env.now >= self.tick_at => {
                 self.dial_members(env, host);
                 self.replica.tick(now);
-                let next = host.clock.reaches(self.replica.next_tick());
-                host.set_timer(env, next.saturating_sub(env.now).max(ms(1)), CacheTimer::Round);
+                self.set_round_timer(env, host);
             }
             CacheTimer::Dialed(node) => self.dialed(env, host, now, node),
             CacheTimer::Published => {
@@ -207,7 +226,11 @@ impl<I: Index> Process<I> {
                 self.tell_feeder(env, host, first);
             }
             Effect::Report(report) => {
-                self.check_roster(env, host)?;
+                // A renewal may leave while the next range is being published, and says nothing of it.
+                let position = self.region.state().position();
+                if !matches!(report, ToFeeder::Renew(it) if it.applied.position < position) {
+                    self.check_roster(env, host)?;
+                }
                 self.tell_feeder(env, host, report);
             }
             Effect::Reload(why) => {

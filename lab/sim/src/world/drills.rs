@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use inforce_protocol::LeaseLength;
+
 use super::World;
 use super::recovery::PROMPT;
 use crate::clock::{Time, ms};
@@ -15,6 +17,9 @@ use crate::tally::Count;
 /// A cache that has recovered answers again within this.
 const READMISSION: Duration = ms(5_000);
 
+/// What an adaptive lease has shrunk to after some seconds of calm.
+const SHORT_LEASE: Duration = ms(100);
+
 /// How long writes are watched once the culprit should have been suppressed.
 const WATCH: Duration = ms(4_000);
 
@@ -25,9 +30,14 @@ impl<M: Model> World<M> {
         self.become_well(READMISSION)?;
         self.env.weather.write_gap = ms(80);
         let culprit = self.any_server();
-        let lease = self.servers[culprit.0].host.lease.get();
+        // A cache whose lease adapts is judged as one with the default length is.
+        let fixed = self.servers[culprit.0].host.lease;
+        let lease = fixed.unwrap_or(LeaseLength::DEFAULT).get();
         self.env.note(format_args!("DRILL: {drill:?}, with {culprit}"));
         let passed = match drill {
+            Drill::SilentCache if fixed.is_none() => {
+                self.silent_cache(culprit, SHORT_LEASE).and(Ok(Count::ShortLeasesWaitedOut))
+            }
             Drill::SilentCache => self.silent_cache(culprit, lease),
             Drill::DeafenedCache => self.deafened_cache(culprit, lease),
             Drill::SlowCache => self.slow_cache(culprit, lease),

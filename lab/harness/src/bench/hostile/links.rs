@@ -83,7 +83,7 @@ async fn keep_silent(node: NodeAddress, until: Instant) -> usize {
 /// reaches, so that each range wakes the link and none is ever sent.
 async fn hoard(dialer: &Dialer, node: &NodeAddress, purpose: Purpose, until: Instant) -> usize {
     let applied = Mark { position: Position(u64::MAX / 2), ..Mark::default() };
-    let follow = ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied };
+    let follow = ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied, relayed: true };
     let mut kept = Vec::new();
     let attempt = async || {
         let Ok(mut link) = dialer.dial(node, purpose).await else { return 0 };

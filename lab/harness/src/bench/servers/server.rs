@@ -38,8 +38,8 @@ impl Server {
         let proxies =
             site.nodes.iter().filter(|_| proxied).map(proxy).collect::<Result<Vec<_>>>()?;
 
-        let lease = humantime::format_duration(size.lease);
-        let mut leasing = vec![format!("--tls={}", tls.display()), format!("--lease={lease}")];
+        let mut leasing = vec![format!("--tls={}", tls.display())];
+        leasing.extend(size.lease.map(|it| format!("--lease={}", humantime::format_duration(it))));
         leasing.extend(site.nodes.iter().map(|node| format!("--node={node}")));
         let routes = site.nodes.iter().zip(&proxies);
         leasing

@@ -1,0 +1,87 @@
+//! Puts the requests that come on feed links to every node, and routes the answers back (N5).
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_protocol::node::Relay;
+use inforce_protocol::policy::FeedLoad;
+use inforce_protocol::{CacheName, Grant, Incarnation, LeaseReply, LeaseRequest, NodeName};
+use parking_lot::Mutex;
+
+use super::{Leases, qualify};
+use crate::clock;
+
+/// The relay of each cache that this node feeds, by its qualified incarnation.
+#[derive(Default)]
+pub(super) struct Relays(Mutex<HashMap<Incarnation, Arc<Mutex<Relay>>>>);
+
+impl Relays {
+    /// Keeps the answers of the node that proved to be `from`, each for the cache that asked.
+    pub(super) fn route(&self, from: NodeName, replies: Vec<LeaseReply>) {
+        let relays = self.0.lock();
+        for reply in replies {
+            if let Some(relay) = relays.get(&reply.incarnation) {
+                relay.lock().answer(from, reply);
+            }
+        }
+    }
+}
+
+/// One feed link's hold on its relay. Answers are routed to it until it is dropped.
+pub(crate) struct RelayHandle<'a> {
+    leases: &'a Leases,
+    server: CacheName,
+    /// The name that the cache chose, and the one that nodes know it by.
+    chosen: Incarnation,
+    qualified: Incarnation,
+    relay: Arc<Mutex<Relay>>,
+}
+
+impl<'a> RelayHandle<'a> {
+    pub(crate) fn open(leases: &'a Leases, server: CacheName, chosen: Incarnation) -> Self {
+        let (qualified, relay) = (qualify(server, chosen), Arc::default());
+        leases.relays.0.lock().insert(qualified, Arc::clone(&relay));
+        Self { leases, server, chosen, qualified, relay }
+    }
+
+    /// Relays the cache's request, unless it asks more often than it is prompted.
+    pub(crate) fn request(&self, request: LeaseRequest, load: FeedLoad) -> bool {
+        let request = LeaseRequest { incarnation: self.qualified, ..request };
+        let request = self.relay.lock().request(clock::now(), request, load);
+        request.map(|request| self.put_to_all(request)).is_some()
+    }
+
+    /// See [`Relay::repeat`].
+    pub(crate) fn repeat(&self, load: FeedLoad) {
+        let request = self.relay.lock().repeat(clock::now(), load);
+        request.into_iter().for_each(|request| self.put_to_all(request));
+    }
+
+    /// See [`Relay::deliver`].
+    pub(crate) fn deliver(&self, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
+        let mut grants = self.relay.lock().deliver(clock::now(), load, with_range)?;
+        grants.iter_mut().for_each(|grant| grant.reply.incarnation = self.chosen);
+        Some(grants)
+    }
+
+    pub(crate) fn until_heartbeat(&self, load: FeedLoad) -> Duration {
+        self.relay.lock().next_heartbeat(load).since(clock::now())
+    }
+
+    fn put_to_all(&self, request: LeaseRequest) {
+        self.leases.outbox.relay(self.server, request);
+        let reply = self.leases.update(|grantor, now| grantor.request(now, self.server, request));
+        self.relay.lock().answer(self.leases.name, reply);
+    }
+}
+
+impl Drop for RelayHandle<'_> {
+    /// The cache may have opened a newer link, whose relay stays.
+    fn drop(&mut self) {
+        let mut relays = self.leases.relays.0.lock();
+        if relays.get(&self.qualified).is_some_and(|relay| Arc::ptr_eq(relay, &self.relay)) {
+            relays.remove(&self.qualified);
+        }
+    }
+}

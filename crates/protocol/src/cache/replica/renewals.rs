@@ -1,0 +1,169 @@
+//! When a cache asks for leases, and by which way.
+//!
+//! An adaptive cache answers each delivery of grants with a request through its feeder. If the
+//! deadline comes near all the same, it asks every node directly, which is called a rescue. If the
+//! feed stays quiet, it renews directly with one node after another, as a fixed lease always does.
+
+use std::time::Duration;
+
+use super::{Length, Replica};
+use crate::cache::{Effect, Leases};
+use crate::policy::length::AdaptiveLength;
+use crate::{
+    Condition, Grant, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, RequestId, ToFeeder,
+    ToGrantor, Withheld,
+};
+
+/// A link that has brought no reply for this long could not bring a usable one.
+const REDIAL_AFTER: Duration = MAX_LEASE;
+
+impl Replica {
+    /// When [`Self::tick`] is next due. Every event may move it. While leases ride on the feed it
+    /// keeps moving away, so that no timer wakes the cache.
+    pub fn next_tick(&self) -> Moment {
+        let turn = self.turns.next_turn().max(self.riding_until());
+        self.rescue_at().map_or(turn, |rescue| rescue.min(turn))
+    }
+
+    /// Renews the leases that the feed has not, and once a round reconsiders the feeder.
+    pub fn tick(&mut self, now: Moment) {
+        if self.left {
+            return;
+        }
+        if self.rescue_at().is_some_and(|at| at <= now) {
+            self.rescue(now);
+        }
+        if now >= self.turns.next_turn() {
+            self.take_turn(now);
+        }
+        self.ask_for_leases(now);
+    }
+
+    pub(super) fn ask_for_leases(&mut self, now: Moment) {
+        if self.nodes.values().any(Leases::is_ready) {
+            self.pauses.present(now);
+        }
+        let request = self.request(now, AdaptiveLength::direct);
+        for (&node, leases) in &mut self.nodes {
+            let id = RequestId(self.last_request.0 + 1);
+            if !self.left && leases.ask_if_due(now, id) {
+                self.last_request = id;
+                let request = LeaseRequest { id, ..request };
+                self.effects.push_back(Effect::Tell(node, ToGrantor::Request(request)));
+            }
+        }
+    }
+
+    /// Answers a delivery with a request. If a majority's `grants` came, the feed is trusted for more.
+    pub(super) fn ride(&mut self, now: Moment, grants: &[Grant]) {
+        let Length::Adaptive(length) = &mut self.length else { return };
+        let granted = |node: &NodeName| {
+            let grant = grants.iter().find(|it| it.node == *node && it.reply.floor.is_ok());
+            grant.map(|it| it.reply.length)
+        };
+        if let Some(granted) = self.head.membership.roster.reached_by_majority(granted) {
+            length.ride(now, granted);
+        }
+        self.heard_at = now;
+        self.pauses.present(now);
+        let request = self.request(now, AdaptiveLength::relayed);
+        self.last_request = request.id;
+        self.relayed.note(now, request.id);
+        self.effects.push_back(Effect::Report(ToFeeder::Renew(request)));
+    }
+
+    /// Fits the lease length, and the thresholds that stretch with it, to the latest renewal.
+    pub(super) fn adapt(&mut self, now: Moment) {
+        let Length::Adaptive(length) = &mut self.length else { return };
+        let sent = |node: &NodeName| self.nodes.get(node).map_or(Moment::ZERO, Leases::answered);
+        length.renewed(now, self.head.membership.roster.reached_by_majority(sent));
+        self.turns.rescale(length.scale());
+        self.pauses.rescale(length.scale());
+    }
+
+    fn take_turn(&mut self, now: Moment) {
+        let riding = now < self.riding_until();
+        let mut first = None;
+        if self.turns.begin(now, &self.head.membership.roster) {
+            self.review_feeder(now);
+            self.pursue_the_rest(now, riding);
+            // The next review judges the feeder by its reply.
+            first = self.feeders.current();
+        }
+        if !riding {
+            for node in self.turns.pick(now, &self.head.membership.roster, &self.nodes, first) {
+                self.nodes.entry(node).or_default().renew();
+            }
+        }
+    }
+
+    /// Nodes that take no turns are asked every round: those that are silent or withholding, and
+    /// those that may be about to join the roster (R3). A feeder that relays asks them all anyway.
+    fn pursue_the_rest(&mut self, now: Moment, riding: bool) {
+        for (&node, leases) in &mut self.nodes {
+            let takes_turns =
+                leases.renewed().is_some() && self.head.membership.roster.0.contains(&node);
+            if !(takes_turns || riding) || leases.needs_keepalive(now) {
+                leases.renew();
+            }
+            if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
+                leases.set_connected(false);
+                self.effects.push_back(Effect::Redial(node));
+            }
+        }
+    }
+
+    fn review_feeder(&mut self, now: Moment) {
+        if self.applying.is_some() {
+            self.feeders.keep_busy();
+        }
+        let (applied, nodes) = (self.head.history.position(), self.progress());
+        let warned = self.nodes.values().any(Leases::has_warned);
+        let better = (warned.then(|| self.feeders.heed_warning(now, &nodes)).flatten())
+            .or_else(|| self.feeders.review(now, self.turns.round(), applied, &nodes));
+        self.follow(better);
+    }
+
+    /// The deadline is near, so every node is asked at once. Their replies also show, by the next
+    /// review, whether the feeder is at fault.
+    fn rescue(&mut self, now: Moment) {
+        let Length::Adaptive(length) = &mut self.length else { return };
+        if length.rescue(now, self.head.history.position()) {
+            self.turns.restart(now);
+            self.feeders.suspect();
+        }
+        self.nodes.values_mut().for_each(Leases::renew);
+    }
+
+    fn rescue_at(&self) -> Option<Moment> {
+        let Length::Adaptive(length) = &self.length else { return None };
+        let is_behind = |leases: &Leases| leases.last_answer() == Some(Err(Withheld::Behind));
+        let was_behind = self.nodes.values().any(is_behind);
+        Some(length.rescue_at(self.deadline, was_behind.then(|| self.head.history.position())))
+    }
+
+    fn riding_until(&self) -> Moment {
+        let Length::Adaptive(length) = &self.length else { return Moment::ZERO };
+        length.riding_until()
+    }
+
+    /// The next request, for the length that `adaptive` picks unless the length is fixed.
+    fn request(
+        &self,
+        now: Moment,
+        adaptive: fn(&AdaptiveLength, Moment) -> LeaseLength,
+    ) -> LeaseRequest {
+        let (length, adaptive) = match &self.length {
+            Length::Fixed(length) => (*length, false),
+            Length::Adaptive(length) => (adaptive(length, now), true),
+        };
+        let (refusing, unheard_for) = (self.deadline <= now, now.since(self.heard_at));
+        LeaseRequest {
+            incarnation: self.incarnation,
+            id: RequestId(self.last_request.0 + 1),
+            length,
+            applied: self.head.history.mark(),
+            condition: Condition { refusing, unheard_for, adaptive, ..self.pauses.condition(now) },
+        }
+    }
+}

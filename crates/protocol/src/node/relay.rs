@@ -1,0 +1,81 @@
+//! A feeder's part in leases that ride on the feed (N5).
+//!
+//! The cache answers each delivery of grants with a new request. The feeder puts that request to
+//! every node, and keeps their answers for the next delivery, which goes with a range if it can.
+
+use crate::LeaseReply;
+use crate::policy::FeedLoad;
+use crate::{Grant, LeaseLength, LeaseRequest, Moment, NodeName};
+
+/// Deliveries that a cache may have yet to answer. Beyond these, its requests are only reports, so
+/// that no cache can flood the nodes through its feeder.
+const MAX_CREDIT: u8 = 4;
+
+/// The lease traffic of one feed link.
+#[derive(Debug, Default)]
+pub struct Relay {
+    /// Each node's latest answer since the last delivery.
+    grants: Vec<Grant>,
+    /// The cache's last request, and when it came.
+    last: Option<(Moment, LeaseRequest)>,
+    delivered_at: Moment,
+    /// The shortest lease in the last delivery.
+    delivered: Option<LeaseLength>,
+    credit: u8,
+}
+
+impl Relay {
+    /// The cache asks. Returns what to put to every node, this one included.
+    pub fn request(
+        &mut self,
+        now: Moment,
+        request: LeaseRequest,
+        load: FeedLoad,
+    ) -> Option<LeaseRequest> {
+        self.credit = self.credit.checked_sub(1)?;
+        self.last = Some((now, request));
+        self.repeat(now, load)
+    }
+
+    /// The last request again, at the length that `load` calls for, unless the cache has fallen silent.
+    ///
+    /// This gets a long lease to the cache ahead of a large range, without a round trip to the
+    /// cache. It is safe because any message may be repeated, and a reply states its own length.
+    pub fn repeat(&self, now: Moment, load: FeedLoad) -> Option<LeaseRequest> {
+        let (came, mut request) = self.last?;
+        let age = now.since(came);
+        request.condition.unheard_for += age;
+        (age <= 2 * load.heartbeat(self.asked()))
+            .then(|| LeaseRequest { length: load.lengthen(request.length), ..request })
+    }
+
+    /// The node that proved to be `node` has answered. The cache takes the feeder's word for that.
+    pub fn answer(&mut self, node: NodeName, reply: LeaseReply) {
+        self.grants.retain(|earlier| earlier.node != node);
+        self.grants.push(Grant { node, reply });
+    }
+
+    /// When to [`deliver`](Self::deliver) if no range goes out before.
+    pub fn next_heartbeat(&self, load: FeedLoad) -> Moment {
+        // A fleet that is busy with a burst is woken as seldom as its long leases allow.
+        let lease = if load.burst { self.delivered.max(self.asked()) } else { self.asked() };
+        self.delivered_at + load.heartbeat(lease)
+    }
+
+    /// The answers to send, if they are due: ahead of a range that is going out, or as a heartbeat.
+    /// Send them even if there are none, since they prompt the next request.
+    pub fn deliver(&mut self, now: Moment, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
+        let spaced = now.since(self.delivered_at) >= FeedLoad::least_spacing(self.asked());
+        if !(with_range && (spaced || load.burst)) && now < self.next_heartbeat(load) {
+            return None;
+        }
+        (self.delivered_at, self.credit) = (now, (self.credit + 1).min(MAX_CREDIT));
+        self.delivered = self.grants.iter().map(|grant| grant.reply.length).min();
+        let room = Vec::with_capacity(self.grants.len());
+        Some(std::mem::replace(&mut self.grants, room))
+    }
+
+    fn asked(&self) -> Option<LeaseLength> {
+        self.last.map(|(_, request)| request.length)
+    }
+}

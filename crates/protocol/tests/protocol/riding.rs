@@ -1,0 +1,191 @@
+//! Leases that ride on the feed: what they spare a write, and what they must not cost a check.
+
+use std::time::Duration;
+
+use inforce_protocol::cache::{Effect, Replica};
+use inforce_protocol::node::Relay;
+use inforce_protocol::policy::FeedLoad;
+use inforce_protocol::{Incarnation, LeaseLength, LeaseRequest, Moment, ToFeeder};
+
+use crate::stage::{LEASE, Stage, node, request, server};
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The stage, with an adaptive cache and a feeder that relays for it.
+struct Ride {
+    stage: Stage,
+    relay: Relay,
+    load: FeedLoad,
+    /// Whether the feed link carries anything.
+    flowing: bool,
+    /// What the last relayed request asked for.
+    length: Duration,
+    direct_requests: usize,
+}
+
+impl Ride {
+    /// A cache that has been running for long enough to have settled.
+    fn settled() -> Self {
+        let mut stage = Stage::new();
+        let (now, head) = (stage.now, stage.cache.head().clone());
+        stage.grant();
+        stage.cache = Replica::new(now, Moment::ZERO, Incarnation([0; 16]), None, head);
+        (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.connected(now, node(it))));
+        let (relay, load) = Default::default();
+        let mut ride =
+            Self { stage, relay, load, flowing: true, length: LEASE, direct_requests: 0 };
+        ride.run(ms(4_000));
+        ride.direct_requests = 0;
+        ride
+    }
+
+    /// One for each millisecond between two heartbeats.
+    fn at_every_phase() -> impl Iterator<Item = Self> {
+        (0..20).map(|phase| {
+            let mut ride = Self::settled();
+            ride.run(ms(phase));
+            ride
+        })
+    }
+
+    /// Runs for `span`, in which no check may be refused.
+    fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() {
+            self.step();
+            assert!(self.stage.check().is_some(), "refused at {:?}", self.stage.now);
+        }
+    }
+
+    fn step(&mut self) {
+        self.stage.wait(ms(1));
+        let now = self.stage.now;
+        if let Some(grants) = self.relay.deliver(now, self.load, false).filter(|_| self.flowing) {
+            self.stage.tell_cache(|cache, now| cache.grants(now, &grants));
+        }
+        if now >= self.stage.cache.next_tick() {
+            self.stage.tell_cache(Replica::tick);
+        }
+        for effect in std::mem::take(&mut self.stage.effects) {
+            if let Effect::Report(ToFeeder::Renew(asked)) = effect {
+                let request = self.relay.request(now, asked, self.load);
+                self.put_to_all(request.unwrap());
+            }
+        }
+        let replies = self.stage.grant();
+        self.direct_requests += replies.len();
+        self.stage.deliver(replies);
+        self.stage.nodes.iter_mut().for_each(|grantor| grantor.survey(now));
+    }
+
+    fn put_to_all(&mut self, request: LeaseRequest) {
+        self.length = request.length.get();
+        for (number, grantor) in self.stage.nodes.iter_mut().enumerate() {
+            self.relay
+                .answer(node(number), grantor.request(self.stage.now, server("ward"), request));
+        }
+    }
+}
+
+#[test]
+fn a_healthy_cache_uses_the_direct_links_only_to_keep_them_open() {
+    let mut ride = Ride::settled();
+    ride.run(ms(30_000));
+    assert_eq!((ride.length, ride.direct_requests), (ms(100), 9));
+}
+
+#[test]
+fn a_cache_that_falls_silent_delays_a_write_by_100_ms() {
+    for Ride { mut stage, .. } in Ride::at_every_phase() {
+        let write = stage.commit();
+        assert!(stage.in_force() < write);
+        stage.wait(ms(100));
+        assert_eq!((stage.in_force(), stage.check()), (write, None));
+    }
+}
+
+/// With the 300 ms for which a check waits, that is more than the 315 ms of a fixed 500 ms lease.
+#[test]
+fn a_feed_that_falls_silent_never_brings_the_deadline_within_19_ms() {
+    for mut ride in Ride::at_every_phase() {
+        ride.flowing = false;
+        for _ in 0..3_000 {
+            ride.step();
+            assert!(ride.stage.check_after(ms(19)).is_some());
+        }
+        assert!(ride.direct_requests <= 3 * 24, "{} requests in 3 s", ride.direct_requests);
+    }
+}
+
+#[test]
+fn one_stall_at_most_doubles_the_length_and_is_forgotten_in_seconds() {
+    let mut ride = Ride::settled();
+    ride.stage.wait(ms(1_000));
+    ride.step();
+    ride.run(ms(100));
+    assert!((ms(150)..=ms(200)).contains(&ride.length), "{:?}", ride.length);
+    ride.run(ms(2_000));
+    assert_eq!(ride.length, ms(100));
+}
+
+#[test]
+fn stalls_that_keep_coming_are_soon_ridden_out() {
+    let mut ride = Ride::settled();
+    for stall in 0..20 {
+        ride.stage.wait(ms(200));
+        assert!(stall < 3 || ride.stage.check().is_some(), "stall {stall}");
+        ride.step();
+        ride.run(ms(200));
+    }
+}
+
+#[test]
+fn a_busy_feeder_lengthens_leases_before_they_are_late() {
+    let mut ride = Ride::settled();
+    for interval in (20..=200).step_by(10) {
+        ride.load.batch_interval = ms(interval);
+        ride.run(ms(500));
+    }
+    assert!(ride.length >= ms(900), "{:?}", ride.length);
+}
+
+#[test]
+fn a_long_lease_reaches_the_cache_ahead_of_a_burst_without_a_new_request() {
+    for mut ride in Ride::at_every_phase() {
+        ride.load.burst = true;
+        let now = ride.stage.now;
+        ride.put_to_all(ride.relay.repeat(now, ride.load).unwrap());
+        let grants = ride.relay.deliver(now, ride.load, true).unwrap();
+        ride.stage.tell_cache(|cache, now| cache.grants(now, &grants));
+        assert!(ride.stage.check_after(ms(400)).is_some());
+    }
+}
+
+#[test]
+fn the_request_of_a_cache_that_has_fallen_silent_is_not_repeated() {
+    let Ride { stage, relay, load, .. } = Ride::settled();
+    assert_eq!(relay.repeat(stage.now + ms(61), FeedLoad { burst: true, ..load }), None);
+}
+
+#[test]
+fn a_cache_that_was_paused_during_a_write_answers_as_soon_as_it_has_caught_up() {
+    let mut ride = Ride::settled();
+    let write = ride.stage.commit();
+    ride.stage.wait(ms(700));
+    assert_eq!(ride.stage.in_force(), write);
+    ride.step();
+    assert_eq!(ride.stage.check(), None);
+
+    ride.stage.feed(ride.stage.range(1, 2));
+    ride.step();
+    assert_eq!(ride.stage.check(), Some(write));
+}
+
+#[test]
+fn a_cache_cannot_flood_the_nodes_through_its_feeder() {
+    let Ride { stage, mut relay, load, .. } = Ride::settled();
+    let asked = request(0, stage.cache.head().history.mark(), LeaseLength::DEFAULT);
+    (1..100).for_each(|second| drop(relay.deliver(stage.now + ms(1_000) * second, load, true)));
+    assert_eq!((0..100).filter_map(|_| relay.request(stage.now, asked, load)).count(), 4);
+}
