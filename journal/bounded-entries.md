@@ -49,6 +49,20 @@ answer was already too slow, and the directory got an index of names.
 After the fixes, seeds 0 to 15 at full size kept within the budget. Each seed's longest hold was 0.24 to 1.10 s. The 3 over 1 s were
 plain writes of about 250,000 grants or joins with long names, with 3 runnable threads to a core.
 
+## Many requests
+
+A bound on each entry does not bound the queue. A scoped `set_parent` of 10 changes can take 1,000,000 steps to judge, and admission
+control weighed it as 16 changes. With 600 of them sent at once, a revocation waited 58 s (measured, 3 nodes on loopback, a debug build).
+
+| option | verdict |
+| --- | --- |
+| Allow a short request fewer steps | Moving a ward is 1 change, and thousands of cheaper requests queue just as long. |
+| Charge the rate limit for the time taken | The charge comes after the whole burst is in the log. |
+| One costly request at a time on each node | One client would keep every other ward from moving a patient. |
+| **A quota for each client with limited rights** | Chosen. A revocation waits for at most 1 costly request of that client from each node. |
+
+The right `change` has no quota, so imports stay parallel. Its holder could as well revoke everything.
+
 ## What is missed
 
 - **A removal takes 0.6 to 0.7 µs a fact, with no bound.** One request of `revoke_all` that removed 1 million grants took 0.74 s and

@@ -8,18 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Problem, RequestId, WriteRequest};
+use inforce_api::{Administration, Change, Problem, RequestId, Rights, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{Objection, Outcome, Request};
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token};
 use inforce_rights::{Act, Actor, Refusal};
-use inforce_scim::Operation;
+use inforce_scim::{Kind, Operation};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use self::admission::Admission;
+use self::admission::{Admission, Charge, Permit};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::command::{Command, Provision};
@@ -32,17 +32,28 @@ const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
 pub(crate) struct Proposal {
     command: Bytes,
     changes: usize,
+    /// Set if the sender has limited rights, and so a quota.
+    charge: Option<Charge>,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     repeatable: bool,
 }
 
 impl Proposal {
     /// Encodes `request`. For a large one that takes too long for an async thread.
-    pub(crate) fn write(writer: &Writer, actor: &Actor, request: &WriteRequest) -> Self {
+    pub(crate) fn write(
+        writer: &Writer,
+        (actor, rights): (&Actor, &Rights),
+        request: &WriteRequest,
+    ) -> Self {
+        let charge = (!rights.change).then(|| Charge {
+            client: actor.name.clone(),
+            // Judging a new parent visits every resource under the one that moves.
+            is_open_ended: request.changes.iter().any(|it| matches!(it, Change::SetParent { .. })),
+        });
         let changes = request.weight();
         let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
-        Self { command, changes, repeatable: true }
+        Self { command, changes, charge, repeatable: true }
     }
 
     /// Puts an objection to this write into words. That decodes the whole request again.
@@ -57,7 +68,7 @@ impl Proposal {
     pub(crate) fn act(writer: &Writer, act: Act) -> Self {
         let command =
             Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
-        Self { command, changes: 0, repeatable: false }
+        Self { command, changes: 0, charge: None, repeatable: false }
     }
 
     /// Encodes an identity provider's request, which `arrived` when the log was at that position.
@@ -71,7 +82,10 @@ impl Proposal {
         let provision = Provision { actor: actor.clone(), id, in_force, arrived };
         let command =
             [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
-        Self { command: command.into(), changes: operation.members(), repeatable: false }
+        // Renaming or emptying a group visits every member.
+        let is_open_ended = operation.kind() == Kind::Group;
+        let charge = Some(Charge { client: actor.name.clone(), is_open_ended });
+        Self { command: command.into(), changes: operation.members(), charge, repeatable: false }
     }
 }
 
@@ -160,9 +174,17 @@ impl Writer {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
-        let permit = self.admission.acquire(proposal.changes, self.leases.leaseholders()).await;
-        let _permit = permit.ok_or(WriteError::Overloaded)?;
-        let (position, reply) = self.decide(proposal).await?;
+        let Proposal { command, changes, charge, .. } = proposal;
+        let permit = self.admission.acquire(changes, self.leases.leaseholders(), charge.as_ref());
+        let Permit { capacity, quota } = permit.await.ok_or(WriteError::Overloaded)?;
+        // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
+        let log = self.log.clone();
+        let proposing = tokio::spawn(async move {
+            let _quota = quota;
+            (log.propose(command).await, capacity)
+        });
+        let (decided, _capacity) = proposing.await.map_err(|_| ProposeError::Unknown)?;
+        let (position, reply) = decode(decided?)?;
         committed(&reply, position);
         let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
         Ok((reply, position, census))
@@ -176,18 +198,17 @@ impl Writer {
         action: Administration,
     ) -> Result<Result<(), Refusal>, WriteError> {
         let act = Act { actor, id: None, reason: None, action, secret_hash: None };
-        let (_, outcome) = self.decide::<Result<Outcome, _>>(Proposal::act(self, act)).await?;
+        let decided = self.log.propose(Proposal::act(self, act).command).await?;
+        let (_, outcome) = decode::<Result<Outcome, _>>(decided)?;
         Ok(outcome.map(drop))
     }
+}
 
-    async fn decide<Reply: DeserializeOwned>(
-        &self,
-        proposal: Proposal,
-    ) -> Result<(Position, Reply), WriteError> {
-        let (position, reply) = self.log.propose(proposal.command).await?;
-        let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
-        Ok((position, reply))
-    }
+fn decode<Reply: DeserializeOwned>(
+    (position, reply): (Position, Bytes),
+) -> Result<(Position, Reply), WriteError> {
+    let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
+    Ok((position, reply))
 }
 
 /// Waits until no check can be answered from before `position`.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Revision};
+use crate::{Id, Kind, Revision};
 
 /// What a provider asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,12 @@ impl Operation {
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> serde_json::Result<Self> {
         serde_json::from_slice(bytes)
+    }
+
+    /// Whether it is about a user or a group.
+    pub fn kind(&self) -> Kind {
+        let (Self::Create(id, _) | Self::Revise(id, _) | Self::Delete(id)) = self;
+        id.kind
     }
 
     /// The members that it names.

@@ -44,9 +44,11 @@ impl Api {
         caller: Caller,
         body: Body,
     ) -> Result<(Proposal, Held), Problem> {
-        self.admit(&caller, Need::Change).await?;
+        let rights = self.admit(&caller, Need::Change).await?;
         let writer = self.node.writer.clone();
-        let encode = move |request: WriteRequest| Ok(Proposal::write(&writer, &caller.0, &request));
+        let encode = move |request: WriteRequest| {
+            Ok(Proposal::write(&writer, (&caller.0, &rights), &request))
+        };
         self.bodies.json_into(body, encode).await
     }
 
