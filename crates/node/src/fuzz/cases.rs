@@ -1,8 +1,10 @@
 //! Requests that once broke their budget, written out so that they outlive changes to the generator.
 
-use inforce_api::{Change, DEACTIVATED, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, WriteRequest};
+use inforce_api::{
+    Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, WriteRequest,
+};
 use inforce_ledger::Edition;
-use inforce_rights::Actor;
+use inforce_rights::{Actor, Credential};
 use inforce_scim::{Directory, Kind, Operation};
 use serde_json::{Value, json};
 
@@ -16,6 +18,10 @@ const LONG_GROUPS: Family = Family { length: 1_018, ..GROUPS };
 
 fn write(runner: &mut Runner, changes: impl Iterator<Item = Change>) {
     assert!(runner.write("root's write", &Actor::root(), &WriteRequest::new(changes.collect())));
+}
+
+fn grant_on(resource: usize) -> Grant {
+    Grant { subject: USERS.name(0), action: USERS.name(0), resource: USERS.name(resource) }
 }
 
 fn replace(path: &str, value: impl Into<Value>) -> Value {
@@ -90,4 +96,34 @@ fn a_group_is_deleted_however_many_members_it_has_but_an_old_refusal_stands() {
     runner.edition = Edition::Second;
     assert!(runner.provision("a deletion", &delete));
     assert!(runner.state.ledger.members_of(&GROUPS.name(0), 1).next().is_none());
+}
+
+#[test]
+fn emptying_a_large_subject_again_and_again_lists_its_grants_once() {
+    let mut runner = Runner::new();
+    write(&mut runner, (0..4_000).map(|n| grant_on(n).grant()));
+    write(&mut runner, (0..4_000).map(|_| Change::RevokeAll { subject: USERS.name(0) }));
+}
+
+#[test]
+fn a_scoped_request_follows_each_link_of_a_long_chain_once() {
+    let (mut runner, name) = (Runner::new(), USERS.name(1));
+    let link = |n| Change::SetParent { resource: USERS.name(n + 1), parent: USERS.name(n) };
+    write(&mut runner, (0..10_000).map(link));
+    assert!(runner.act("an appointment", appointment(&name, &[USERS.name(0)])));
+    let actor = Actor { name, credential: Credential::Provider { expires_unix_ms: u64::MAX } };
+    let request = WriteRequest::new((0..10_000).map(|n| grant_on(n).revoke()).collect());
+    assert!(runner.write("revocations all along it", &actor, &request));
+}
+
+/// Without its allowance, this short rename is over the budget.
+#[test]
+#[should_panic(expected = "}: a rename")]
+fn the_budget_can_fail() {
+    let mut runner = Runner::new();
+    assert!(runner.provision("a new user", &USERS.create(0)));
+    let join = |n| Change::Join { subject: USERS.name(0), group: GROUPS.name(n) };
+    write(&mut runner, (0..70_000).map(join));
+    let rename = patch(USERS.id(0), &[replace("userName", LONG_USERS.scim_name(0))]).unwrap();
+    runner.provision("a rename", &rename);
 }
