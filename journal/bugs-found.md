@@ -197,6 +197,20 @@ Each test fails without its fix.
 | After a restore to new addresses, an agent dialed those in its checkpoint and ignored `--node`. | An address from `--node` is tried when the log's fails, or is silent for 1 s. | `a_node_is_found_at_its_fallback_address_if_its_own_is_closed_or_silent` in `crates/link/tests/links.rs` |
 | After the restore of a backup that was over 128 elections old, a cache refused for ever: it had forgotten the eras that would have shown the difference. | A lease reply names its log's origin. | `a_cache_from_another_history_reloads_however_many_elections_it_has_seen` in `crates/protocol/tests/protocol/recoveries.rs` |
 | A process that mapped a region and then made no check, such as a pre-fork master, kept that region's memory until the agent had no room to restart. | [The agent frees a closed region's pages itself.](files-and-directories.md#a-region-that-somebody-still-maps) | `a_reader_that_idles_keeps_no_memory_of_a_closed_region` in `crates/index/tests/index/lifecycle.rs` |
+## By attacking the fixes for lock-outs and costly entries
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **A ward's administrator held up a revocation for 58 s**, with 600 short requests that each took 0.2 s to refuse. An identity provider did for 6 s, by renaming a large group 300 times (debug builds). | [A client with limited rights has a quota of work that waits for the log.](bounded-entries.md#many-requests) | `a_client_that_has_used_its_quota_holds_up_only_itself` in `crates/node/src/write/admission.rs` |
+| **A client that hung up gave back its admission permit while its entry still waited**, so large requests held up a revocation for 61 s. | A task keeps the permit until the log has applied the entry. | `a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up` in `crates/cli/tests/cluster/administrators.rs` |
+| **A fired administrator's token worked again** once SCIM created a new user with the same name. | That name is a 409 until the administrator is dismissed. | `a_new_holder_of_an_administrators_name_does_not_revive_their_token` in `crates/cli/tests/cluster/administrators.rs` |
+| **A SCIM deactivation was a 400** if another attribute in its body was malformed. | The deactivation applies alone. | `a_deactivation_applies_alone_if_the_rest_of_its_body_is_malformed` in `crates/scim/tests/scim/locks.rs` |
+| **`suspend` of a renamed user's old name said "in force"**, and locked out nobody. `suspend` of an administrator with no grants was refused as unknown. | A name that holds only a deactivation is unknown, and an administrator's is known. | `a_renamed_users_old_name_is_unknown_and_an_administrators_is_not` in `crates/cli/tests/cluster/lockouts.rs` |
+| **Renaming a SCIM group that an administrator had joined to `scim/deactivated` let its members in.** | The deactivation moves with the group, and whoever is removed from it is suspended. | `a_provider_frees_nobody_from_a_group_that_an_administrator_deactivated` in `crates/scim/tests/scim/locks.rs` |
+| A ward's administrator let 240,000 grants with long names expire together. The audit entry was 749 MB, and 1 watcher took the node to 2.4 GB. | An expiry entry revokes at most 21,845 grants. | `a_mass_expiry_is_split_so_that_no_audit_entry_is_larger_than_a_request` in `crates/ledger/tests/ledger/cases.rs` |
+| The audit entry of a `revoke_all` had no bound either. | Past 128 MiB, effects are only counted. | `a_revoke_all_of_any_size_is_read_in_bounded_memory_and_can_still_be_searched` in `crates/audit/tests/large.rs` |
+| The fuzzer's seeds missed 2 quadratic mutants: a scope search that remembers nothing, and a `revoke_all` that lists a subject's grants each time. | Both shapes are written out, and a third case shows that the budget can fail. | `a_scoped_request_follows_each_link_of_a_long_chain_once` in `crates/node/src/fuzz/cases.rs` |
+
 ## By reading for ways past a lock-out
 
 | what went wrong | the fix | test |

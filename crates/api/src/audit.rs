@@ -45,10 +45,10 @@ pub struct AuditEntry {
     /// Absent if that is exactly what was asked for. Shown like `changes`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub effects: Option<Vec<Effect>>,
-    /// The effects on roles that are left out, since the list passed 32 MiB. The `define_role`
-    /// changes still say what each role includes.
+    /// The effects that are left out, since the list passed 128 MiB, or 32 MiB for those on roles.
+    /// The changes still say what was done, and a search by resource finds the rest.
     #[serde(default, skip_serializing_if = "is_zero")]
-    pub role_effects_omitted: usize,
+    pub effects_omitted: usize,
     /// What was asked for instead, if it was not a change to grants.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub administration: Option<Administration>,

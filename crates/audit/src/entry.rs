@@ -10,6 +10,10 @@ use crate::segment::ChainedRecord;
 /// they can take hundreds of times the size of the `define_role` changes, which say the same.
 const ROLE_EFFECTS_BYTES: usize = 32 << 20;
 
+/// Past this [`weight`] an entry shows no more facts of any kind. One request's own changes fit, but
+/// nothing limits what a `revoke_all` removes.
+const EFFECTS_BYTES: usize = 128 << 20;
+
 /// What a name takes in a reply besides its text.
 const NAME_OVERHEAD: usize = 32;
 
@@ -26,13 +30,14 @@ pub(crate) fn matching(linked: &ChainedRecord, query: &AuditQuery) -> Option<(Au
         return None;
     }
     let shown = query.changes_each.unwrap_or(usize::MAX);
-    let (mut bytes, mut listed, mut role_effects_omitted) = (0, Vec::new(), 0);
+    let (mut bytes, mut listed, mut effects_omitted) = (0, Vec::new(), 0);
     for (fact, added) in effects().take(if record.did_as_asked() { 0 } else { shown }) {
-        if fact.kind != FactKind::Role || bytes < ROLE_EFFECTS_BYTES {
+        let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
+        if bytes < limit {
             bytes += weight(fact.names());
             listed.push(effect((fact, added)));
         } else {
-            role_effects_omitted += 1;
+            effects_omitted += 1;
         }
     }
     bytes += changes().take(shown).map(weight_of_change).sum::<usize>();
@@ -48,7 +53,7 @@ pub(crate) fn matching(linked: &ChainedRecord, query: &AuditQuery) -> Option<(Au
         changes: changes().take(shown).map(change).collect(),
         change_count: record.request.changes.len(),
         effects: (!record.did_as_asked()).then_some(listed),
-        role_effects_omitted,
+        effects_omitted,
         administration: record.administration.clone(),
         hash: linked.link.hex(),
     };

@@ -67,7 +67,7 @@ impl World {
         for step in 1..=STEPS {
             let (position, now_ms) = (Position(step), step * STEP_MS);
             let kind = if step % 5 == 0 {
-                world.ledger.expire(position, now_ms).unwrap();
+                world.ledger.expire(position, now_ms, Edition::CURRENT).unwrap();
                 EventKind::Expiry(world.ledger.take_effects())
             } else {
                 let changes = (0..random.random_range(0..6)).map(|_| change(&mut random, now_ms));

@@ -1,20 +1,18 @@
 //! A short request whose effects, spelled out, are hundreds of times its size.
 
-use inforce_api::{AuditOutcome, AuditQuery, Change, Name, WriteRequest};
-use inforce_audit::{Event, EventKind, InForceStamp, TrailWriter};
+use inforce_api::{AuditOutcome, AuditQuery, Change, Grant, Name, WriteRequest};
+use inforce_audit::{Event, EventKind, InForceStamp, Reader, TrailWriter};
 use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
+use tempfile::TempDir;
 
-#[test]
-fn long_roles_with_many_actions_are_sealed_verified_and_read_in_bounded_pages() {
+/// The trail of these requests, and the directory that holds it.
+fn trail_of(requests: [Vec<Change>; 2]) -> (Reader, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
     let mut ledger = Ledger::new().unwrap();
-    let actions: Vec<Name> = (0..10_000).map(|n| n.to_string().parse().unwrap()).collect();
-    for (position, actions) in [(Position(1), actions), (Position(2), Vec::new())] {
-        let role = |n| format!("{n:r>1024}").parse().unwrap();
-        let define = |n| Change::DefineRole { role: role(n), actions: actions.clone() };
-        let request = WriteRequest::new((0..5).map(define).collect());
+    for changes in requests {
+        let (position, request) = (ledger.position().next(), WriteRequest::new(changes));
         let request = Request::new(&request, "root");
         ledger.apply(position, 0, &request).unwrap();
         let event = Event {
@@ -29,13 +27,34 @@ fn long_roles_with_many_actions_are_sealed_verified_and_read_in_bounded_pages() 
         writer.record(vec![event.into()], position);
     }
     writer.copy()().unwrap();
+    (archive.latest(), dir)
+}
 
-    let trail = archive.latest();
+#[test]
+fn a_revoke_all_of_any_size_is_read_in_bounded_memory_and_can_still_be_searched() {
+    let name = |n: usize| Name::new(format!("{n:n>1024}")).unwrap();
+    let grant = |n| Grant { subject: name(0), action: name(0), resource: name(n) }.grant();
+    let requests = [(0..45_000).map(grant).collect(), vec![Change::RevokeAll { subject: name(0) }]];
+    let (trail, _dir) = trail_of(requests);
+    for (resource, is_cut) in [(None, true), (Some(name(44_999)), false)] {
+        let page = trail.search(&AuditQuery { resource, ..AuditQuery::default() }).unwrap();
+        assert!(!page.entries[0].effects.as_ref().unwrap().is_empty());
+        assert_eq!(page.entries[0].effects_omitted > 0, is_cut);
+    }
+}
+
+#[test]
+fn long_roles_with_many_actions_are_sealed_verified_and_read_in_bounded_pages() {
+    let actions: Vec<Name> = (0..10_000).map(|n| n.to_string().parse().unwrap()).collect();
+    let (trail, _dir) = trail_of([actions, Vec::new()].map(|actions| {
+        let role = |n| format!("{n:r>1024}").parse().unwrap();
+        (0..5).map(|n| Change::DefineRole { role: role(n), actions: actions.clone() }).collect()
+    }));
     let verified = trail.verify(Position::ZERO, Position(2)).unwrap();
     assert_eq!((trail.sealed().len(), verified.faults), (2, Vec::new()));
     let page = trail.search(&AuditQuery::default()).unwrap();
     let [entry] = &page.entries[..] else { panic!("a page ends with so large an entry") };
     let shown = entry.effects.as_ref().unwrap().len();
     assert!(shown < 32_768, "{shown} effects of 1 kB each");
-    assert_eq!((shown + entry.role_effects_omitted, page.next), (50_000, Some(Position(2))));
+    assert_eq!((shown + entry.effects_omitted, page.next), (50_000, Some(Position(2))));
 }

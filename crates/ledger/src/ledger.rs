@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::thread;
 
-use inforce_api::MAX_CHANGES;
+use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES, Name};
 use inforce_index::{Delta, Edge, Space, View, WriteError, Writer};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,11 @@ use crate::names::Names;
 use crate::region::new_region;
 use crate::request::{Condition, Request, Triple};
 use crate::reverse::Reverse;
-use crate::{Effects, Objection, Pin, snapshot};
+use crate::{Edition, Effects, Objection, Pin, snapshot};
+
+/// The grants that expire at one position. Their names then fit in a request however long they are,
+/// which bounds the audit entry that every watcher reads.
+const MAX_EXPIRIES: usize = MAX_REQUEST_BYTES / (3 * Name::MAX_BYTES);
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -149,10 +153,16 @@ impl Ledger {
     }
 
     /// Revokes the grants that are due at `unix_ms`, but no more than one request could.
-    pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
+    pub fn expire(
+        &mut self,
+        position: Position,
+        unix_ms: u64,
+        edition: Edition,
+    ) -> Result<Delta, Error> {
         self.pass(position);
+        let limit = if edition == Edition::First { MAX_CHANGES } else { MAX_EXPIRIES };
         let mut batch = Batch::new(self.index.view(), &self.reverse, &mut self.names);
-        self.expiries.due(unix_ms).take(MAX_CHANGES).for_each(|grant| batch.remove(grant));
+        self.expiries.due(unix_ms).take(limit).for_each(|grant| batch.remove(grant));
         let finished = batch.finish(&mut self.expiries);
         self.publish(finished)
     }

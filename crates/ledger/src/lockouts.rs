@@ -41,13 +41,14 @@ pub struct Objection {
 }
 
 impl Ledger {
-    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users,
-    /// who exist even while they hold nothing.
+    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users.
+    /// They and administrators exist even while they hold nothing.
     pub fn objection(
         &self,
         changes: &[Op<'_>],
         safeguards: &[Safeguard],
         is_user: impl Fn(&str) -> bool,
+        is_administrator: impl Fn(&str) -> bool,
     ) -> Option<Objection> {
         let view = self.index.view();
         let adds_to_a_user = |op: &Op<'_>| match *op {
@@ -58,7 +59,8 @@ impl Ledger {
         let wanted = |safeguard| safeguards.contains(&safeguard).then_some(());
         let unknown = || {
             wanted(Safeguard::UnknownSubject)?;
-            first_unknown(view, changes, &is_user).map(|it| (Hazard::UnknownSubject, it))
+            first_unknown(view, changes, |name| is_user(name) || is_administrator(name))
+                .map(|it| (Hazard::UnknownSubject, it))
         };
         let lifts = || wanted(Safeguard::LiftsLockout).and_then(|()| first_lift(view, changes));
         let (hazard, change) = joins.or_else(unknown).or_else(lifts)?;
@@ -67,7 +69,7 @@ impl Ledger {
 }
 
 /// The first change that would lock out a name which neither the state nor an earlier change has.
-fn first_unknown(view: View<'_>, ops: &[Op<'_>], is_user: impl Fn(&str) -> bool) -> Option<usize> {
+fn first_unknown(view: View<'_>, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) -> Option<usize> {
     let locks = |op: &Op<'_>| matches!(op, Op::Suspend { .. } | Op::RevokeAll { .. });
     let mut introduced = HashSet::from_iter([DEACTIVATED]);
     ops[..=ops.iter().rposition(locks)?].iter().position(|op| {
@@ -75,13 +77,24 @@ fn first_unknown(view: View<'_>, ops: &[Op<'_>], is_user: impl Fn(&str) -> bool)
             Op::Grant { grant, .. } => introduced.extend([grant.subject]),
             Op::Join { subject, group } => introduced.extend([subject, group]),
             Op::Suspend { subject } | Op::RevokeAll { subject } => {
-                let is_known = view.id(Space::Subject, subject).is_some();
-                return !(is_known || introduced.contains(subject) || is_user(subject));
+                let is_known =
+                    view.id(Space::Subject, subject).is_some_and(|id| !is_vacated(view, id));
+                return !(is_known || introduced.contains(subject) || exists(subject));
             }
             _ => {}
         }
         false
     })
+}
+
+/// Whether a name holds nothing but a deactivation, as after the identity provider has renamed its
+/// user. Locking that name out would miss the person.
+fn is_vacated(view: View<'_>, subject: Id) -> bool {
+    let deactivated = view.id(Space::Subject, DEACTIVATED);
+    let mut groups = view.edges(Relation::Groups, subject);
+    groups.next().is_some_and(|it| Some(it.to) == deactivated)
+        && groups.next().is_none()
+        && view.edges(Relation::Grants, subject).next().is_none()
 }
 
 /// The first change whose subject is locked out when its turn comes, and is free after the request.

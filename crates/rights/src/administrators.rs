@@ -178,6 +178,11 @@ impl Administrators {
         }
     }
 
+    /// Whether `name` has been appointed, and not dismissed.
+    pub fn contains(&self, name: &str) -> bool {
+        self.rights.contains_key(name)
+    }
+
     /// Everyone but root, by name.
     pub fn list(&self) -> Vec<Administrator> {
         self.rights.iter().map(|(name, rights)| self.describe(name, rights)).collect()

@@ -13,6 +13,7 @@ use crate::Error;
 pub(crate) struct Access<'a> {
     /// The state before them.
     ledger: &'a Ledger,
+    is_administrator: &'a dyn Fn(&str) -> bool,
     edition: Edition,
     changes: Vec<Change>,
     /// How many of them count towards the limits on a request, and the bytes of their names.
@@ -20,8 +21,12 @@ pub(crate) struct Access<'a> {
 }
 
 impl<'a> Access<'a> {
-    pub(crate) fn new(ledger: &'a Ledger, edition: Edition) -> Self {
-        Self { ledger, edition, changes: Vec::new(), counted: (0, 0) }
+    pub(crate) fn new(
+        ledger: &'a Ledger,
+        is_administrator: &'a dyn Fn(&str) -> bool,
+        edition: Edition,
+    ) -> Self {
+        Self { ledger, is_administrator, edition, changes: Vec::new(), counted: (0, 0) }
     }
 
     pub(crate) fn finish(self) -> Vec<Change> {
@@ -32,9 +37,11 @@ impl<'a> Access<'a> {
         self.ledger.is_member(user, DEACTIVATED)
     }
 
-    /// Whether others have joined `name`, and so share its grants and its lock-outs.
-    pub(crate) fn is_group(&self, name: &Name) -> bool {
+    /// Whether no user may take `name`. Members share a name's grants and its lock-outs, and the
+    /// tokens of a deactivated administrator would work again once the name was active.
+    pub(crate) fn is_reserved(&self, name: &Name) -> bool {
         self.ledger.members_of(name, 2).any(|member| member != *name)
+            || (self.is_deactivated(name) && (self.is_administrator)(name))
     }
 
     /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
@@ -75,7 +82,12 @@ impl<'a> Access<'a> {
     ) -> Result<(), Error> {
         let ledger = self.ledger;
         let groups = [before].into_iter().chain((now != before).then_some(now));
-        let groups = Vec::from_iter(groups.map(|it| (it, ledger.is_under_suspension(it))));
+        // Only an administrator can deactivate a group, so that counts as a suspension.
+        let is_locked = |group| match self.edition {
+            Edition::First => ledger.is_under_suspension(group),
+            _ => ledger.locks_out(group),
+        };
+        let groups = Vec::from_iter(groups.map(|it| (it, is_locked(it))));
         for member in members {
             let joined = groups.iter().filter(|(group, _)| ledger.is_member(&member, group));
             // None if the member is in neither.

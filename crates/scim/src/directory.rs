@@ -89,16 +89,19 @@ impl Directory {
         &self,
         operation: &Operation,
         ledger: &Ledger,
+        is_administrator: &dyn Fn(&str) -> bool,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        self.apply_whole(operation, ledger, entry).or_else(|error| match *operation {
-            Operation::Revise(id, ref revision)
+        let apply =
+            |operation: &Operation| self.apply_whole(operation, ledger, is_administrator, entry);
+        match (apply(operation), operation) {
+            (Err(_), Operation::Revise(id, revision))
                 if entry.edition >= Edition::Second && revision.active() == Some(false) =>
             {
-                self.apply_whole(&Operation::Revise(id, Revision::deactivation()), ledger, entry)
+                apply(&Operation::Revise(*id, Revision::deactivation()))
             }
-            _ => Err(error),
-        })
+            (outcome, _) => outcome,
+        }
     }
 
     /// Whether `subject` is one of the provider's users.
@@ -143,9 +146,11 @@ impl Directory {
         &self,
         operation: &Operation,
         ledger: &Ledger,
+        is_administrator: &dyn Fn(&str) -> bool,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        let (mut directory, mut access) = (self.clone(), Access::new(ledger, entry.edition));
+        let (mut directory, mut access) =
+            (self.clone(), Access::new(ledger, is_administrator, entry.edition));
         let resource = match *operation {
             Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
                 if matches!(operation, Operation::Revise(..)) {
@@ -195,7 +200,7 @@ impl Directory {
         let subject = self.free_subject(id.kind, &attributes)?;
         if id.kind == Kind::User && entry.edition >= Edition::Second {
             let before = old.as_ref().map(|old| &old.subject);
-            if before != Some(&subject) && access.is_group(&subject) {
+            if before != Some(&subject) && access.is_reserved(&subject) {
                 return Err(Error::Taken(id.kind.named_by().to_owned()));
             }
             // The stored `active` may be older than the ledger's state, and so lets nobody in.
@@ -221,6 +226,12 @@ impl Directory {
             access.rename(before, &subject)?;
         }
         if id.kind == Kind::Group {
+            if entry.edition >= Edition::Second
+                && *before != subject
+                && access.is_deactivated(before)
+            {
+                access.deactivate(&subject)?;
+            }
             return self.revise_members(id, revision, [before, &subject], entry, access);
         }
         let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));

@@ -31,22 +31,42 @@ enum Op {
 }
 
 impl Revision {
-    /// The body of a POST or a PUT.
+    /// The body of a POST.
     pub fn of_document(kind: Kind, document: &Object) -> Result<Self, Error> {
-        let mut revision = Self { is_whole: true, clears_members: true, ..Self::default() };
+        let mut revision = Self::whole();
         revision.push_each(kind, Op::Replace, document).map(|()| revision)
+    }
+
+    /// The body of a PUT.
+    pub fn of_replacement(kind: Kind, document: &Object) -> Result<Self, Error> {
+        let mut revision = Self::whole();
+        let read = revision.push_each(kind, Op::Replace, document);
+        revision.or_deactivation(read)
     }
 
     /// The body of a PATCH.
     pub fn of_patch(kind: Kind, patch: &Object) -> Result<Self, Error> {
         let operations = field(patch, "Operations").and_then(Value::as_array);
         let operations = operations.filter(|operations| !operations.is_empty());
+        let operations = operations.ok_or_else(|| syntax("a patch needs `Operations`"))?;
         let mut revision = Self::default();
-        for operation in operations.ok_or_else(|| syntax("a patch needs `Operations`"))? {
+        let read = first_error(operations.iter().map(|operation| {
             let operation = operation.as_object().ok_or_else(|| syntax("not an operation"))?;
-            revision.push_operation(kind, operation)?;
+            revision.push_operation(kind, operation)
+        }));
+        revision.or_deactivation(read)
+    }
+
+    fn whole() -> Self {
+        Self { is_whole: true, clears_members: true, ..Self::default() }
+    }
+
+    /// A deactivation is never refused, so it applies alone if the rest of its body is malformed.
+    fn or_deactivation(self, read: Result<(), Error>) -> Result<Self, Error> {
+        match read {
+            Err(_) if self.active() == Some(false) => Ok(Self::deactivation()),
+            read => read.map(|()| self),
         }
-        Ok(revision)
     }
 
     /// Whether a group loses every member that is not added again.
@@ -96,7 +116,7 @@ impl Revision {
 
     /// Entra's keys can be whole paths, such as `name.givenName`.
     fn push_each(&mut self, kind: Kind, op: Op, values: &Object) -> Result<(), Error> {
-        values.iter().try_for_each(|(path, value)| self.push(kind, op, path, value).map(drop))
+        first_error(values.iter().map(|(path, value)| self.push(kind, op, path, value).map(drop)))
     }
 
     /// Says whether the path means anything, even if it is to something that is not kept.
@@ -145,6 +165,11 @@ impl Revision {
         self.members.extend(ids.into_iter().filter_map(Id::parse).map(|id| (id, op != Op::Remove)));
         Ok(())
     }
+}
+
+/// Takes every step, even after an error, since a later one may deactivate.
+fn first_error(steps: impl Iterator<Item = Result<(), Error>>) -> Result<(), Error> {
+    steps.reduce(Result::and).unwrap_or(Ok(()))
 }
 
 fn member_id(member: &Value) -> Option<&str> {

@@ -1,5 +1,8 @@
 //! An administrator can neither outlast a lock-out nor hide what they did.
 
+use std::time::Duration;
+
+use inforce_api::Change;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -95,4 +98,50 @@ async fn the_tokens_that_somebody_issued_stop_with_them_even_after_a_snapshot() 
     for (token, status) in [(&forged, 401), (&laundered, 401), (&marias_own, 200)] {
         assert_eq!(cluster.status_for(token, Method::GET, "/v1/whoami").await, status);
     }
+}
+
+/// Counts entries instead of timing them: the revocation waits for each one before it.
+#[tokio::test]
+async fn a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up() {
+    const SENT: u64 = 100;
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let maria = cluster.appoint("maria", "--change-under ward").await;
+    let link = |resource: &str, parent: &str| Change::SetParent {
+        resource: resource.parse().unwrap(),
+        parent: parent.parse().unwrap(),
+    };
+    let charts = (0..20_000).map(|n| link(&format!("chart/{n}"), "bay"));
+    let rooms = Vec::from_iter((0..30).map(|n| format!("room/{n}")));
+    let ward = rooms.iter().map(|room| link(room, "ward")).chain([link("bay", "ward")]);
+    let before = cluster.write(charts.chain(ward)).await.position;
+
+    // Each takes 1,000,000 steps to refuse.
+    let moves = Vec::from_iter(rooms.iter().map(|room| link("bay", room)));
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for id in 0..SENT {
+        let request = client.post(format!("{}/v1/changes", cluster.nodes()[0].url));
+        let request = request.json(&json!({"id": id.to_string(), "changes": moves}));
+        _ = request.bearer_auth(&maria).timeout(Duration::from_millis(10)).send().await;
+    }
+    let ahead = cluster.write([reader("ana").revoke()]).await.position.0 - before.0;
+    assert!(ahead < SENT / 2, "the revocation waited for {ahead} entries");
+}
+
+#[tokio::test]
+async fn a_new_holder_of_an_administrators_name_does_not_revive_their_token() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let fred = cluster.appoint("fred", "--read --change --operate --provision").await;
+    let provider = cluster.provider();
+    let (user, _) = provider.create("Users", json!({"userName": "fred"})).await;
+    let (other, _) = provider.create("Users", json!({"userName": "flo"})).await;
+    let delete = cluster.http(0, Method::DELETE, &format!("/scim/v2/{user}"));
+    assert_eq!(delete.send().await.unwrap().status(), 204);
+    let hired = json!({"userName": "fred", "active": true});
+    for (method, path) in [(Method::POST, "Users"), (Method::PUT, &other)] {
+        let request = cluster.http(0, method, &format!("/scim/v2/{path}")).json(&hired);
+        assert_eq!(reply(request).await.0, 409);
+        cluster.assert_has_no_rights(&fred).await;
+    }
+    cluster.run_all(&["admin dismiss fred"]).await;
+    provider.create("Users", hired).await;
 }

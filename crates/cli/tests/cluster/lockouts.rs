@@ -47,3 +47,16 @@ async fn over_http_a_request_is_refused_only_if_it_asks_and_then_for_good() {
     // It was told that it would never apply, so a late copy must not, even if it now could.
     assert_eq!(send(guarded).await, (409, problem));
 }
+
+#[tokio::test]
+async fn a_renamed_users_old_name_is_unknown_and_an_administrators_is_not() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "bo"})).await;
+    cluster.write([reader("bo").grant()]).await;
+    let rename = cluster.http(0, Method::PUT, &format!("/scim/v2/{user}"));
+    assert_eq!(reply(rename.json(&json!({"userName": "bob"}))).await.0, 200);
+    for line in ["suspend bo", "revoke-all bo"] {
+        cluster.inforce(line).run().await.ended(1, "renamed");
+    }
+    cluster.run_all(&["suspend bob", "admin appoint otto --operate", "suspend otto"]).await;
+}

@@ -10,7 +10,7 @@ use inforce_api::{
     NamesQuery, PermissionsQuery, Precondition, Timestamp, Verdict, WriteRequest,
 };
 use inforce_index::Delta;
-use inforce_ledger::{Ledger, Pin, Request};
+use inforce_ledger::{Edition, Ledger, Pin, Request};
 use rand::prelude::*;
 
 use crate::reference::{Links, Model, above};
@@ -91,7 +91,8 @@ impl History {
         let (at, now) = (self.ledger.position().next(), self.now as u64);
         let [delta, again] = if self.random.random_ratio(1, 8) {
             self.model.expire(self.now);
-            [&mut self.ledger, &mut self.restored].map(|ledger| ledger.expire(at, now).unwrap())
+            [&mut self.ledger, &mut self.restored]
+                .map(|ledger| ledger.expire(at, now, Edition::CURRENT).unwrap())
         } else {
             let request = self.request();
             let expected = self.model.apply(at, self.now, &request);

@@ -23,7 +23,9 @@ fn apply(ledger: &mut Ledger, changes: &[Op<'_>]) {
 }
 
 fn objection(ledger: &Ledger, changes: &[Op<'_>]) -> Option<(Hazard, u32)> {
-    ledger.objection(changes, &BOTH, |name| name == "hired").map(|it| (it.hazard, it.change))
+    ledger
+        .objection(changes, &BOTH, |name| name == "hired", |_| false)
+        .map(|it| (it.hazard, it.change))
 }
 
 fn join<'a>(subject: &'a str, group: &'a str) -> Op<'a> {
@@ -62,7 +64,8 @@ fn a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume() {
         };
         let mut changes: Vec<_> = (0..4).map(change).collect();
         changes.push(suspend(pick()));
-        let refused = ledger.objection(&changes, &[Safeguard::LiftsLockout], |_| false).is_some();
+        let refused =
+            ledger.objection(&changes, &[Safeguard::LiftsLockout], |_| false, |_| false).is_some();
         let locked: Vec<_> = NAMES.iter().filter(|it| ledger.is_under_suspension(it)).collect();
         apply(&mut ledger, &changes);
         assert_eq!(refused, locked.iter().any(|it| !ledger.is_under_suspension(it)), "seed {seed}");
@@ -78,7 +81,8 @@ fn a_request_is_judged_as_a_whole() {
     let firms = [join("pat", "days"), join("days", "firm"), suspend("firm"), join("bo", "agency")];
     apply(&mut ledger, &firms);
     apply(&mut ledger, &[join("cy", DEACTIVATED), suspend(DEACTIVATED)]);
-    let cases: [(&[Op], _); 15] = [
+    apply(&mut ledger, &[join("cy", "nights"), join("renamed", DEACTIVATED)]);
+    let cases: [(&[Op], _); 16] = [
         (&[revoke_all("days")], Some((LiftsLockout, 0))),
         (&[leave("bo", "agency"), leave("pat", "days")], Some((LiftsLockout, 1))),
         (&[revoke_all("firm")], None),
@@ -91,6 +95,7 @@ fn a_request_is_judged_as_a_whole() {
         (&[Op::Resume { subject: DEACTIVATED }], Some((LiftsLockout, 0))),
         (&[suspend("pat"), suspend("frim")], Some((UnknownSubject, 1))),
         (&[revoke_all("frim")], Some((UnknownSubject, 0))),
+        (&[suspend("renamed")], Some((UnknownSubject, 0))),
         (&[suspend("hired")], None),
         (&[join("hired", "days")], None),
         (&[join("bo", "hired")], Some((NotAGroup, 0))),

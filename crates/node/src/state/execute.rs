@@ -52,7 +52,8 @@ impl State {
                 (done.map(outcome_of), EventKind::Act(act), in_force)
             }
             Command::Expire => {
-                let expired = self.ledger.expire(position, unix_ms).map_err(io::Error::other)?;
+                let expired =
+                    self.ledger.expire(position, unix_ms, edition).map_err(io::Error::other)?;
                 if expired.is_empty() {
                     return Ok(Bytes::new());
                 }
@@ -114,8 +115,10 @@ impl State {
             return Ok(first.map(|first| Outcome::Repeated { first }).ok_or(refusal));
         }
         let is_user = |name: &str| self.directory.has_user(name);
+        let is_administrator = |name: &str| self.administrators.contains(name);
         if edition >= Edition::Second
-            && let Some(objection) = self.ledger.objection(&request.changes, refuse, is_user)
+            && let Some(objection) =
+                self.ledger.objection(&request.changes, refuse, is_user, is_administrator)
         {
             return Ok(Ok(self.ledger.refuse(position, unix_ms, request, objection)));
         }

@@ -31,7 +31,9 @@ impl State {
         let context = Context { edition, now_ms: unix_ms, locked_out };
         let judged = self.administrators.admit(actor, Need::Provision, context);
         let entry = LogEntry { arrived: *arrived, position, unix_ms, edition };
-        let judged = judged.map(|_| self.directory.apply(operation, &self.ledger, entry));
+        let is_administrator = &|it: &str| self.administrators.contains(it);
+        let judged =
+            judged.map(|_| self.directory.apply(operation, &self.ledger, is_administrator, entry));
         let reason = operation.reason();
         let mut request = Request {
             id,

@@ -14,7 +14,8 @@ pub(crate) fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_
     let (kind, detail) = match hazard {
         Hazard::UnknownSubject => (
             ProblemKind::UnknownSubject,
-            format!("nothing mentions {name:?}, so nobody would be locked out; check the spelling"),
+            format!("nothing mentions {name:?}, so nobody would be locked out; check the spelling, \
+                 and whether the identity provider has renamed the user"),
         ),
         Hazard::LiftsLockout if name == DEACTIVATED => (
             ProblemKind::LiftsLockout,

@@ -59,7 +59,7 @@ impl Hospital {
     }
 
     pub(crate) fn put(&mut self, id: Id, document: Value) -> Result<(), Error> {
-        let revision = Revision::of_document(id.kind(), document.as_object().unwrap())?;
+        let revision = Revision::of_replacement(id.kind(), document.as_object().unwrap())?;
         self.apply(&Operation::Revise(id, revision))
     }
 
@@ -78,7 +78,7 @@ impl Hospital {
             unix_ms: 0,
             edition: self.edition,
         };
-        let provisioned = self.directory.apply(&logged, &self.ledger, entry)?;
+        let provisioned = self.directory.apply(&logged, &self.ledger, &|_| false, entry)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);
         Ok(())

@@ -101,6 +101,39 @@ fn a_user_cannot_take_a_groups_name_and_is_deactivated_even_if_their_request_tri
     assert!(hospital.allows("ana") && !hospital.allows("eve"));
 }
 
+#[test]
+fn a_deactivation_applies_alone_if_the_rest_of_its_body_is_malformed() {
+    let mut hospital = Hospital::new();
+    let [ana, bo] = ["ana", "bo"].map(|name| hospital.user(name));
+    hospital.write(vec![reader("ana").grant(), reader("bo").grant()]);
+    for active in [true, false] {
+        let patch = json!([
+            {"op": "replace", "path": "displayName", "value": 7},
+            {"op": "replace", "value": {"DisplayName": 7, "active": active}},
+        ]);
+        assert_eq!(hospital.patch(ana, patch).is_err(), active);
+        let document = json!({"userName": "bob", "Emails": "x", "active": active});
+        assert_eq!(hospital.put(bo, document).is_err(), active);
+        assert_eq!([hospital.allows("ana"), hospital.allows("bo")], [active; 2]);
+    }
+    assert_eq!(hospital.get(bo)["userName"], "bo");
+}
+
+#[test]
+fn a_provider_frees_nobody_from_a_group_that_an_administrator_deactivated() {
+    let mut hospital = Hospital::new();
+    let members = [hospital.user("ana").to_string()];
+    let document = json!({"displayName": "agency", "members": members});
+    let group = hospital.create(Kind::Group, document).unwrap();
+    hospital.write(vec![reader("ana").grant()]);
+    hospital.change(json!({"op": "suspend", "subject": "scim/deactivated"}));
+    hospital.change(json!({"op": "join", "subject": "group/agency", "group": "scim/deactivated"}));
+    hospital.put(group, json!({"displayName": "locums", "members": members})).unwrap();
+    assert!(!hospital.allows("ana"));
+    hospital.apply(&Operation::Delete(group)).unwrap();
+    assert!(!hospital.allows("ana"));
+}
+
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
 /// What a provider can do. Numbers pick among the names, and among the resources made so far.

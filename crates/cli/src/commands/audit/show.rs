@@ -88,8 +88,8 @@ fn done(entry: &AuditEntry) -> impl Iterator<Item = String> {
     let listed = entry.effects.iter().flatten().map(|Effect { added, fact, names }| {
         phrase(&format!("{} {}", if *added { "added" } else { "removed" }, word(fact)), names)
     });
-    let omitted = entry.role_effects_omitted;
-    listed.chain((omitted > 0).then(|| format!("and {} on roles", count(omitted, "more effect"))))
+    let omitted = entry.effects_omitted;
+    listed.chain((omitted > 0).then(|| format!("and {}", count(omitted, "more effect"))))
 }
 
 /// A change as the command that would make it.

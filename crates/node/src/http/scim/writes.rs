@@ -44,7 +44,7 @@ pub(super) async fn create_resource(State(api): Shared, scim: Scim, body: Body) 
 )]
 pub(super) async fn replace_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
     let id = scim.target.id()?;
-    let replace = move |it| Ok(Operation::Revise(id, Revision::of_document(id.kind(), &it)?));
+    let replace = move |it| Ok(Operation::Revise(id, Revision::of_replacement(id.kind(), &it)?));
     submit(&api, &scim, body, replace).await
 }
 
