@@ -20,7 +20,7 @@ use crate::Http;
 const MAX_BODY_BYTES: usize = 4 << 20;
 const BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
 
-/// The limit on concurrently waiting checks. Any more are refused without waiting.
+/// The limit on checks that wait for as long as they asked. Any more get only the grace period.
 const MAX_WAITING: usize = 1_024;
 
 pub(crate) struct Api {
@@ -32,6 +32,8 @@ pub(crate) struct Api {
     pub(crate) waiting: Semaphore,
     /// Counts checks by result.
     pub(crate) checks: Family<[(&'static str, &'static str); 1], Counter>,
+    /// Counts checks that were answered only after waiting.
+    pub(crate) waited: Counter,
     pub(crate) search_url: Option<String>,
     token: Option<Secret>,
 }
@@ -53,6 +55,7 @@ impl Api {
             bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
             waiting: Semaphore::new(MAX_WAITING),
             checks: Family::default(),
+            waited: Counter::default(),
             search_url,
             token,
         }

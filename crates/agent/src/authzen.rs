@@ -89,7 +89,7 @@ async fn configuration(
 }
 
 async fn evaluate(api: &Api, evaluation: &Evaluation) -> Result<Decision, Problem> {
-    let reply = api.decide_now(vec![evaluation.check(evaluation)?]).await?;
+    let reply = api.decide_plain(vec![evaluation.check(evaluation)?]).await?;
     let decision = reply.decisions[0] == Verdict::Allow;
     Ok(Decision { decision, context: Context::Position(reply.position) })
 }
@@ -99,7 +99,7 @@ async fn evaluate_all(
     checks: Vec<Result<Grant, Problem>>,
     semantic: Semantic,
 ) -> Result<Vec<Decision>, Problem> {
-    let reply = api.decide_now(checks.iter().flatten().cloned().collect()).await?;
+    let reply = api.decide_plain(checks.iter().flatten().cloned().collect()).await?;
     let (mut verdicts, mut decisions) = (reply.decisions.into_iter(), Vec::new());
     for check in checks {
         let (decision, context) = match check {

@@ -9,8 +9,8 @@ use inforce_api::{
     CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind, Verdict,
 };
 use inforce_http::Failures;
-use inforce_protocol::{Backoff, Position, Token};
-use inforce_worker::{CheckError, Demand, Question};
+use inforce_protocol::Token;
+use inforce_worker::{CheckError, Demand, Question, Wait};
 use tokio::time::{Instant, sleep};
 
 use crate::api::{Api, Caller, Shared};
@@ -18,7 +18,7 @@ use crate::api::{Api, Caller, Shared};
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
 /// How long a waiting check sleeps before it looks again.
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(16));
+const POLL: Duration = Duration::from_millis(1);
 
 /// Check whether a subject may do an action to a resource
 #[utoipa::path(
@@ -60,9 +60,9 @@ impl Api {
     pub(crate) async fn decide(&self, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
         let questions: Vec<_> = request.checks.iter().map(question).collect();
         let mut allowed = vec![false; questions.len()];
-        let wait = MAX_WAIT.min(Duration::from_millis(request.wait_ms.unwrap_or(0).into()));
+        let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
-        let position = asked.map_err(|error| {
+        let Token { position, .. } = asked.map_err(|error| {
             self.count(if error.is_retryable() { "refused" } else { "error" }, questions.len());
             problem(error)
         })?;
@@ -73,7 +73,7 @@ impl Api {
     }
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.
-    pub(crate) async fn decide_now(&self, checks: Vec<Grant>) -> Result<ChecksReply, Problem> {
+    pub(crate) async fn decide_plain(&self, checks: Vec<Grant>) -> Result<ChecksReply, Problem> {
         self.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await
     }
 
@@ -83,19 +83,28 @@ impl Api {
         questions: &[Question<'_>],
         allowed: &mut [bool],
         at_least: Option<Token>,
-        wait: Duration,
-    ) -> Result<Position, CheckError> {
-        let (deadline, mut retries) = (Instant::now() + wait, 0);
+        wait: Option<Duration>,
+    ) -> Result<Token, CheckError> {
+        let (began, demand) = (Instant::now(), Demand { at_least, wait: Wait::NonBlocking });
+        let (mut waited, mut place) = (false, None);
         loop {
-            let answer =
-                self.cache.check_many(questions, allowed, Demand { at_least, wait_until: None });
-            let left = deadline.saturating_duration_since(Instant::now());
-            if left.is_zero() || !answer.is_err_and(|error| error.is_retryable()) {
+            let answer = self.cache.check_many(questions, allowed, demand).map(|it| it.token);
+            let Err(CheckError::NotCurrent(refusal)) = answer else {
+                self.waited.inc_by(if waited { questions.len() as u64 } else { 0 });
+                return answer;
+            };
+            let mut left = self.cache.grace_left(refusal);
+            // The grace period is short and ends for all at once. Only longer waits need a limit.
+            if let Some(wait) = wait {
+                place = place.or_else(|| self.waiting.try_acquire().ok());
+                let asked = wait.saturating_sub(began.elapsed());
+                left = if place.is_some() { asked } else { asked.min(left) };
+            }
+            if left.is_zero() {
                 return answer;
             }
-            let Ok(_place) = self.waiting.try_acquire() else { return answer };
-            sleep(BACKOFF.delay(retries).min(left)).await;
-            retries += 1;
+            sleep(POLL).await;
+            waited = true;
         }
     }
 

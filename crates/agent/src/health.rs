@@ -53,5 +53,10 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
     scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
     scrape.counter("feed_bytes", "Bytes of log received", progress.feed_bytes);
     scrape.add("http_checks", "Checks over HTTP by result, without the workers' own", &api.checks);
+    scrape.counter(
+        "http_checks_waited",
+        "Checks over HTTP answered after a wait",
+        api.waited.get(),
+    );
     scrape
 }

@@ -24,6 +24,7 @@ pub struct CheckRequest {
     #[schema(value_type = Option<String>)]
     pub at_least: Option<Token>,
     /// How long to wait for the cache to become current before refusing; at most 30 s is honoured.
+    /// Without it, a check waits only for a lease that lapsed less than 300 ms ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait_ms: Option<u32>,
 }
@@ -47,6 +48,7 @@ pub struct ChecksRequest {
     #[schema(value_type = Option<String>)]
     pub at_least: Option<Token>,
     /// How long to wait for the cache to become current before refusing; at most 30 s is honoured.
+    /// Without it, a check waits only for a lease that lapsed less than 300 ms ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait_ms: Option<u32>,
 }

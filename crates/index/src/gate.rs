@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use inforce_protocol::{Moment, Reason};
 
+use crate::boottime;
 use crate::region::Region;
 use crate::region::header::Header;
 use crate::region::mapping::UnforkedFlag;
@@ -38,6 +39,8 @@ impl Gate {
         self.0.unless_closed(|header, _| {
             header.publish_deadline(deadline);
             before_reporting();
+            let (now, earlier) = (boottime(), Moment(header.lapse().get()));
+            announce_lapse(header, if deadline > now { deadline } else { earlier.min(now) });
         });
     }
 
@@ -97,6 +100,13 @@ pub(crate) fn shut(header: Header) {
     header.reason().set(Reason::Closed as u64);
     header.publish_deadline(Moment::ZERO);
     before_reporting();
+    announce_lapse(header, Moment::ZERO);
+}
+
+/// Wakes the checks that wait for a renewal. The deadline comes first, so that they find it.
+fn announce_lapse(header: Header, lapse: Moment) {
+    header.lapse().publish(lapse.0);
+    header.lapse().wake();
 }
 
 /// The reason that [`Gate::explain`] last gave.

@@ -4,8 +4,9 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use inforce_protocol::{Incarnation, Origin, Position};
+use inforce_protocol::{Incarnation, Moment, Origin, Position};
 use rustix::fs::{Mode, OFlags};
 
 use crate::layout::state::State;
@@ -54,6 +55,22 @@ impl Reader {
     /// Whether `place` still leads to this region.
     pub fn is_at(&self, place: &Path) -> bool {
         place.metadata().is_ok_and(|file| FileId::from(&file) == self.region.label.file)
+    }
+
+    /// How long ago the lease lapsed, or zero if it has not. `None` if no renewal is to be expected,
+    /// because the region is closed or has never had a lease.
+    pub fn lapsed_for(&self) -> Option<Duration> {
+        let lapse = Moment(self.region.header().ok()?.lapse().acquire());
+        (lapse != Moment::ZERO).then(|| boottime().since(lapse))
+    }
+
+    /// Sleeps while the lease is lapsed: until the deadline moves, or for at most `timeout`.
+    pub fn await_renewal(&self, timeout: Duration) {
+        let Ok(header) = self.region.header() else { return };
+        let seen = header.lapse().acquire();
+        if current_position(header).is_err() {
+            header.lapse().wait(seen, timeout);
+        }
     }
 
     /// Answers all `questions` at one position, each into its place in `allowed`.

@@ -9,34 +9,20 @@ use arc_swap::ArcSwapOption;
 use inforce_index::{Question, Reader};
 use inforce_protocol::{Backoff, Position, Token};
 
+use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via, Wait};
 use crate::error::{CheckError, Refusal, validate};
 
-/// A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
-const BACKOFF: Backoff = Backoff::new(Duration::from_micros(100), Duration::from_millis(4));
+/// A renewal wakes a waiting check. For anything else the check polls.
+const BACKOFF: Backoff = Backoff::new(Duration::from_micros(100), Duration::from_millis(2));
 
-/// The answer to a check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use = "a check that succeeds may still have denied"]
-pub struct Decision {
-    /// Whether the subject may go ahead.
-    pub allowed: bool,
-    /// The position of the state that gave the answer.
-    pub position: Position,
-}
-
-/// What a check may ask for beyond being current.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Demand {
-    /// Refuse unless the answer reflects the write that returned this token.
-    pub at_least: Option<Token>,
-    /// Rather than refuse, block the thread and keep trying until this moment.
-    pub wait_until: Option<Instant>,
-}
+/// How often a check that waits for a renewal looks for another way to an answer.
+const RENEWAL_POLL: Duration = Duration::from_millis(20);
 
 /// Answers checks. One handle serves every thread of a worker, and keeps working after a fork.
 pub struct Cache {
     path: Option<PathBuf>,
     source: ArcSwapOption<Source>,
+    grace: Duration,
 }
 
 /// The region that a handle reads at present.
@@ -55,7 +41,7 @@ impl Cache {
         let path = path.into();
         // The worker may change its directory later.
         let path = std::path::absolute(&path).unwrap_or(path);
-        let cache = Self { path: Some(path), source: ArcSwapOption::empty() };
+        let cache = Self { path: Some(path), ..Self::detached() };
         // Each check reports a failure to open, until the cause is gone.
         cache.follow(&None).ok();
         cache
@@ -63,7 +49,13 @@ impl Cache {
 
     /// A handle that refuses until it is given a region with [`attach`](Self::attach).
     pub fn detached() -> Self {
-        Self { path: None, source: ArcSwapOption::empty() }
+        Self { path: None, source: ArcSwapOption::empty(), grace: DEFAULT_GRACE }
+    }
+
+    /// Sets how long after a lapse checks still wait for the renewal. With zero, they never do.
+    #[must_use]
+    pub fn with_grace(self, grace: Duration) -> Self {
+        Self { grace, ..self }
     }
 
     /// Answers from `reader` from now on. This is how a private cache serves the handle.
@@ -72,6 +64,8 @@ impl Cache {
     }
 
     /// May `subject` do `action` on `resource`?
+    ///
+    /// If the lease has only just lapsed, this blocks until the renewal: see [`Wait::Grace`].
     #[inline]
     pub fn check(
         &self,
@@ -82,7 +76,7 @@ impl Cache {
         self.check_with(subject, action, resource, Demand::default())
     }
 
-    /// Like [`check`](Self::check), but can demand a token, or wait for the cache to be current.
+    /// Like [`check`](Self::check), but can demand a token, or say how long to wait.
     pub fn check_with(
         &self,
         subject: &str,
@@ -92,8 +86,8 @@ impl Cache {
     ) -> Result<Decision, CheckError> {
         let mut allowed = [false];
         let question = Question { subject, action, resource };
-        let position = self.check_many(&[question], &mut allowed, demand)?;
-        Ok(Decision { allowed: allowed[0], position })
+        let Answered { token, via } = self.check_many(&[question], &mut allowed, demand)?;
+        Ok(Decision { allowed: allowed[0], position: token.position, via })
     }
 
     /// Answers all `questions` at one position, each into its slot in `allowed`. After an error,
@@ -106,36 +100,64 @@ impl Cache {
         questions: &[Question],
         allowed: &mut [bool],
         demand: Demand,
-    ) -> Result<Position, CheckError> {
+    ) -> Result<Answered, CheckError> {
         let valid = questions.iter().try_for_each(validate).map_err(CheckError::from);
-        let answered = valid.and_then(|()| self.answer_or_wait(questions, allowed, demand));
-        answered.map(|token| token.position).inspect_err(|_| allowed.fill(false))
+        let answered =
+            valid.and_then(|()| match self.answer(questions, allowed, demand.at_least) {
+                Ok(token) => Ok(Answered { token, via: Via::Cache }),
+                Err(refusal) => Ok(self.persist(questions, allowed, demand, refusal)?),
+            });
+        answered.inspect_err(|_| allowed.fill(false))
     }
 
-    /// The cache's position as a token if a check would be answered now, or else the refusal.
+    /// The local cache's position as a token if it would answer now, or else the refusal.
     pub fn status(&self) -> Result<Token, Refusal> {
-        self.answer(&[], &mut [], None).map_err(|error| match error {
-            CheckError::NotCurrent(refusal) => refusal,
-            CheckError::BadName(_) => unreachable!("nothing was asked"),
-        })
+        self.answer(&[], &mut [], None)
     }
 
-    fn answer_or_wait(
+    /// How much longer a check that met `refusal` should wait for a renewal. This is for a caller
+    /// that checks with [`Wait::NonBlocking`], and sleeps in its own way.
+    pub fn grace_left(&self, refusal: Refusal) -> Duration {
+        let lapsed_for = self.lapsed(refusal).and_then(|source| source.reader.lapsed_for());
+        lapsed_for.map_or(Duration::ZERO, |lapsed_for| self.grace.saturating_sub(lapsed_for))
+    }
+
+    /// The region, if `refusal` is one that a renewal of its lease would end.
+    fn lapsed(&self, refusal: Refusal) -> Option<Arc<Source>> {
+        self.source.load_full().filter(|_| matches!(refusal, Refusal::Lapsed(_)))
+    }
+
+    /// Keeps trying after a first refusal, for as long as `demand` says.
+    #[cold]
+    fn persist(
         &self,
         questions: &[Question],
         allowed: &mut [bool],
         demand: Demand,
-    ) -> Result<Token, CheckError> {
-        let mut retries = 0u32;
+        mut refusal: Refusal,
+    ) -> Result<Answered, Refusal> {
+        let (began, mut retries) = (Instant::now(), 0u32);
         loop {
-            let outcome = self.answer(questions, allowed, demand.at_least);
-            let refused = outcome.is_err_and(|error| error.is_retryable());
-            let until = demand.wait_until.filter(|_| refused);
-            let Some(left) = until.and_then(|it| it.checked_duration_since(Instant::now())) else {
-                return outcome;
+            let left = match demand.wait {
+                Wait::NonBlocking => return Err(refusal),
+                Wait::For(wait) => wait.saturating_sub(began.elapsed()),
+                // The second bound ends a wait in which leases keep lapsing before they are seen.
+                Wait::Grace => {
+                    self.grace_left(refusal).min(self.grace.saturating_sub(began.elapsed()))
+                }
             };
-            std::thread::sleep(BACKOFF.delay(retries).min(left));
+            if left.is_zero() {
+                return Err(refusal);
+            }
+            match self.lapsed(refusal).filter(|source| source.reader.lapsed_for().is_some()) {
+                Some(source) => source.reader.await_renewal(RENEWAL_POLL.min(left)),
+                None => std::thread::sleep(BACKOFF.delay(retries).min(left)),
+            }
             retries = retries.saturating_add(1);
+            refusal = match self.answer(questions, allowed, demand.at_least) {
+                Ok(token) => return Ok(Answered { token, via: Via::Waiting }),
+                Err(refusal) => refusal,
+            };
         }
     }
 
@@ -145,13 +167,13 @@ impl Cache {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
-    ) -> Result<Token, CheckError> {
+    ) -> Result<Token, Refusal> {
         let mut ask = |source: &Option<Arc<Source>>| {
             source.as_ref().ok_or(Refusal::NoCache)?.answer(questions, allowed, at_least)
         };
         let source = self.source.load();
         match ask(&source) {
-            Err(CheckError::NotCurrent(_)) if self.follow(&source)? => ask(&self.source.load()),
+            Err(_) if self.follow(&source)? => ask(&self.source.load()),
             outcome => outcome,
         }
     }
@@ -186,17 +208,17 @@ impl Source {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
-    ) -> Result<Token, CheckError> {
+    ) -> Result<Token, Refusal> {
         // Loaded before the state, so that a faster thread's answer cannot make this one refuse.
         let answered = Position(self.answered.load(Ordering::Acquire));
         let position = self.reader.check(questions, allowed)?;
         let origin = self.reader.origin();
         if at_least.is_some_and(|token| token.origin != origin) {
-            return Err(Refusal::OtherOrigin.into());
+            return Err(Refusal::OtherOrigin);
         }
         let needed = at_least.map_or(answered, |token| token.position.max(answered));
         if position < needed {
-            return Err(Refusal::Behind { position, needed }.into());
+            return Err(Refusal::Behind { position, needed });
         }
         // Most checks find the position unchanged, and leave the cache line shared.
         if position > answered {

@@ -21,13 +21,13 @@ impl CheckError {
     }
 }
 
-impl From<ReadError> for CheckError {
+impl From<ReadError> for Refusal {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Lapsed(reason) => Refusal::Lapsed(reason).into(),
-            ReadError::ForeignClock => Refusal::ForeignClock.into(),
-            ReadError::Damaged => Refusal::Damaged.into(),
-            ReadError::Overtaken => Refusal::Overtaken.into(),
+            ReadError::Lapsed(reason) => Self::Lapsed(reason),
+            ReadError::ForeignClock => Self::ForeignClock,
+            ReadError::Damaged => Self::Damaged,
+            ReadError::Overtaken => Self::Overtaken,
         }
     }
 }

@@ -14,13 +14,16 @@
 //!
 //! A check that starts after a change was acknowledged reflects that change, or is refused. It
 //! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
+//! If the cache's lease has only just lapsed, the check waits for the renewal: see [`Wait`].
 
 mod cache;
+mod demand;
 mod error;
 #[cfg(feature = "private")]
 mod private;
 
-pub use cache::{Cache, Decision, Demand};
+pub use cache::Cache;
+pub use demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};

@@ -52,7 +52,13 @@ typedef struct {
     inforce_text subject, action, resource;
 } inforce_question;
 
-/* What a check may ask for beyond being current. NULL, or all zeroes, asks for nothing. */
+/* For `wait_ms`: refuse rather than wait. */
+#define INFORCE_NO_WAIT UINT32_MAX
+/* For `wait_ms`: read the local cache once and never block, as an event loop's thread must. */
+#define INFORCE_NON_BLOCKING (UINT32_MAX - 1)
+
+/* What a check may ask for beyond being current. With NULL, or all zeroes, a check blocks only if
+ * the lease has just lapsed: until the renewal, or until 300 ms after the lapse. */
 typedef struct {
     inforce_text at_least; /* Refuse unless the answer reflects the write with this token. */
     uint32_t wait_ms;      /* Rather than refuse, block and keep trying for this long. */

@@ -7,10 +7,9 @@ mod admin;
 
 use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::os::unix::ffi::OsStrExt;
-use std::time::Duration;
 use std::{ptr, slice};
 
-use inforce_edge::{Cache, Failure, Question, catch_panic};
+use inforce_edge::{Cache, Failure, GRACE, Question, catch_panic};
 
 const OK: c_int = 0;
 
@@ -95,8 +94,7 @@ fn check(
 ) -> Result<u64, Failure> {
     let at_least = demand.map(|it| &it.at_least).filter(|it| !it.bytes.is_null());
     let at_least = at_least.map(|it| it.get().ok_or_else(Failure::bad_token)).transpose()?;
-    let wait_ms = demand.map(|it| it.wait_ms).filter(|&it| it > 0);
-    let wait = wait_ms.map(|it| Duration::from_millis(it.into()));
+    let wait = demand.map_or(GRACE, |it| it.wait_ms);
     let mut ask = |them: &[Question]| inforce_edge::check(cache, them, allowed, at_least, wait);
     match questions {
         // The usual case allocates nothing.

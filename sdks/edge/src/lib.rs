@@ -10,30 +10,42 @@ mod failure;
 mod name;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use inforce_worker::{Cache, Question};
-use inforce_worker::{Demand, Token};
+use inforce_worker::{Demand, Token, Wait};
 
 pub use crate::failure::{Failure, Kind};
 pub use crate::name::{MAX_UNITS, Name};
 
+/// As `wait_ms`, waits only for a lease that has just lapsed. These numbers are those of inforce.h.
+pub const GRACE: u32 = 0;
+/// As `wait_ms`, does not wait.
+pub const NO_WAIT: u32 = u32::MAX;
+/// As `wait_ms`, never blocks the thread.
+pub const NON_BLOCKING: u32 = u32::MAX - 1;
+
 /// Answers `questions` at one position, no older than the token `at_least`, and returns it.
 ///
-/// Waiting blocks the thread, and the host language cannot interrupt it. A binding that has its own
-/// cancellable sleep passes no `wait`, and polls.
+/// Waiting blocks the thread, and the host language cannot interrupt it. So for a wait of the
+/// caller's choice, a binding that has its own cancellable sleep polls with [`NO_WAIT`].
 #[inline]
 pub fn check(
     cache: &Cache,
     questions: &[Question],
     allowed: &mut [bool],
     at_least: Option<&str>,
-    wait: Option<Duration>,
+    wait_ms: u32,
 ) -> Result<u64, Failure> {
     let at_least =
         at_least.map(str::parse::<Token>).transpose().map_err(|_| Failure::bad_token())?;
-    let demand = Demand { at_least, wait_until: wait.map(|wait| Instant::now() + wait) };
-    Ok(cache.check_many(questions, allowed, demand)?.0)
+    let wait = match wait_ms {
+        GRACE => Wait::Grace,
+        NO_WAIT => Wait::For(Duration::ZERO),
+        NON_BLOCKING => Wait::NonBlocking,
+        _ => Wait::For(Duration::from_millis(wait_ms.into())),
+    };
+    Ok(cache.check_many(questions, allowed, Demand { at_least, wait })?.token.position.0)
 }
 
 /// Runs one call from the host, and turns a panic into a failure.
@@ -65,7 +77,7 @@ mod tests {
         let cache = Cache::detached();
         let questions = [question(&["ana", "read", "ward/4"])];
         let ask =
-            |allowed: &mut [bool]| catch_panic(|| check(&cache, &questions, allowed, None, None));
+            |allowed: &mut [bool]| catch_panic(|| check(&cache, &questions, allowed, None, GRACE));
 
         let failure = catch_panic::<()>(|| panic!("at {}", ask(&mut []).is_ok())).unwrap_err();
         assert_eq!((failure.kind, failure.message.ends_with("at false")), (Kind::Internal, true));

@@ -5,7 +5,7 @@
 use std::mem::MaybeUninit;
 use std::slice;
 
-use inforce_edge::{Cache, Failure, MAX_UNITS, Name, catch_panic, pack, question};
+use inforce_edge::{Cache, Failure, GRACE, MAX_UNITS, Name, catch_panic, pack, question};
 use napi::bindgen_prelude::{Either, External};
 use napi::{JsString, JsValue, sys};
 use napi_derive::napi;
@@ -40,7 +40,7 @@ pub fn check(
         let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
         read_all(&[subject, action, resource], &mut names)?;
         let (questions, at_least) = ([question(&names)], at_least.as_deref());
-        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, None)?;
+        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, GRACE)?;
         Ok(pack(position, allowed[0]) as f64)
     })
 }
@@ -61,7 +61,7 @@ pub fn check_many(
         let names = names.collect::<Result<Vec<_>, Failure>>()?;
         let questions: Vec<_> = names.iter().map(question).collect();
         let (mut allowed, at_least) = (vec![false; questions.len()], at_least.as_deref());
-        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, None)?;
+        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, GRACE)?;
         Ok(allowed.into_iter().map(|allowed| pack(position, allowed) as f64).collect())
     })
 }

@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use inforce_edge::{Cache, Failure, Question, catch_panic, check};
+use inforce_edge::{Cache, Failure, NON_BLOCKING, Question, catch_panic, check};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 
@@ -50,7 +50,8 @@ impl Handle {
     ) -> PyResult<Decision> {
         raising(subject.py(), || {
             let (questions, mut allowed) = ([question(subject, action, resource)?], [false]);
-            let position = check(&self.0, &questions, &mut allowed, token(at_least)?, None)?;
+            let position =
+                check(&self.0, &questions, &mut allowed, token(at_least)?, NON_BLOCKING)?;
             Ok(Decision { allowed: allowed[0], position })
         })
     }
@@ -65,7 +66,8 @@ impl Handle {
             let questions = questions.iter().map(|it| question(&it.0, &it.1, &it.2));
             let questions = questions.collect::<Result<Vec<_>, _>>()?;
             let mut allowed = vec![false; questions.len()];
-            let position = check(&self.0, &questions, &mut allowed, token(at_least)?, None)?;
+            let position =
+                check(&self.0, &questions, &mut allowed, token(at_least)?, NON_BLOCKING)?;
             Ok(allowed.into_iter().map(|allowed| Decision { allowed, position }).collect())
         })
     }

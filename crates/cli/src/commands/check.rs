@@ -3,13 +3,13 @@
 use std::io::{self, BufRead, Read};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use inforce_api::{CheckRequest, Name};
 use inforce_protocol::{LeaseLength, NodeAddress};
 use inforce_worker::{
-    Cache, CheckError, Decision, Demand, Position, PrivateCache, PrivateConfig, Token,
+    Cache, CheckError, Decision, Demand, Position, PrivateCache, PrivateConfig, Token, Wait,
 };
 use serde::Serialize;
 
@@ -52,7 +52,8 @@ pub(crate) struct Args {
     /// Refuse unless the answer reflects the write that returned this token.
     #[arg(long, value_name = "TOKEN")]
     at_least: Option<Token>,
-    /// Wait this long for the cache to become current before refusing.
+    /// Wait this long for the cache to become current before refusing; 0s does not wait [default:
+    /// until 300 ms after the lease lapsed]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
     /// Without --cache: run a private cache in this process, with these credentials.
@@ -156,10 +157,10 @@ impl Worker<'_> {
     fn answer(&mut self, request: &CheckRequest) -> Answer {
         let CheckRequest { subject, action, resource, at_least, wait_ms } = request;
         let wait = wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
-        let wait_until = wait.and_then(|wait| Instant::now().checked_add(wait));
-        let demand = Demand { at_least: at_least.or(self.at_least), wait_until };
+        let wait = wait.map_or(Wait::Grace, Wait::For);
+        let demand = Demand { at_least: at_least.or(self.at_least), wait };
         match self.cache.check_with(subject, action, resource, demand) {
-            Ok(Decision { allowed, position }) => {
+            Ok(Decision { allowed, position, .. }) => {
                 self.answered = position;
                 let decision = if allowed { Verdict::Allow } else { Verdict::Deny };
                 Answer { decision, position, why: None }

@@ -121,7 +121,9 @@ impl Probe {
         let mut step = Step { op, position, waited_ms, answered: 0, refused: Vec::new() };
         for (path, cache) in &self.caches {
             match cache.check(&canary.subject, &canary.action, &canary.resource) {
-                Ok(Decision { allowed, position: at }) if allowed != expected || at < position => {
+                Ok(Decision { allowed, position: at, .. })
+                    if allowed != expected || at < position =>
+                {
                     bail!(
                         "STALE ANSWER: {} answered from position {at}, after the {op} at position \
                          {position} was acknowledged. Take that server out of service.",

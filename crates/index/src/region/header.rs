@@ -21,6 +21,7 @@ const DEADLINE: usize = 16;
 const REASON: usize = 17;
 const POSITION: usize = 18;
 const HORIZON: usize = 19;
+const LAPSE: usize = 20;
 const HEADS: usize = 24;
 const NAMES: usize = HEADS + Space::ALL.len();
 pub(crate) const HEADER_WORDS: usize = 32;
@@ -103,6 +104,12 @@ impl<'a> Header<'a> {
     /// Why checks refuse, when they do. Only ever an explanation.
     pub(crate) fn reason(self) -> &'a Word {
         &self.0[REASON]
+    }
+
+    /// When the region last stopped answering, or will. Unlike the deadline, it is zero only in a
+    /// region that is closed or has never answered. It tells a check how long to wait, and no more.
+    pub(crate) fn lapse(self) -> &'a Word {
+        &self.0[LAPSE]
     }
 
     /// The lowest position whose state is still intact.

@@ -18,12 +18,15 @@
 //!
 //! The crate's unit tests replace these atomics with loom's, and keep the orderings as they are.
 
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 #[cfg(not(test))]
 use std::sync::atomic::{AtomicU64, fence};
+use std::time::Duration;
 
 #[cfg(test)]
 use loom::sync::atomic::{AtomicU64, fence};
+use rustix::thread::futex;
 
 /// Eight bytes that another process may be reading or writing.
 #[repr(transparent)]
@@ -52,6 +55,25 @@ impl Word {
     #[inline]
     pub(crate) fn publish(&self, value: u64) {
         self.0.store(value, Release);
+    }
+
+    /// Sleeps until some process calls [`wake`](Self::wake), unless the word is no longer `seen`.
+    /// It may return early. Waiting needs no write access, and the waker never waits.
+    pub(crate) fn wait(&self, seen: u64, timeout: Duration) {
+        let [a, b, c, d, ..] = seen.to_ne_bytes();
+        let (seen, timeout) = (u32::from_ne_bytes([a, b, c, d]), timeout.try_into().ok());
+        futex::wait(self.futex(), futex::Flags::empty(), seen, timeout.as_ref()).ok();
+    }
+
+    pub(crate) fn wake(&self) {
+        futex::wake(self.futex(), futex::Flags::empty(), i32::MAX as u32).ok();
+    }
+
+    #[expect(unsafe_code, reason = "a futex has 32 bits")]
+    fn futex(&self) -> &AtomicU32 {
+        // SAFETY: a word is large enough and aligned. Only the kernel reads through the result, so
+        // this program makes no accesses of mixed sizes.
+        unsafe { &*std::ptr::from_ref(self).cast() }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use inforce_index::Writer;
 use inforce_protocol::{Incarnation, Moment, Origin};
 use inforce_worker::{
-    BadName, Cache, CheckError, Demand, OpenError, Position, Question, Reason, Refusal, Token,
+    BadName, Cache, CheckError, Demand, OpenError, Position, Question, Reason, Refusal, Token, Wait,
 };
 
 use crate::{FOREVER, agent, set_grant, temp_path};
@@ -22,7 +22,7 @@ fn ask_with(cache: &Cache, demand: Demand) -> Answer {
 
 fn at_least(origin: u64, position: u64) -> Demand {
     let token = Token { origin: Origin(origin), position: Position(position) };
-    Demand { at_least: Some(token), wait_until: None }
+    Demand { at_least: Some(token), ..Demand::default() }
 }
 
 fn behind(position: u64, needed: u64) -> Answer {
@@ -92,12 +92,12 @@ fn a_token_refuses_until_its_position_is_applied() {
 fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
     let (path, _directory) = temp_path();
     let cache = Cache::open(&path);
-    let soon = Instant::now() + Duration::from_millis(30);
-    let short_wait = Demand { wait_until: Some(soon), ..Demand::default() };
+    let (began, short) = (Instant::now(), Duration::from_millis(30));
+    let short_wait = Demand { wait: Wait::For(short), ..Demand::default() };
     assert_eq!(ask_with(&cache, short_wait), Err(Refusal::NoCache.into()));
-    assert!(Instant::now() >= soon);
+    assert!(began.elapsed() >= short);
 
-    let long_wait = Demand { wait_until: Some(soon + Duration::from_secs(60)), ..at_least(1, 6) };
+    let long_wait = Demand { wait: Wait::For(Duration::from_secs(60)), ..at_least(1, 6) };
     std::thread::scope(|scope| {
         let waiting = scope.spawn(|| ask_with(&cache, long_wait));
         let mut writer = agent(&path, 1, 5, true);
@@ -115,7 +115,8 @@ fn a_refused_page_of_checks_allows_nothing() {
     let page =
         ["chart", "other"].map(|resource| Question { subject: "ana", action: "read", resource });
     let mut allowed = [false, true];
-    assert_eq!(cache.check_many(&page, &mut allowed, Demand::default()), Ok(Position(5)));
+    let answered = cache.check_many(&page, &mut allowed, Demand::default()).unwrap();
+    assert_eq!(answered.token.position, Position(5));
     assert_eq!(allowed, [true, false]);
     assert!(cache.check_many(&page, &mut allowed, at_least(1, 6)).is_err());
     assert_eq!(allowed, [false, false]);

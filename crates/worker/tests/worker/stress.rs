@@ -131,7 +131,7 @@ fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
     });
     let questions = questions.repeat(10);
     let mut allowed = vec![false; questions.len()];
-    let Position(position) = cache.check_many(&questions, &mut allowed, Demand::default())?;
+    let position = cache.check_many(&questions, &mut allowed, Demand::default())?.token.position.0;
     assert!(position >= acknowledged, "answered from {position} after {acknowledged}");
     for (&(seat, came, resource, _), &allowed) in page.iter().cycle().zip(&allowed) {
         let expected = came == arrival(seat, position) && holds(seat, came, resource);

@@ -1,6 +1,7 @@
 //! Makes a worker's checks, times them, and holds every answer against the history.
 
 use inforce_protocol::{Moment, Position};
+use inforce_worker::Via;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -16,7 +17,7 @@ const AIM_BITS: u32 = 15;
 
 /// What a cache said to a check.
 pub(crate) enum Reply {
-    Answered { allowed: bool, position: Position },
+    Answered { allowed: bool, position: Position, via: Via },
     Refused(String),
     Failed(String),
 }
@@ -64,7 +65,10 @@ impl<'a> Probe<'a> {
             self.tally.time(Latency::FromDue, ended.since(due));
         }
         match reply {
-            Reply::Answered { allowed, position } => {
+            Reply::Answered { allowed, position, via } => {
+                if healthy && via == Via::Waiting {
+                    self.tally.add(Count::Waited, 1);
+                }
                 self.tally.set(Mark::LastAnswer, ended);
                 self.answered(Answer { question, allowed, position }, floor);
             }
@@ -167,6 +171,7 @@ mod tests {
         let held: Vec<_> = held.map(|key| data.names(key)).collect();
         for _ in 0..5_000 {
             probe.check(clock::now(), |names| Reply::Answered {
+                via: Via::Cache,
                 allowed: held.contains(names),
                 position: Position(position),
             });

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
 use inforce_protocol::Moment;
-use inforce_worker::{Cache, CheckError, PrivateCache, PrivateConfig};
+use inforce_worker::{Cache, CheckError, Decision, PrivateCache, PrivateConfig};
 use signal_hook::consts::SIGTERM;
 
 use crate::bench::board::Board;
@@ -97,7 +97,7 @@ fn private_config(args: &Args) -> Result<PrivateConfig> {
 
 fn ask(cache: &Cache, names: &Names) -> Reply {
     match cache.check(&names.subject, names.action, &names.resource) {
-        Ok(decision) => Reply::Answered { allowed: decision.allowed, position: decision.position },
+        Ok(Decision { allowed, position, via }) => Reply::Answered { allowed, position, via },
         Err(refusal @ CheckError::NotCurrent(_)) => Reply::Refused(refusal.to_string()),
         Err(error) => Reply::Failed(error.to_string()),
     }

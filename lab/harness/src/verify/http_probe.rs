@@ -38,7 +38,7 @@ impl HttpProbe {
             }
             let ((ward, first), told, began) =
                 (notice.acknowledged, notice.told(), self.clock.now());
-            let question = CheckRequest::from(names::grant(ward, first));
+            let question = CheckRequest { wait_ms: Some(0), ..names::grant(ward, first).into() };
             let response = http.post(format!("{}/v1/check", self.url)).json(&question).send();
             let reply = async { read(response.await?, told).await }.await;
             let replies =

@@ -16,7 +16,9 @@ use inforce_checker::{
 };
 use inforce_link::NodeAddress;
 use inforce_protocol::LeaseLength;
-use inforce_worker::{Cache, CheckError, Demand, PrivateCache, PrivateConfig, Question, Token};
+use inforce_worker::{
+    Cache, CheckError, Demand, PrivateCache, PrivateConfig, Question, Token, Wait,
+};
 use rand::random_range;
 
 use crate::verify::{
@@ -29,6 +31,8 @@ use crate::verify::{
 const FLUSH_EVERY: Duration = Duration::from_millis(250);
 /// A probe that was frozen makes up for this much of the time that it lost.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(100);
+/// Waiting would hide a lapse from the rule `Available`.
+const NO_WAIT: Demand = Demand { at_least: None, wait: Wait::For(Duration::ZERO) };
 
 #[derive(Debug, clap::Args)]
 #[group(id = "probe")]
@@ -163,18 +167,21 @@ impl Asker<'_> {
     ) -> Vec<Result<(bool, Position), CheckError>> {
         if manner == Manner::Together {
             let mut allowed = vec![false; questions.len()];
-            let position = self.cache.check_many(questions, &mut allowed, Demand::default());
-            return allowed.iter().map(|&allowed| Ok((allowed, position?.0))).collect();
+            let answered = self.cache.check_many(questions, &mut allowed, NO_WAIT);
+            return allowed
+                .iter()
+                .map(|&allowed| Ok((allowed, answered?.token.position.0)))
+                .collect();
         }
         let ask = |&Question { subject, action, resource }| match (manner, token) {
             // A real token comes with the acknowledgement, when every cache is that far anyway.
             // Only one from the future shows whether tokens are looked at.
             (Manner::AtLeast(lead), Some(mut token)) => {
                 token.position.0 += lead;
-                let demand = Demand { at_least: Some(token), wait_until: None };
+                let demand = Demand { at_least: Some(token), ..NO_WAIT };
                 self.cache.check_with(subject, action, resource, demand)
             }
-            _ => self.cache.check(subject, action, resource),
+            _ => self.cache.check_with(subject, action, resource, NO_WAIT),
         };
         questions
             .iter()

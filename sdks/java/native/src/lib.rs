@@ -7,7 +7,7 @@ mod env;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
-use inforce_edge::{Cache, Failure, Name, check, pack, question};
+use inforce_edge::{Cache, Failure, GRACE, Name, check, pack, question};
 use jni_sys::{jbooleanArray, jbyteArray, jclass, jlong, jobjectArray, jstring};
 
 use crate::env::Env;
@@ -45,7 +45,7 @@ unsafe extern "system" fn Java_inforce_Native_check(
             env.read(string, name).ok_or_else(Failure::bad_name)?;
         }
         let at_least = token(env, at_least)?;
-        let position = check(cache, &[question(&names)], &mut allowed, at_least.as_deref(), None)?;
+        let position = check(cache, &[question(&names)], &mut allowed, at_least.as_deref(), GRACE)?;
         Ok(pack(position, allowed[0]) as jlong)
     })
 }
@@ -66,7 +66,7 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
         let names = env.strings(names).ok_or_else(Failure::bad_name)?;
         let questions: Vec<_> = names.as_chunks().0.iter().map(question).collect();
         let (mut allowed, at_least) = (vec![false; questions.len()], token(env, at_least)?);
-        let position = check(cache, &questions, &mut allowed, at_least.as_deref(), None)?;
+        let position = check(cache, &questions, &mut allowed, at_least.as_deref(), GRACE)?;
         env.fill(answers, &allowed);
         Ok(position as jlong)
     })

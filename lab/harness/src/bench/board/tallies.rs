@@ -34,6 +34,8 @@ pub(crate) enum Count {
     Stale = 6,
     /// Answers that differ from the truth at their own position, and errors other than refusals.
     Wrong = 7,
+    /// Checks on a healthy server that were answered only after waiting for a renewal.
+    Waited = 11,
 }
 
 #[derive(Clone, Copy)]

@@ -74,6 +74,7 @@ impl Table<'_> {
             "  answers  {}: {} stale, {} wrong, {} unverified",
             checks.answered, violations.stale, violations.wrong, violations.unverified
         )?;
+        writeln!(f, "  waited   {} of {} on healthy servers", checks.waited, checks.healthy)?;
         writeln!(
             f,
             "  refused  {} of {} on healthy servers; {} on faulty ones, up to {recovery_ms:.0} ms \
@@ -104,6 +105,7 @@ impl Display for Line<'_> {
             from_due = figures.check_from_due_in_bursts_ms;
         }
         write!(f, " check {}/{}", Short(call.p99), Short(from_due.p99))?;
+        write!(f, " waited {}", Short(figures.waited_per_100_000_healthy))?;
         write!(f, " refused {}", Short(figures.refused_per_100_000_healthy))?;
         if figures.recovery_ms > 0.0 {
             write!(f, " back {:.0}", figures.recovery_ms)?;
@@ -118,8 +120,8 @@ impl Display for Line<'_> {
 
 impl Line<'_> {
     pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, slowest burst, check p99 \
-        call/from due (within bursts, if any); refused per 100,000 healthy; cores by role; bad = \
-        stale + wrong";
+        call/from due (within bursts, if any); waited and refused per 100,000 healthy; cores by \
+        role; bad = stale + wrong";
 }
 
 /// A figure with about three digits.

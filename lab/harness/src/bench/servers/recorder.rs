@@ -34,6 +34,7 @@ pub(crate) struct Checks {
 pub(crate) struct Counts {
     pub answered: u64,
     pub healthy: u64,
+    pub waited: u64,
     pub refused: u64,
     pub excused: u64,
 }
@@ -77,6 +78,7 @@ impl Counts {
         Self {
             answered: tallies.total(Count::Answered),
             healthy: tallies.total(Count::Healthy),
+            waited: tallies.total(Count::Waited),
             refused: tallies.total(Count::Refused),
             excused: tallies.total(Count::Excused),
         }
@@ -85,6 +87,7 @@ impl Counts {
     fn add(&mut self, more: Self) {
         self.answered += more.answered;
         self.healthy += more.healthy;
+        self.waited += more.waited;
         self.refused += more.refused;
         self.excused += more.excused;
     }
@@ -93,6 +96,7 @@ impl Counts {
         Self {
             answered: self.answered - earlier.answered,
             healthy: self.healthy - earlier.healthy,
+            waited: self.waited - earlier.waited,
             refused: self.refused - earlier.refused,
             excused: self.excused - earlier.excused,
         }

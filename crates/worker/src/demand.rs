@@ -1,0 +1,62 @@
+//! What a check may ask for, and what it gets back.
+
+use std::time::Duration;
+
+use inforce_protocol::{Position, Token};
+
+/// How long after its lease lapsed a cache is expected back, unless a handle says otherwise.
+///
+/// No estimate foresees a first stall. With this, a lease of 100 ms rides out as long a stall as
+/// one of 500 ms does without it.
+pub const DEFAULT_GRACE: Duration = Duration::from_millis(300);
+
+/// What a check may ask for beyond being current.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    /// Refuse unless the answer reflects the write that returned this token.
+    pub at_least: Option<Token>,
+    /// How long the check may block the thread rather than refuse.
+    pub wait: Wait,
+}
+
+/// What a check does when the cache refuses. No waiting lets it answer without a lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Wait {
+    /// If the lease has only just lapsed, waits for the renewal until the grace period ends.
+    #[default]
+    Grace,
+    /// Keeps trying for this long, whatever the refusal. Zero does not wait.
+    For(Duration),
+    /// Reads the local cache once, and never blocks: for an event loop's own thread.
+    NonBlocking,
+}
+
+/// The answer to a check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use = "a check that succeeds may still have denied"]
+pub struct Decision {
+    /// Whether the subject may go ahead.
+    pub allowed: bool,
+    /// The position of the state that gave the answer.
+    pub position: Position,
+    /// How the answer was obtained.
+    pub via: Via,
+}
+
+/// Where the answers to many checks came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answered {
+    /// The state that gave them all.
+    pub token: Token,
+    /// How they were obtained.
+    pub via: Via,
+}
+
+/// How an answer was obtained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Via {
+    /// From the local cache, at once.
+    Cache,
+    /// From the local cache, after waiting.
+    Waiting,
+}
