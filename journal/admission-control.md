@@ -56,3 +56,5 @@ agents, a debug driver, and a load average near 70 on 32 cores, so the figures a
 Each node kept 64 feed links and 64 lease links of the hoarder, and answered 207 and then 141 invented incarnations.
 **The first seconds miss the target**: an invented incarnation that takes a 2 s lease and falls silent must be waited for, until
 [its server's absences](fencing.md) keep it out. No limit on numbers prevents that, since one incarnation is enough.
+
+`hostile` reported its first 10 s apart when these figures were taken. That hid the miss, so the scenario now counts from its first second.

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use inforce_link::Reloader;
 use rustls::ServerConfig;
@@ -47,7 +48,9 @@ pub(crate) struct Tls {
 impl Tls {
     pub(crate) fn load(files: TlsFiles) -> Result<Self, ListenError> {
         let loaded =
-            Reloader::new(vec![files.cert.clone(), files.key.clone()], || files.acceptor())?;
+            Reloader::new(vec![files.cert.clone(), files.key.clone()], Duration::ZERO, || {
+                files.acceptor()
+            })?;
         Ok(Self { files, loaded })
     }
 

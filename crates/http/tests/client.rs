@@ -146,8 +146,6 @@ async fn tls_is_verified_and_a_renewed_certificate_needs_no_restart() {
     // Files are told apart by their times, which the kernel keeps coarsely.
     tokio::time::sleep(Duration::from_millis(50)).await;
     let (_, new) = renew(dir.path());
-    // They are looked at once a second.
-    tokio::time::sleep(Duration::from_millis(1100)).await;
     assert!(trusting(&new).await);
     assert!(!trusting(&old).await);
 }

@@ -39,7 +39,7 @@ impl Credentials {
         let path = dir.as_ref().to_owned();
         let files = [CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| path.join(name));
         let read = || Loaded::read(&path).map(Arc::new);
-        let loaded = Reloader::new(files.into(), read)?;
+        let loaded = Reloader::new(files.into(), RECHECK_INTERVAL, read)?;
         let identity = loaded.current(read).identity.clone();
         Ok(Self(Arc::new(CredentialsDir { path, identity, loaded, revocations: Mutex::default() })))
     }

@@ -1,7 +1,7 @@
 //! Hot reloading of certificates: a value that is read from files, and again when they change.
 //!
 //! Renewing a certificate takes no restart, signal or thread: whoever uses the value looks at the
-//! files again if nobody has for [`RECHECK_INTERVAL`].
+//! files again if nobody has for an interval.
 
 use std::fmt::Display;
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +16,7 @@ pub(crate) const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Reloader<T> {
     files: Vec<PathBuf>,
+    interval: Duration,
     seen: Mutex<Seen<T>>,
 }
 
@@ -36,16 +37,20 @@ fn stamps(files: &[PathBuf]) -> Stamps {
 
 impl<T: Clone> Reloader<T> {
     /// Reads `files` for the first time.
-    pub fn new<E>(files: Vec<PathBuf>, read: impl FnOnce() -> Result<T, E>) -> Result<Self, E> {
+    pub fn new<E>(
+        files: Vec<PathBuf>,
+        interval: Duration,
+        read: impl FnOnce() -> Result<T, E>,
+    ) -> Result<Self, E> {
         let seen = Seen { at: Instant::now(), stamps: stamps(&files), value: read()? };
-        Ok(Self { files, seen: Mutex::new(seen) })
+        Ok(Self { files, interval, seen: Mutex::new(seen) })
     }
 
     /// The value, which is `read` again if the files have changed. Files that are half replaced, or
     /// wrong, must not take a running process down.
     pub fn current<E: Display>(&self, read: impl FnOnce() -> Result<T, E>) -> T {
         let mut seen = self.seen.lock();
-        if seen.at.elapsed() >= RECHECK_INTERVAL {
+        if seen.at.elapsed() >= self.interval {
             seen.at = Instant::now();
             if std::mem::replace(&mut seen.stamps, stamps(&self.files)) != seen.stamps {
                 match read() {

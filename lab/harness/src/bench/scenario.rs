@@ -51,7 +51,7 @@ pub(crate) enum Scenario {
     /// 5,000 changes a second
     Flood,
     /// Clients that stall, guess tokens and send malformed bodies, silent connections, and servers
-    /// that hoard links and invent incarnations, on every node. The first 10 s are reported apart
+    /// that hoard links and invent incarnations, on every node
     Hostile,
     /// 256 administrators send requests of 20,000 changes, back to back
     Overload,
@@ -98,13 +98,9 @@ impl Scenario {
     }
 
     /// The first span of a scenario, whose waits are reported apart. No node can foresee a
-    /// server's first lapse, and these scenarios are about servers that are known to be bad.
+    /// server's first lapse, and `Slow` is about servers that are known to be bad.
     pub(crate) fn onset(self) -> Duration {
-        match self {
-            Self::Slow => 6 * SECOND,
-            Self::Hostile => 10 * SECOND,
-            _ => Duration::ZERO,
-        }
+        if self == Self::Slow { 6 * SECOND } else { Duration::ZERO }
     }
 
     pub(crate) fn length(self, size: &Size) -> Duration {
