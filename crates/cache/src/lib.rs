@@ -11,6 +11,7 @@ mod driver;
 mod feed_link;
 mod lease_links;
 mod load;
+mod region_dir;
 mod running;
 mod state;
 mod supervisor;

@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
 use crate::driver::Driver;
+use crate::region_dir::RegionDir;
 use crate::state::State;
 use crate::{CacheError, Config, Layout, Progress, lease_links, load};
 
@@ -40,8 +41,14 @@ impl Supervisor {
         }
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref())?;
         let mut known = self.config.nodes.clone();
+        let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         loop {
-            let loading = self.stop.run_until_cancelled(self.load(&mut checkpoints, &known));
+            let loading = self.stop.run_until_cancelled(async {
+                if let Some(dir) = &mut dir {
+                    dir.ensure().await;
+                }
+                self.load(&mut checkpoints, &known).await
+            });
             let Some(state) = loading.await.transpose()? else { return Ok(()) };
             let end = self.stop.child_token();
             let _watch = self.publish(&state, &end)?;

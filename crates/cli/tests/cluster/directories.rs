@@ -76,3 +76,22 @@ async fn a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile() {
     cluster.write([ana.clone().revoke()]).await;
     assert_eq!(old.check_waiting(&ana).await, Deny);
 }
+
+#[tokio::test]
+async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_in() {
+    let cluster = Cluster::start(1).await;
+    let (server, dir) = (cluster.server(0), cluster.dir().join("memory"));
+    let (old, region) = (server.cache.to_str().unwrap(), dir.join("cache"));
+    server.stop().await;
+    fs::create_dir(&dir).unwrap();
+    fs::set_permissions(&dir, fs::Permissions::from_mode(0o2710)).unwrap();
+    server.edit_argv(|argv| {
+        *argv.iter_mut().find(|word| *word == old).unwrap() = region.display().to_string();
+    });
+    server.start().unwrap();
+    eventually("there is a region", async || region.exists()).await;
+
+    fs::remove_dir_all(&dir).unwrap();
+    eventually("there is one again", async || region.exists()).await;
+    assert_eq!(fs::metadata(&dir).unwrap().permissions().mode() & 0o7777, 0o2710);
+}
