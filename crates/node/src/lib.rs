@@ -17,6 +17,7 @@ mod listen;
 mod machine;
 mod node;
 mod read;
+mod revocations;
 mod roster;
 mod runtimes;
 mod state;

@@ -7,18 +7,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_audit::{Trail, TrailWriter};
 use inforce_ledger::Ledger;
-use inforce_link::Credentials;
 use inforce_log::{Committed, Founding, WriteSnapshot};
 use inforce_protocol::{Head, Membership, Position};
 
 use crate::audit::Stamper;
 use crate::feed::Batcher;
 use crate::leases::Leases;
+use crate::revocations::Revocations;
 use crate::state::{Additions, Consequences, NextExpiry, SharedRights, SharedState, State};
 
 /// The log calls this on one thread, in the order of its entries.
 pub(crate) struct Machine {
-    pub(crate) credentials: Credentials,
+    pub(crate) revocations: Revocations,
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
     pub(crate) batcher: Batcher,
@@ -49,7 +49,7 @@ impl inforce_log::Machine for Machine {
             }
         });
         if !Arc::ptr_eq(&membership, &state.head.membership) {
-            self.credentials.revoke(&state.head.membership.revoked);
+            self.revocations.add(&state.head.membership.revoked);
         }
         self.stamper.expect(consequences.last_event());
         self.leases.advance(&state.head, &state.rosters);
@@ -104,7 +104,7 @@ impl inforce_log::Machine for Machine {
         Arc::make_mut(&mut state.administrators).issuers =
             std::mem::take(&mut state.additions.issuers);
         state.set_membership(nodes, roster);
-        self.credentials.revoke(&state.head.membership.revoked);
+        self.revocations.add(&state.head.membership.revoked);
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }

@@ -23,6 +23,7 @@ use crate::leases::{self, Leases};
 use crate::listen::{Services, listen};
 use crate::machine::Machine;
 use crate::read::StateReader;
+use crate::revocations::Revocations;
 use crate::runtimes::Runtimes;
 use crate::state::{NextExpiry, SharedRights, State};
 use crate::write::admission::Admission;
@@ -104,7 +105,7 @@ impl Node {
         let audit = Arc::new(Audit { archive, missing: 0.into() });
         let (stamper, next_expiry) = (Arc::<Stamper>::default(), NextExpiry::none());
         let machine = Machine {
-            credentials: credentials.clone(),
+            revocations: Revocations::load(&data, credentials.clone()),
             next_expiry: next_expiry.clone(),
             state: state.clone(),
             leases: leases.clone(),

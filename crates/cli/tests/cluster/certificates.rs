@@ -144,6 +144,24 @@ async fn a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_sna
 }
 
 #[tokio::test]
+async fn a_node_that_has_restarted_refuses_revoked_certificates_before_it_has_applied_the_log() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    nodes[2].kill();
+    let stolen = [(&*nodes[2].tls, Purpose::Raft), (cluster.operator_tls(), Purpose::Operate)];
+    for (tls, _) in &stolen {
+        cluster.inforce("cert revoke").arg(tls.join("cert.pem")).run().await.ended(0, "in force");
+    }
+    nodes[..2].iter().for_each(|node| node.kill());
+    nodes[0].start().unwrap();
+    eventually("it answers", async || cluster.client.only(0).status().await.is_ok()).await;
+    for (tls, purpose) in stolen {
+        let link = dialer(tls).dial(&nodes[0].address, purpose).await;
+        assert!(matches!(link, Err(LinkError::Revoked)), "{purpose}: {link:?}");
+    }
+}
+
+#[tokio::test]
 async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
     let cluster = Cluster::start(1).await;
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
