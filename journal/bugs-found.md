@@ -221,3 +221,12 @@ Each test fails without its fix.
 | **A SCIM user could take over, or lock out, a group of the same name.** | A name is a provider's user or has members, whichever came first. | `a_name_is_a_providers_user_or_a_group_whichever_came_first` in `crates/cli/tests/cluster/scim.rs` |
 | **A SCIM deactivation was refused along with a rename** to a name that was taken. | The deactivation applies alone. | `a_user_cannot_take_a_groups_name_and_is_deactivated_even_if_their_request_tries` in `crates/scim/tests/scim/locks.rs` |
 | **`watch` left out dismissals and revoked tokens**, so nobody would have repeated them after a restore. | It shows every request that applied. | `a_watch_shows_only_what_applied_and_ends_with_its_watchers_dismissal` in `crates/cli/tests/cluster/audit.rs` |
+
+## By attacking those fixes
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| **After the crashing nodes were wiped in turn, `skip` dropped an acknowledged revocation, and said "It was never acknowledged".** | That takes a majority of voters whose disks are older than the entry. | `nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged` in `crates/log/tests/cluster/poison.rs` |
+| **A restarted node took Raft links and commands from revoked certificates** until it had applied its log: for good, if it was waiting for a member. | The node keeps the list in a file, and reads that before it listens. | `a_node_that_has_restarted_refuses_revoked_certificates_before_it_has_applied_the_log` in `crates/cli/tests/cluster/certificates.rs` |
+| An agent made a deleted region directory again with mode 0700 and its own group, which locked every worker out while `/readyz` said ready. | It restores the mode and the group, or stays not ready. | `a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_in` in `crates/cli/tests/cluster/directories.rs` |
+| A node whose log file alone hung, or whose data directory had been deleted, said that it was ready. | Real writes are timed too, and the probe looks for the directory. | `a_hang_of_the_log_alone_and_a_deleted_directory_show_too` in `crates/cli/tests/cluster/disks/stalls.rs` |

@@ -33,7 +33,7 @@ leaves this file. The next run takes that batch one entry at a time. The `define
 So after 3 runs in a row that get no further, a node takes every entry alone and waits for that thread each time.
 
 The file also holds the highest position replied to, written before the reply. If that is below the entry on every voter, no client
-was told of the entry or of any later one. After a reboot or with a voter absent this is unknown, and counts as acknowledged.
+was told of the entry or of any later one. After a reboot, with a voter absent, or once most voters' disks were replaced, this is unknown, and counts as acknowledged.
 The command then refuses without `--accept-loss`, and the audit trail records which case it was.
 
 ## Limits

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
-use crate::sync_dir;
+use crate::{sync_dir, timed};
 
 const DRAFT_PREFIX: &str = "draft-";
 
@@ -41,10 +41,15 @@ impl AtomicFile {
         self.draft.path()
     }
 
+    /// Makes what has been written to the draft durable.
+    pub fn sync(&self) -> io::Result<()> {
+        timed(&self.target, || self.file().sync_all())
+    }
+
     /// Replaces the target, durably.
     pub fn commit(self) -> io::Result<()> {
         let directory = self.draft_path().with_file_name("");
-        self.file().sync_all()?;
+        self.sync()?;
         self.commit_unsynced()?;
         sync_dir(&directory)
     }
@@ -58,7 +63,7 @@ impl AtomicFile {
 
 impl Write for AtomicFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.draft.write(bytes)
+        timed(&self.target, || self.draft.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {

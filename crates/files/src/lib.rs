@@ -5,9 +5,11 @@
 
 mod atomic;
 mod directory;
+mod pending;
 
 pub use atomic::{AtomicFile, remove_drafts, write};
 pub use directory::{create_dir, lock_dir, restrict_dir, sync_dir};
+pub use pending::{overdue, timed};
 
 /// Raises this process's soft limit on open files to its hard limit.
 pub fn raise_open_file_limit() -> std::io::Result<()> {

@@ -51,6 +51,8 @@ impl Run {
         }
         let repaired = repair::run(self, dir, self.disk().unwrap_or(disk)).await;
         let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        let (noting, last) = (marker.clone(), position(disk.contents().last()));
+        off_thread(move || noting.note_repair(last)).await;
         self.enter(Phase::Loading);
         let raft = engine::start(self, disk.clone(), machine, marker.clone()).await?;
         let raft = self.raft.get_or_init(|| raft);

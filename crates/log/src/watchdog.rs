@@ -1,7 +1,8 @@
 //! Notices a disk that hangs, and moves the leadership away from it.
 //!
 //! A hung disk returns no error, and its node goes on sending heartbeats. So a probe syncs one page
-//! at a fixed interval. Timing the real writes instead would take a large one for a hang.
+//! at a fixed interval. The real writes are timed too, for a hang that is confined to one file, but
+//! with a longer timeout, since a large one is slow on any disk.
 
 use std::convert::Infallible;
 use std::io;
@@ -22,6 +23,9 @@ const PROBE_BYTES: usize = 4096;
 /// Several times the sync of a disk that is merely overloaded.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The largest group of log writes, about 256 MB, takes this long at 25 MB a second.
+const FILE_TIMEOUT: Duration = Duration::from_secs(10);
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The probes of one node's directories. Their threads end when this is dropped.
@@ -32,7 +36,7 @@ pub(crate) struct Watchdog(Mutex<Vec<(PathBuf, Arc<Mutex<Probe>>)>>);
 struct Probe {
     syncing_since: Option<Instant>,
     /// A stall lasts until a sync is prompt again, so that it does not come and go with each sync.
-    last_timed_out: bool,
+    last_failed: bool,
 }
 
 impl Probe {
@@ -51,11 +55,12 @@ impl Watchdog {
         Ok(())
     }
 
-    /// A directory whose disk hangs.
+    /// A directory whose disk hangs or that has been deleted, or a file that hangs.
     pub(crate) fn stalled(&self) -> Option<PathBuf> {
         self.0.lock().iter().find_map(|(dir, probe)| {
             let probe = probe.lock();
-            (probe.last_timed_out || probe.is_overdue()).then(|| dir.clone())
+            let whole = (probe.last_failed || probe.is_overdue()).then(|| dir.clone());
+            whole.or_else(|| inforce_files::overdue(dir, FILE_TIMEOUT))
         })
     }
 }
@@ -71,8 +76,10 @@ fn keep_probing(dir: &Path, probe: &Weak<Mutex<Probe>>) {
         if let Some(file) = &file {
             _ = file.write_all_at(&[0; PROBE_BYTES], 0).and_then(|()| file.sync_data());
         }
+        // Writes to the open files of a deleted directory succeed, and are lost at the next start.
+        let is_gone = !dir.exists();
         let mut probe = probe.lock();
-        *probe = Probe { syncing_since: None, last_timed_out: probe.is_overdue() };
+        *probe = Probe { syncing_since: None, last_failed: is_gone || probe.is_overdue() };
     }
 }
 
@@ -84,7 +91,7 @@ pub(crate) async fn respond_to_stalls(run: &Run) -> Infallible {
         let stalled = run.watchdog.stalled();
         match &stalled {
             Some(dir) if !was_stalled => tracing::error!(
-                "the disk under {} has stalled: a sync has taken over {STALL_TIMEOUT:?}. \
+                "the disk under {} has stalled: a write hangs, or the path was deleted. \
                  This node leaves writes to the others until the disk recovers",
                 dir.display()
             ),

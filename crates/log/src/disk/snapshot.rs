@@ -198,7 +198,7 @@ impl Draft {
     /// Syncs the bytes written, which must be those of a whole snapshot file.
     pub(crate) fn finish(self) -> io::Result<Snapshot> {
         let file = self.file.file().try_clone()?;
-        file.sync_all()?;
+        self.file.sync()?;
         Snapshot::read(file, Some(self.file))
     }
 }
@@ -210,7 +210,7 @@ impl Write for Draft {
         self.hash.update(&bytes[..count]);
         self.unsynced = (self.unsynced + count) % SYNC_EVERY_BYTES;
         if count == room {
-            self.file.file().sync_data()?;
+            self.file.sync()?;
         }
         Ok(count)
     }

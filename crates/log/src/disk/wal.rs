@@ -59,7 +59,7 @@ impl Wal {
         let (jobs, queue) = mpsc::channel();
         let path = path.to_owned();
         let thread = std::thread::Builder::new().name("log-disk".into()).spawn(move || {
-            if let Err(cause) = files.work(&queue) {
+            if let Err(cause) = files.work(&path, &queue) {
                 halt.stop(Stopped::disk(path, cause));
             }
         })?;
@@ -120,20 +120,25 @@ impl Files {
         Ok(contents)
     }
 
-    fn work(&mut self, queue: &mpsc::Receiver<Job>) -> io::Result<()> {
+    fn work(&mut self, path: &Path, queue: &mpsc::Receiver<Job>) -> io::Result<()> {
         while let Ok(first) = queue.recv() {
-            let (mut waiting, mut committed) = (Vec::new(), None);
-            for job in iter::once(first).chain(queue.try_iter()).take(MAX_GROUP) {
-                job.edit.map(|edit| self.edit(edit)).transpose().map_err(|e| self.cause(e))?;
-                committed = job.committed.map(Record);
-                waiting.extend(job.synced);
-            }
-            if let Some(id) = committed.filter(|id| Some(id) > self.0.log_state().committed()) {
-                self.0.commit(id)?;
-            }
-            self.sync(waiting).map_err(|error| self.cause(error))?;
+            let group = iter::once(first).chain(queue.try_iter()).take(MAX_GROUP);
+            inforce_files::timed(path, || self.write_group(group))?;
         }
         Ok(())
+    }
+
+    fn write_group(&mut self, jobs: impl Iterator<Item = Job>) -> io::Result<()> {
+        let (mut waiting, mut committed) = (Vec::new(), None);
+        for job in jobs {
+            job.edit.map(|edit| self.edit(edit)).transpose().map_err(|e| self.cause(e))?;
+            committed = job.committed.map(Record);
+            waiting.extend(job.synced);
+        }
+        if let Some(id) = committed.filter(|id| Some(id) > self.0.log_state().committed()) {
+            self.0.commit(id)?;
+        }
+        self.sync(waiting).map_err(|error| self.cause(error))
     }
 
     fn edit(&mut self, edit: Edit) -> io::Result<()> {

@@ -5,11 +5,11 @@
 //! ignored.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use inforce_protocol::Position;
@@ -30,6 +30,8 @@ const MAX_CRASHES: u32 = 3;
 pub(crate) struct Evidence {
     /// This node has replied to no entry past this one.
     pub(crate) replied: Position,
+    /// Except that it may have replied to any entry up to this one before its disk was replaced.
+    pub(crate) unknown_through: Position,
     /// How often the process has ended while it applied each of these entries alone.
     pub(crate) crashes: BTreeMap<Position, u32>,
 }
@@ -50,6 +52,7 @@ struct Note {
 pub(crate) struct Marker {
     /// Locked while it is written, which may block, so readers of the note never take this lock.
     file: Mutex<File>,
+    path: PathBuf,
     note: Mutex<Note>,
     /// These entries are applied one at a time, to tell which of them ends the process.
     suspects: RangeInclusive<Position>,
@@ -70,7 +73,8 @@ impl Marker {
         let (path, boot) = (dir.join(FILE), fs::read_to_string(BOOT_ID).unwrap_or_default());
         let mut note = read(&path).filter(|note| note.boot == boot && !boot.is_empty());
         let note = note.get_or_insert_with(|| {
-            let evidence = Evidence { replied: last, ..Evidence::default() };
+            let unknown_through = Position(u64::MAX);
+            let evidence = Evidence { replied: last, unknown_through, ..Evidence::default() };
             Note { boot, reached: last, evidence, ..Note::default() }
         });
         let suspects = match note.applying.take() {
@@ -79,9 +83,12 @@ impl Marker {
         };
         // What an entry leaves for the machine's other threads can end the process much later.
         let suspect_all = note.failed_runs >= MAX_CRASHES;
-        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        // It holds no names, so a file system that refuses this is no obstacle.
+        _ = file.set_permissions(Permissions::from_mode(0o600));
         let marker = Self {
-            file: Mutex::new(file?),
+            file: Mutex::new(file),
+            path,
             suspects: if suspect_all { Position::ZERO..=note.reached } else { suspects },
             note: Mutex::new(std::mem::take(note)),
             run: Mutex::new(Run::NotBegun),
@@ -92,6 +99,13 @@ impl Marker {
 
     pub(crate) fn evidence(&self) -> Evidence {
         self.note.lock().evidence.clone()
+    }
+
+    /// The repaired log ends at `last`, so no earlier disk has held a committed entry past it. Blocks.
+    pub(crate) fn note_repair(&self, last: Position) {
+        self.update(|Note { evidence, .. }| {
+            evidence.unknown_through = evidence.unknown_through.min(last);
+        });
     }
 
     pub(crate) fn is_on_hold(&self) -> bool {
@@ -172,7 +186,8 @@ impl Marker {
         let bytes = postcard::to_stdvec(&*note).expect("a note is plain data");
         drop(note);
         let sealed = postcard::to_stdvec(&(xxh3_64(&bytes), bytes)).expect("so are bytes");
-        _ = file.write_all_at(&sealed, 0).or_else(|_| file.set_len(0));
+        let write = || file.write_all_at(&sealed, 0).or_else(|_| file.set_len(0));
+        _ = inforce_files::timed(&self.path, write);
     }
 }
 

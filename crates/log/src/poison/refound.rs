@@ -3,6 +3,7 @@
 //! As after a restore, the state is made once and has a new history and a higher term. So every
 //! other disk is merely an old one (D2), and every cache loads again (H1).
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -32,22 +33,31 @@ impl Run {
         if !own.electorate.has_majority_without(&skip.without) {
             return Err(OperateError::Failed("no majority remains; restore a backup".into()));
         }
+        let mut evidence = BTreeMap::from([(self.name, self.health().evidence)]);
         // Nothing is known of what a member that is left out has replied to.
-        let (mut replied, mut unknown) = (self.health().evidence.replied, false);
+        let mut is_complete = true;
         for (voter, health) in
             voters.iter().zip(join_all(voters.iter().map(RpcClient::health)).await)
         {
             let name = voter.peer().name;
             match health {
                 _ if name == self.name => {}
-                None if skip.without.contains(&name) => unknown = true,
+                None if skip.without.contains(&name) => is_complete = false,
                 Some(peer) if peer.on_hold && peer.last <= own.last => {
-                    replied = replied.max(peer.evidence.replied);
+                    evidence.insert(name, peer.evidence);
                 }
                 Some(_) => return Err(unreachable(name, "it is not on hold; name it as a --peer")),
                 None => return Err(unreachable(name, "start it, or name it in --without")),
             }
         }
+        // An entry is acknowledged only once a majority has applied it (W1), so a majority that
+        // remembers must be asked. Wiping one crashing node after another leaves none.
+        let maybe_acknowledged = |position| {
+            let forgetful = evidence.iter().filter(|(_, it)| position <= it.unknown_through);
+            !is_complete
+                || evidence.values().any(|it| position <= it.replied)
+                || !own.electorate.has_majority_without(&forgetful.map(|(name, _)| *name).collect())
+        };
         let log = disk.contents();
         let commands = log.entries(log.snapshot().last.next_index()..u64::MAX).filter(
             |entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.is_some()),
@@ -56,7 +66,7 @@ impl Run {
         let skipped = positions.filter(|it| skip.positions.contains(it)).map(|position| Skipped {
             position,
             operator: operator.to_string(),
-            maybe_acknowledged: unknown || position <= replied,
+            maybe_acknowledged: maybe_acknowledged(position),
             node: self.name,
             file: self.config.data.join(format!("skipped-{}", position.0)),
         });

@@ -1,7 +1,9 @@
 //! Creating a cluster (D3), changing its members, and moving its leadership.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use inforce_link::{Dialer, NodeAddress};
 use inforce_log::{Change, ChangeError, Log, OperateError, Phase, init};
 use inforce_protocol::Position;
 
@@ -124,4 +126,23 @@ async fn init_forms_a_cluster_of_nodes_that_were_given_no_peers() {
     inforce_log::init(&cluster.operator, &cluster.seeds()).await.unwrap();
     cluster.write(2, 1).await;
     cluster.agree(0..3).await;
+}
+
+#[tokio::test]
+async fn init_fails_if_a_member_answers_but_cannot_reach_the_others() {
+    let cluster = Cluster::prepare(3, None).await;
+    let mut config = cluster.config(2);
+    let nowhere = |node| NodeAddress { address: "127.0.0.1:1".into(), ..cluster.address(node) };
+    config.dialer = Dialer::new(config.dialer.credentials().clone(), vec![nowhere(0), nowhere(1)]);
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.boot_with(2, config);
+    cluster.reaches(0..3, |phase| *phase == inforce_log::Phase::AwaitingInit).await;
+    let seeds = cluster.seeds();
+    let (outcome, ()) = tokio::join!(inforce_log::init(&cluster.operator, &seeds), async {
+        cluster.runs(0..2).await;
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(30)).await;
+        tokio::time::resume();
+    });
+    assert!(matches!(outcome, Err(OperateError::NotFormed(_))), "{outcome:?}");
 }

@@ -103,3 +103,31 @@ async fn a_node_that_missed_the_skip_gives_up_the_entry_that_its_snapshot_holds(
     cluster.agree(0..3).await;
     assert_eq!(cluster.list(2).len(), 10);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged() {
+    let cluster = Cluster::start(3, None).await;
+    let (position, _) = poison(&cluster).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    // All that outlives such wipes is the log, which each node copies from another.
+    let (log, kept) = (cluster.data(0).join("log-1"), cluster.data(0).with_extension("kept"));
+    std::fs::rename(&log, &kept).unwrap();
+    for node in 0..3 {
+        std::fs::remove_dir_all(cluster.data(node)).unwrap();
+        cluster.boot(node);
+    }
+    cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
+    cluster.stop(0).await;
+    std::fs::remove_dir_all(&log).unwrap();
+    std::fs::rename(kept, log).unwrap();
+    cluster.boot(0);
+
+    let request = Skip { positions: [position].into(), ..Skip::default() };
+    let outcome = supervised(&cluster, &[0, 1, 2], async {
+        until("a hold", || (0..3).any(|node| is_on_hold(&cluster, node))).await;
+        skip(&cluster, &request).await
+    });
+    assert_eq!(outcome.await, Err(OperateError::MaybeAcknowledged(position)));
+}

@@ -58,7 +58,10 @@ pub(super) async fn alive() -> &'static str {
 )]
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     if let Some(directory) = api.node.log().stalled_disk() {
-        return Err(unavailable(format!("the disk under {} has stalled", directory.display())));
+        return Err(unavailable(format!(
+            "the disk under {} has stalled or is gone",
+            directory.display()
+        )));
     }
     if let phase @ Phase::OnHold(_) = api.node.log().status().phase {
         return Err(unavailable(format!("the node is {phase}")));

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use inforce_api::NodeState;
+use inforce_api::{NodeState, WriteRequest};
 use reqwest::Method;
 
 use super::syncs;
@@ -34,6 +34,28 @@ async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
         cluster.wait_for_node(index).await.unwrap();
     }
     assert_eq!(cluster.export().await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_hang_of_the_log_alone_and_a_deleted_directory_show_too() {
+    let cluster = Cluster::start(0).await;
+    syncs::watch(&cluster).await;
+    let shows = async |index: usize, path: &str| {
+        eventually("it is not ready", async || {
+            let ready = cluster.http(index, Method::GET, "/readyz").send().await.unwrap();
+            ready.text().await.unwrap().contains(&format!("{path} has stalled"))
+        })
+        .await
+    };
+    let [hung, deleted] = [0, 1].map(|index| &cluster.nodes()[index]);
+    syncs::set_hanging(hung, Some(&hung.data.join("log-1/wal")));
+    cluster.client.only(2).write(&WriteRequest::new(Vec::new())).await.unwrap();
+    shows(0, "wal").await;
+    syncs::set_hanging(hung, None);
+    cluster.wait_for_node(0).await.unwrap();
+
+    fs::remove_dir_all(&deleted.data).unwrap();
+    shows(1, deleted.data.to_str().unwrap()).await;
 }
 
 #[tokio::test]
