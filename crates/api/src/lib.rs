@@ -46,7 +46,9 @@ pub use rights::{
     TokenRequest,
 };
 pub use roster::{Drain, Progress};
-pub use status::{CacheState, CacheStatus, Delay, NodeState, NodeStatus, Outage, Status, Waits};
+pub use status::{
+    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status, Waits,
+};
 pub use stored::{
     Administration, ApiToken, AuditOutcome, FactKind, Rights, RightsChange, RosterChange, Safeguard,
 };

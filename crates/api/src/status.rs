@@ -40,6 +40,29 @@ pub struct Status {
     pub caches: Vec<CacheStatus>,
     /// The caches that a write is waiting for right now.
     pub delaying: Vec<Delay>,
+    /// The lengths of the leases that it has granted. Null if none of them is still running.
+    pub leases: Option<LeaseLengths>,
+}
+
+/// The lengths of the caches' latest leases, which grow with load and with late renewals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LeaseLengths {
+    /// The shortest.
+    pub shortest_ms: u64,
+    /// The median: about what a silent server costs a write.
+    pub median_ms: u64,
+    /// The longest.
+    pub longest_ms: u64,
+}
+
+impl LeaseLengths {
+    /// Of these lengths in milliseconds, if there are any.
+    pub fn of(lengths: impl IntoIterator<Item = u64>) -> Option<Self> {
+        let mut all = Vec::from_iter(lengths);
+        all.sort_unstable();
+        let (&shortest_ms, &longest_ms) = (all.first()?, all.last()?);
+        Some(Self { shortest_ms, median_ms: all[all.len() / 2], longest_ms })
+    }
 }
 
 /// No server seems able to answer checks.
@@ -95,6 +118,10 @@ pub struct CacheStatus {
     /// The last position that it has reported.
     #[schema(value_type = u64)]
     pub applied: Position,
+    /// The length of its latest lease from the answering node.
+    #[serde(default)]
+    #[schema(required)]
+    pub lease_ms: u64,
     /// The time left on its longest lease from the answering node.
     pub lease_left_ms: u64,
 }

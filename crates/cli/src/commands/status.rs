@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::builder::styling::{AnsiColor, Style};
-use inforce_api::{CacheState, CacheStatus, NodeState, Outage, Status};
+use inforce_api::{CacheState, CacheStatus, LeaseLengths, NodeState, Outage, Status};
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
@@ -85,15 +85,18 @@ fn caches(status: &Status, all: bool) -> String {
     let mut listed: Vec<_> = status.caches.iter().filter(|c| all || !is_current(c)).collect();
     listed.sort_by_key(|cache| (cache.name.as_str().len(), cache.name));
     let current = status.caches.iter().filter(is_current).count();
-    let tally = format!("{current} of {} current.", count(status.caches.len(), "cache"));
+    let mut tally = format!("{current} of {} current.", count(status.caches.len(), "cache"));
+    if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
+        tally += &format!("\nLeases last {shortest_ms} to {longest_ms} ms, median {median_ms}.");
+    }
     if listed.is_empty() {
         return tally;
     }
     let rows = listed.iter().map(|cache| {
-        let (applied, left) = (cache.applied.to_string(), format!("{} ms", cache.lease_left_ms));
-        [cache.name.to_string(), word(cache.state), applied, left]
+        let [lease, left] = [cache.lease_ms, cache.lease_left_ms].map(|ms| format!("{ms} ms"));
+        [cache.name.to_string(), word(cache.state), cache.applied.to_string(), lease, left]
     });
-    format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE LEFT"], rows))
+    format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE", "LEFT"], rows))
 }
 
 fn delays(status: &Status) -> String {

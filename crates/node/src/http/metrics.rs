@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Response;
-use inforce_api::{CacheState, NodeState, Status};
+use inforce_api::{CacheState, LeaseLengths, NodeState, Status};
 use inforce_http::Scrape;
 use inforce_protocol::Census;
 use prometheus_client::metrics::counter::Counter;
@@ -109,6 +109,14 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     ];
     let count = |state| status.caches.iter().filter(|cache| cache.state == state).count() as u64;
     scrape.gauges("caches", "Caches by state", "state", states.map(|(name, it)| (name, count(it))));
+    if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
+        for (name, length) in
+            [("shortest", shortest_ms), ("median", median_ms), ("longest", longest_ms)]
+        {
+            let help = format!("The {name} of the caches' latest leases");
+            scrape.seconds(&format!("lease_{name}_seconds"), &help, Duration::from_millis(length));
+        }
+    }
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);

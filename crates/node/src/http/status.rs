@@ -2,7 +2,8 @@
 //! sees them.
 
 use inforce_api::{
-    CacheState, CacheStatus, Delay, NodeState, NodeStatus, Outage, Spread, Status, Waits,
+    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Spread, Status,
+    Waits,
 };
 use inforce_log::Phase;
 use inforce_protocol::node::{CacheView, Standing};
@@ -48,6 +49,9 @@ impl Api {
                 .iter()
                 .map(|node| self.status_of(node, &membership.roster))
                 .collect(),
+            leases: LeaseLengths::of(
+                listed.iter().filter(|it| it.lease_left_ms > 0).map(|it| it.lease_ms),
+            ),
             caches: listed,
             delaying: caches
                 .iter()
@@ -133,6 +137,7 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
         name: cache.name,
         state,
         applied: cache.applied,
+        lease_ms: cache.lease.as_millis() as u64,
         lease_left_ms: lease_left_ms(cache),
     }
 }

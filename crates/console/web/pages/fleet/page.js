@@ -79,7 +79,7 @@ const alarm = ({ summary, advice }) => notice("bad", `Outage: ${summary}`, advic
 const cutOff = ({ node }) =>
   notice("warn", `${node} cannot reach a majority`, "This is its own view, and may be far behind.");
 
-function summarize({ node, leader, term, committed, in_force: inForce }, servers, waits) {
+function summarize({ node, leader, term, committed, in_force: inForce, leases }, servers, waits) {
   const current = servers.filter(({ state }) => state === "current").length;
   const recent = waits.filter((wait) => wait !== null);
   const behind = committed - inForce;
@@ -94,6 +94,11 @@ function summarize({ node, leader, term, committed, in_force: inForce }, servers
       "Longest wait",
       recent.length > 0 ? duration(Math.max(...recent)) : "None",
       "In the last two minutes",
+    ],
+    [
+      "Median lease",
+      leases ? duration(leases.median_ms) : "None",
+      leases ? `${duration(leases.shortest_ms)} to ${duration(leases.longest_ms)}` : "None is held",
     ],
     ["Leader", leader ?? "None", leader ? `Term ${number(term)}` : "No change can be made"],
   );
