@@ -6,8 +6,10 @@ pub mod disk;
 mod network;
 mod process;
 mod proxy;
+mod throttle;
 
 pub use disk::{DiskFault, Wipe};
 pub use network::Network;
 pub use process::ProcessFault;
 pub use proxy::{Flow, Proxy};
+pub use throttle::{CpuCap, Shaper};

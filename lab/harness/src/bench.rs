@@ -25,6 +25,7 @@ mod scale;
 mod scenario;
 mod servers;
 mod size;
+mod starvation;
 mod traffic;
 mod usage;
 mod worker;

@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use inforce_api::LeaseLengths;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use self::admin::Admin;
 pub(crate) use self::admin::{Draft, Service};
@@ -32,6 +34,7 @@ use crate::bench::traffic::Traffic;
 
 /// Changes flow for this long before anything is measured.
 const WARM_UP: Duration = Duration::from_secs(2);
+const BETWEEN_LEASE_SAMPLES: Duration = Duration::from_secs(1);
 const BETWEEN_BURSTS: Duration = Duration::from_secs(4);
 const BETWEEN_BASELINE_ROUNDS: Duration = Duration::from_millis(20);
 
@@ -48,6 +51,8 @@ pub(crate) struct Writes {
     pub waits: Vec<Wait>,
     pub bursts: Vec<BurstWait>,
     pub overload: Option<Overload>,
+    /// As a node showed them, once a second.
+    pub leases: Vec<LeaseLengths>,
     /// All that the nodes sent to caches, if they are on this machine.
     pub bytes: Option<u64>,
 }
@@ -76,6 +81,7 @@ pub(crate) struct Load {
     admin: Admin,
     /// They send the bursts.
     colleagues: Vec<Admin>,
+    observer: Arc<dyn Service>,
     traffic: Traffic,
 }
 
@@ -91,7 +97,7 @@ impl Load {
         let colleagues = (0..COLLEAGUES).map(|_| Ok(admin.colleague(connect()?)));
         let colleagues = colleagues.collect::<Result<_>>()?;
         let (size, data) = (size.clone(), size.data());
-        Ok(Self { size, data, runtime, audience, admin, colleagues, traffic })
+        Ok(Self { size, data, runtime, audience, admin, colleagues, observer: connect()?, traffic })
     }
 
     /// Makes the grants that the run begins with.
@@ -126,19 +132,31 @@ impl Load {
         let begin = Instant::now() + WARM_UP;
         thread::scope(|scope| {
             let waits = scope.spawn(|| self.singles(scenario, picker, begin));
+            let end = begin + scenario.length(&self.size);
+            let leases = scope.spawn(move || self.sample_leases(begin, end));
             sleep_until(begin);
             self.cue(Cue::Begin)?;
             let before = self.traffic.read();
             let bursts = self.bursts(bursts.unwrap_or_default(), begin)?;
-            let end = begin + scenario.length(&self.size);
             let overload =
                 (scenario == Scenario::Overload).then(|| self.overload(end)).transpose()?;
             sleep_until(end);
             self.cue(Cue::End)?;
             let bytes = self.traffic.since(before);
             let waits = waits.join().expect("the pacer does not panic")?;
-            Ok(Writes { waits, bursts, overload, bytes })
+            let leases = leases.join().expect("sampling does not panic");
+            Ok(Writes { waits, bursts, overload, leases, bytes })
         })
+    }
+
+    fn sample_leases(&self, begin: Instant, end: Instant) -> Vec<LeaseLengths> {
+        let times = (0..).map(|step| begin + BETWEEN_LEASE_SAMPLES * step);
+        let sample = |due| {
+            sleep_until(due);
+            let ask = async { timeout(BETWEEN_LEASE_SAMPLES, self.observer.leases()).await };
+            self.runtime.block_on(ask).ok()?
+        };
+        times.take_while(|&due| due < end).filter_map(sample).collect()
     }
 
     /// Paced by a thread, because the runtime's timers would add a millisecond to every wait.

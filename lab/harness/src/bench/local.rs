@@ -1,6 +1,5 @@
 //! A whole benchmark on one machine: nodes, servers and load.
 
-use std::net::SocketAddr;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -8,7 +7,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::Result;
-use inforce_local::{Config, Fleet, Node, Process, Scratch};
+use inforce_local::{Config, Fleet, Node, Scratch};
 use tokio::runtime::Runtime;
 
 use crate::bench::load::Load;
@@ -17,7 +16,7 @@ use crate::bench::scenario::Scenario;
 use crate::bench::servers::{Servers, Site};
 use crate::bench::size::Size;
 use crate::bench::traffic::Traffic;
-use crate::bench::{Machine, Plan, cpu_priority, hostile};
+use crate::bench::{Machine, Plan, cpu_priority, hostile, starvation};
 use crate::binaries::Build;
 
 #[derive(Debug, clap::Args)]
@@ -41,6 +40,9 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     if let Some(out) = &args.output.out {
         keep_logs(disk.path(), out)?;
     }
+    if args.plan.scenarios.contains(&Scenario::LinksStarved) {
+        starvation::isolate_network()?;
+    }
     let runtime = crate::bench::runtime()?;
     let build = args.machine.build()?;
     let config = Config { nodes: args.nodes, ..Config::new(&build.inforce, disk.path()) };
@@ -48,7 +50,8 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let servers = Servers::plan(&site(&fleet, &size, build), &size, &args.plan.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
     let (connect, audience) = (|| Ok(Arc::new(fleet.client()) as _), Arc::new(noticeboard));
-    let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic(&fleet)?)?;
+    let traffic = Traffic { node_ports: starvation::ports(fleet.nodes())? };
+    let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic)?;
 
     cpu_priority::make_room_for_nodes(&fleet, &size);
     load.import()?;
@@ -57,7 +60,6 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     eprintln!("every worker answers after {:.1?}", started.elapsed());
     for &scenario in &args.plan.scenarios {
         let nodes = leader_first(&runtime, &fleet)?;
-        let nodes: Vec<&Process> = nodes.iter().map(|node| &***node).collect();
         let play = || {
             thread::scope(|scope| {
                 let writes = scope.spawn(|| load.play(scenario));
@@ -92,11 +94,6 @@ fn site(fleet: &Fleet, size: &Size, build: Build) -> Site {
         memory: fleet.regions(),
         logs: fleet.dir().join("logs"),
     }
-}
-
-fn traffic(fleet: &Fleet) -> Result<Traffic> {
-    let addresses = fleet.nodes().iter().map(|node| node.address.address.parse::<SocketAddr>());
-    Ok(Traffic { node_ports: addresses.map(|at| Ok(at?.port())).collect::<Result<_>>()? })
 }
 
 /// Waits until every node serves, as one that an earlier scenario killed may not yet.

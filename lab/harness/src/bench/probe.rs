@@ -66,8 +66,9 @@ impl<'a> Probe<'a> {
         }
         match reply {
             Reply::Answered { allowed, position, via } => {
-                if healthy && via == Via::Waiting {
-                    self.tally.add(Count::Waited, 1);
+                if via == Via::Waiting {
+                    self.tally.add(Count::Waited, healthy.into());
+                    self.tally.set(Mark::LastWait, ended);
                 }
                 self.tally.set(Mark::LastAnswer, ended);
                 self.answered(Answer { question, allowed, position }, floor);

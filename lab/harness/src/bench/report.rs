@@ -1,6 +1,7 @@
 //! Turns what was measured into tables, JSON and plots.
 
 mod figures;
+mod incident;
 mod plot;
 mod text;
 

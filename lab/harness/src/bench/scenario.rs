@@ -16,6 +16,8 @@ const CHANGES_PER_SECOND: u32 = 500;
 const FLOOD_CHANGES_PER_SECOND: u32 = 5_000;
 const FROZEN_WORKERS_PER_SECOND: usize = 160;
 const SLOW_SERVERS: usize = 10;
+const RACKS: usize = 30;
+const AGENT_PAUSE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -55,6 +57,18 @@ pub(crate) enum Scenario {
     Hostile,
     /// 256 administrators send requests of 20,000 changes, back to back
     Overload,
+    /// A rack, 40 servers in 1,200, is cut off for 3 s
+    RackCut,
+    /// A node that is not the leader is killed, and started again 3 s later
+    FeederKilled,
+    /// A node that is not the leader is frozen for 3 s
+    FeederFrozen,
+    /// Each node is left a quarter of the CPU time that it was using, for --seconds. Needs root
+    NodesStarved,
+    /// Each node's link is left a quarter of the bytes that it was carrying, likewise
+    LinksStarved,
+    /// Every 2 s another server is frozen for 400 ms
+    AgentPaused,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -80,6 +94,8 @@ pub(crate) enum FaultKind {
     CutOff,
     Stop,
     StopAndEmptyDisk,
+    ThrottleCpu,
+    ThrottleLinks,
 }
 
 /// Servers and workers are numbered from 0, across the whole fleet.
@@ -90,6 +106,9 @@ pub(crate) enum Victim {
     Server(usize),
     Worker(usize),
     Leader,
+    /// A node that is not the leader. Like every node, it feeds its share of the caches.
+    Follower,
+    AllNodes,
 }
 
 impl Scenario {
@@ -104,7 +123,11 @@ impl Scenario {
     }
 
     pub(crate) fn length(self, size: &Size) -> Duration {
-        self.onset() + size.length
+        match self {
+            // With the default of 20 s: 5 s to learn what is usual, and 35 s to get back to it.
+            Self::NodesStarved | Self::LinksStarved => 3 * size.length,
+            _ => self.onset() + size.length,
+        }
     }
 
     pub(crate) fn burst(self) -> Option<Burst> {
@@ -118,7 +141,17 @@ impl Scenario {
 
     /// Whether the fleet's nodes or bare processes must be on the driver's machine.
     pub(crate) fn needs_one_machine(self) -> bool {
-        matches!(self, Self::Baseline | Self::LeaderKilled | Self::LeaderFrozen | Self::Hostile)
+        matches!(
+            self,
+            Self::Baseline
+                | Self::Hostile
+                | Self::LeaderKilled
+                | Self::LeaderFrozen
+                | Self::FeederKilled
+                | Self::FeederFrozen
+                | Self::NodesStarved
+                | Self::LinksStarved
+        )
     }
 
     /// The same size gives the same faults, so each machine can work out its own share.
@@ -132,8 +165,14 @@ impl Scenario {
             Self::Restart => plan.wave(FaultKind::Stop),
             Self::RestartKilled => plan.wave(FaultKind::Kill),
             Self::RestartEmpty => plan.wave(FaultKind::StopAndEmptyDisk),
-            Self::LeaderKilled => plan.leader(FaultKind::Kill),
-            Self::LeaderFrozen => plan.leader(FaultKind::Freeze),
+            Self::LeaderKilled => plan.node(FaultKind::Kill, Victim::Leader),
+            Self::LeaderFrozen => plan.node(FaultKind::Freeze, Victim::Leader),
+            Self::FeederKilled => plan.node(FaultKind::Kill, Victim::Follower),
+            Self::FeederFrozen => plan.node(FaultKind::Freeze, Victim::Follower),
+            Self::NodesStarved => plan.starvation(FaultKind::ThrottleCpu),
+            Self::LinksStarved => plan.starvation(FaultKind::ThrottleLinks),
+            Self::RackCut => plan.rack_cut(),
+            Self::AgentPaused => plan.first_pauses(),
             _ => Vec::new(),
         };
         for fault in &mut faults {
@@ -219,8 +258,28 @@ impl Plan<'_> {
             .collect()
     }
 
-    fn leader(&self, harm: FaultKind) -> Vec<Fault> {
-        vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim: Victim::Leader }]
+    fn rack_cut(&mut self) -> Vec<Fault> {
+        let (at, lasts, harm) = (self.length / 4, 3 * SECOND, FaultKind::CutOff);
+        let rack = self.some_servers(self.size.servers.div_ceil(RACKS));
+        rack.into_iter().map(|victim| Fault { at, lasts, harm, victim }).collect()
+    }
+
+    /// No server is paused twice, since a repeated pause is penalised.
+    fn first_pauses(&mut self) -> Vec<Fault> {
+        let times = self.every(2 * SECOND, SECOND);
+        let servers = self.some_servers(times.len().min(self.size.servers));
+        let pause =
+            |(at, victim)| Fault { at, lasts: AGENT_PAUSE, harm: FaultKind::Freeze, victim };
+        times.into_iter().zip(servers).map(pause).collect()
+    }
+
+    fn node(&self, harm: FaultKind, victim: Victim) -> Vec<Fault> {
+        vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim }]
+    }
+
+    fn starvation(&self, harm: FaultKind) -> Vec<Fault> {
+        let lasts = self.size.length;
+        vec![Fault { at: lasts / 4, lasts, harm, victim: Victim::AllNodes }]
     }
 
     fn some_servers(&mut self, count: usize) -> Vec<Victim> {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use inforce_link::{Authority, NodeAddress};
-use inforce_local::Process;
+use inforce_local::{Node, Process};
 use inforce_protocol::Moment;
 use rustix::process::Signal;
 
@@ -24,6 +24,7 @@ use crate::bench::clock::{self, poll};
 use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{FaultKind, Scenario, Victim};
 use crate::bench::size::Size;
+use crate::bench::starvation;
 use crate::bench::usage::{Meter, Pids, Role};
 use crate::binaries::Build;
 
@@ -36,6 +37,9 @@ const CALM: Duration = Duration::from_secs(1);
 const CALM_TIMEOUT: Duration = Duration::from_secs(20);
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(60);
 const STARTING_THREADS: usize = 8;
+
+/// The workers of a paused agent check this often, so that its return is timed to a millisecond.
+const FINE_TICK: Duration = Duration::from_millis(5);
 
 /// Where the servers of one machine live.
 pub(crate) struct Site {
@@ -97,10 +101,16 @@ impl Servers {
         let faults = scenarios.iter().flat_map(|scenario| scenario.faults(size));
         let cut_off: Vec<_> =
             faults.filter(|f| f.harm == FaultKind::CutOff).map(|f| f.victim).collect();
+        let pauses = scenarios.iter().filter(|scenario| **scenario == Scenario::AgentPaused);
+        let paused: Vec<_> = pauses.flat_map(|scenario| scenario.faults(size)).collect();
         let authority = Authority::open(&site.authority)?;
         std::fs::create_dir_all(&site.logs)?;
         let servers = site.servers.clone().map(|number| {
-            Server::plan(site, size, &authority, number, cut_off.contains(&Victim::Server(number)))
+            let victim = Victim::Server(number);
+            let tick =
+                if paused.iter().any(|it| it.victim == victim) { FINE_TICK } else { size.tick };
+            let size = Size { tick, ..size.clone() };
+            Server::plan(site, &size, &authority, number, cut_off.contains(&victim))
         });
         let servers = servers.collect::<Result<_>>()?;
         Ok(Self { size: size.clone(), first: site.servers.start, servers, board: Arc::new(board) })
@@ -131,14 +141,20 @@ impl Servers {
         &self,
         scenario: Scenario,
         cues: &Receiver<Cue>,
-        nodes: &[&Process],
+        nodes: &[Arc<Node>],
     ) -> Result<Checks> {
-        let local_faults = self.aim(&scenario.faults(&self.size), nodes.first().copied());
+        let faults = scenario.faults(&self.size);
+        let local_faults = self.aim(&faults, nodes);
         ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
         let (begin, began) = (Instant::now(), clock::now());
         let (mut checks, answered, meter) = thread::scope(|scope| {
             let meter = scope.spawn(|| Meter::start(&self.pids(nodes)));
-            let faults = scope.spawn(|| self.inject(&local_faults, begin));
+            let faults = scope.spawn(|| match faults.as_slice() {
+                [fault] if fault.victim == Victim::AllNodes => {
+                    starvation::inject(fault, nodes, begin)
+                }
+                _ => self.inject(&local_faults, begin),
+            });
             let checks = record(&self.board.tallies, cues, begin)?;
             let answered = self.answered();
             faults.join().expect("injecting does not panic")?;
@@ -198,7 +214,7 @@ impl Servers {
         Ok(())
     }
 
-    fn pids(&self, nodes: &[&Process]) -> Pids {
+    fn pids(&self, nodes: &[Arc<Node>]) -> Pids {
         let agents = self.servers.iter().flat_map(|server| &server.agent);
         let workers = self.servers.iter().flat_map(|server| &server.workers);
         let mut pids = Pids::from([

@@ -56,7 +56,7 @@ impl Meter {
 }
 
 /// Not from /proc, which counts in steps of 10 ms: a worker uses less than that in a short run.
-fn cpu_time(pid: u32) -> Duration {
+pub(crate) fn cpu_time(pid: u32) -> Duration {
     let clock = clock_getcpuclockid(Pid::from_raw(pid.cast_signed()));
     clock.and_then(ClockId::now).map(Duration::from).unwrap_or_default()
 }

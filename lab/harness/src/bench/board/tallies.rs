@@ -44,6 +44,8 @@ pub(crate) enum Mark {
     LastRefusal = 9,
     /// Set by the driver: until then the worker does not count as healthy.
     ExcusedUntil = 10,
+    /// The last answer that had waited for a renewal.
+    LastWait = 12,
 }
 
 #[derive(Clone, Copy)]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use inforce_api::client::Client;
-use inforce_api::{Grant, WriteRequest};
+use inforce_api::{Grant, LeaseLengths, WriteRequest};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -28,6 +28,11 @@ pub(crate) trait Service: Send + Sync {
     fn offer<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Option<Position>>> {
         self.write(draft).map_ok(Some).boxed()
     }
+
+    /// The lengths of the leases that are running, if it says.
+    fn leases(&self) -> BoxFuture<'_, Option<LeaseLengths>> {
+        Box::pin(async { None })
+    }
 }
 
 impl Service for Client {
@@ -44,6 +49,10 @@ impl Service for Client {
                 Err(error) => Err(error.into()),
             }
         })
+    }
+
+    fn leases(&self) -> BoxFuture<'_, Option<LeaseLengths>> {
+        Box::pin(async { self.status().await.ok()?.leases })
     }
 }
 

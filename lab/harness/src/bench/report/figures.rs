@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use inforce_api::LeaseLengths;
 use serde::Serialize;
 
+use super::incident::Incident;
 use crate::bench::histogram::{Histogram, exact_quantile};
 use crate::bench::load::{BurstWait, Writes};
 use crate::bench::scenario::Scenario;
@@ -23,6 +25,10 @@ pub(super) struct Figures {
     pub percent_over_100_ms: f64,
     pub bursts: Vec<BurstFigures>,
     pub overload: Option<OverloadFigures>,
+    pub incident: Option<Incident>,
+    /// Over the whole scenario, and as a node showed them each second.
+    pub leases: Option<LeaseLengths>,
+    pub leases_by_second: Vec<LeaseLengths>,
     pub checks_per_second: f64,
     pub check_call_ms: Spread,
     pub check_from_due_ms: Spread,
@@ -76,6 +82,9 @@ impl Figures {
                 changes_per_second: overload.changes / size.length.as_secs(),
                 turned_away: overload.turned_away,
             }),
+            incident: Incident::of(&scenario.faults(size), &writes.waits, &checks.timeline),
+            leases: overall(&writes.leases),
+            leases_by_second: writes.leases.clone(),
             checks_per_second: (counts.answered + counts.refused + counts.excused) as f64 / seconds,
             check_call_ms: Spread::of_histogram(&checks.latencies.call),
             check_from_due_ms: Spread::of_histogram(&checks.latencies.from_due),
@@ -112,7 +121,7 @@ impl BurstFigures {
 }
 
 impl Spread {
-    fn of_samples(mut samples: Vec<Duration>) -> Self {
+    pub(super) fn of_samples(mut samples: Vec<Duration>) -> Self {
         samples.sort_unstable();
         Self::of(|quantile| exact_quantile(&samples, quantile))
     }
@@ -125,6 +134,15 @@ impl Spread {
         let [p50, p99, p99_9, max] = [0.5, 0.99, 0.999, 1.0].map(quantile).map(milliseconds);
         Self { p50, p99, p99_9, max }
     }
+}
+
+fn overall(samples: &[LeaseLengths]) -> Option<LeaseLengths> {
+    let of = |length: fn(&LeaseLengths) -> u64| LeaseLengths::of(samples.iter().map(length));
+    Some(LeaseLengths {
+        shortest_ms: of(|it| it.shortest_ms)?.shortest_ms,
+        median_ms: of(|it| it.median_ms)?.median_ms,
+        longest_ms: of(|it| it.longest_ms)?.longest_ms,
+    })
 }
 
 pub(super) fn milliseconds(duration: Duration) -> f64 {

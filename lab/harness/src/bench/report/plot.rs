@@ -63,6 +63,7 @@ fn marks(faults: &[Fault], writes: &Writes) -> Vec<Mark> {
             FaultKind::Freeze => ("frozen", RGBColor(86, 180, 233)),
             FaultKind::Kill => ("killed", RGBColor(213, 94, 0)),
             FaultKind::CutOff => ("cut off", RGBColor(204, 121, 167)),
+            FaultKind::ThrottleCpu | FaultKind::ThrottleLinks => ("starved", RGBColor(90, 90, 90)),
             FaultKind::Stop | FaultKind::StopAndEmptyDisk => ("restarted", RGBColor(230, 159, 0)),
         };
         Mark { name, colour, at: fault.at, lasts: fault.lasts }

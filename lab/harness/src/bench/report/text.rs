@@ -2,7 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use inforce_api::LeaseLengths;
+
 use super::figures::{Figures, OverloadFigures, Spread};
+use super::incident::Incident;
 
 pub(super) struct Table<'a>(pub &'a Figures);
 
@@ -13,6 +16,12 @@ impl Display for Table<'_> {
         self.spreads(f)?;
         self.writes(f)?;
         self.checks(f)?;
+        if let Some(incident) = &self.0.incident {
+            writeln!(f, "  fault    {incident}")?;
+        }
+        if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = self.0.leases {
+            writeln!(f, "  leases   {shortest_ms} to {longest_ms} ms, median {median_ms}")?;
+        }
         for (role, usage) in &self.0.usage {
             let (role, megabytes) = (format!("{role:?}").to_lowercase(), usage.memory_bytes >> 20);
             writeln!(f, "  {role:<9}{:.2} cores, {megabytes} MiB", usage.cores)?;
@@ -29,9 +38,12 @@ impl Table<'_> {
         let figures = self.0;
         let title = format!("{} (ms)", figures.scenario);
         writeln!(f, "{title:<30}{:>10}{:>10}{:>10}{:>10}", "p50", "p99", "p99.9", "max")?;
+        let incident = figures.incident.as_ref();
         let rows = [
             ("wait", figures.wait_ms),
             ("wait, in the onset", figures.wait_in_onset_ms.unwrap_or_default()),
+            ("wait, before the fault", incident.map(|it| it.wait_before_ms).unwrap_or_default()),
+            ("wait, during the fault", incident.map(|it| it.wait_during_ms).unwrap_or_default()),
             ("check, the call", figures.check_call_ms),
             ("check, from due", figures.check_from_due_ms),
             ("check in bursts, the call", figures.check_call_in_bursts_ms),
@@ -110,6 +122,12 @@ impl Display for Line<'_> {
         if figures.recovery_ms > 0.0 {
             write!(f, " back {:.0}", figures.recovery_ms)?;
         }
+        if let Some(incident) = &figures.incident {
+            write!(f, " ({incident})")?;
+        }
+        if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = figures.leases {
+            write!(f, " lease {shortest_ms}/{median_ms}/{longest_ms}")?;
+        }
         let cores = figures.usage.values().map(|usage| format!("{:.1}", usage.cores));
         if !figures.usage.is_empty() {
             write!(f, " cores {}", cores.collect::<Vec<_>>().join("+"))?;
@@ -118,10 +136,22 @@ impl Display for Line<'_> {
     }
 }
 
+impl Display for Incident {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let first = Short(self.refused_per_100_000_in_first_2_s);
+        let later = Short(self.refused_per_100_000_afterwards);
+        write!(f, "{first} in 100,000 refused in the first 2 s, then {later}; ")?;
+        match self.usual_again_after_s {
+            Some(seconds) => write!(f, "usual wait {seconds:.1} s after its end"),
+            None => write!(f, "the usual wait did not return"),
+        }
+    }
+}
+
 impl Line<'_> {
     pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, slowest burst, check p99 \
-        call/from due (within bursts, if any); waited and refused per 100,000 healthy; cores by \
-        role; bad = stale + wrong";
+        call/from due (within bursts, if any); waited and refused per 100,000 healthy; lease \
+        shortest/median/longest; cores by role; bad = stale + wrong";
 }
 
 /// A figure with about three digits.

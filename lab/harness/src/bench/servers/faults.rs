@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::slice;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use inforce_faults::{Flow, ProcessFault, disk};
-use inforce_local::Process;
+use inforce_local::{Node, Process};
 use inforce_protocol::Moment;
 
 use super::server::Server;
@@ -18,6 +19,9 @@ use crate::bench::scenario::{Fault, FaultKind, Victim};
 /// A server counts as healthy again this long after its fault has ended.
 const GRACE: Duration = Duration::from_secs(5);
 
+/// No check that began during a fault waits for longer than this.
+const LAST_WAIT: Duration = Duration::from_millis(300);
+
 /// A fault whose victim is on this machine.
 pub(super) struct LocalFault<'a> {
     fault: Fault,
@@ -27,11 +31,11 @@ pub(super) struct LocalFault<'a> {
 }
 
 impl Servers {
-    /// This machine's share of `faults`.
+    /// This machine's share of `faults`. The leader comes first in `nodes`.
     pub(super) fn aim<'a>(
         &'a self,
         faults: &[Fault],
-        leader: Option<&'a Process>,
+        nodes: &'a [Arc<Node>],
     ) -> Vec<LocalFault<'a>> {
         let workers = self.size.workers;
         let local = |&fault: &Fault| match fault.victim {
@@ -46,8 +50,11 @@ impl Servers {
                 let processes = slice::from_ref(&server.workers[number % workers]);
                 LocalFault { fault, server: None, processes, excused_tallies: tally..tally + 1 }
             }),
-            Victim::Leader => {
-                let processes = slice::from_ref(leader.expect("the nodes are on this machine"));
+            Victim::AllNodes => None,
+            Victim::Leader | Victim::Follower => {
+                let node =
+                    if fault.victim == Victim::Leader { nodes.first() } else { nodes.last() };
+                let processes = slice::from_ref(&***node.expect("the nodes are on this machine"));
                 Some(LocalFault { fault, server: None, processes, excused_tallies: 0..0 })
             }
         };
@@ -75,15 +82,19 @@ impl Servers {
         Ok(())
     }
 
-    /// The longest that a victim refused after its last fault was due to end.
+    /// The longest that a victim refused, or kept a check waiting, after its last fault was due to end.
     pub(super) fn recovery(&self, local_faults: &[LocalFault<'_>], begin: Moment) -> Duration {
         let mut ended = vec![None; self.board.tallies.workers()];
         for LocalFault { fault, excused_tallies, .. } in local_faults {
             ended[excused_tallies.clone()].fill(Some(begin + fault.at + fault.lasts));
         }
         let victims = self.board.tallies.all().zip(ended);
-        let spans =
-            victims.filter_map(|(tally, end)| Some(tally.mark(Mark::LastRefusal).since(end?)));
+        let spans = victims.filter_map(|(tally, end)| {
+            let end = end?;
+            // A wait long after the fault has some other cause.
+            let waited = Some(tally.mark(Mark::LastWait).since(end)).filter(|it| *it < LAST_WAIT);
+            Some(tally.mark(Mark::LastRefusal).since(end).max(waited.unwrap_or_default()))
+        });
         spans.max().unwrap_or_default()
     }
 
@@ -120,7 +131,7 @@ impl LocalFault<'_> {
 
     fn process_fault(&self) -> Option<ProcessFault> {
         match self.fault.harm {
-            FaultKind::CutOff => None,
+            FaultKind::CutOff | FaultKind::ThrottleCpu | FaultKind::ThrottleLinks => None,
             FaultKind::Freeze => Some(ProcessFault::Freeze),
             FaultKind::Kill => Some(ProcessFault::Kill),
             FaultKind::Stop | FaultKind::StopAndEmptyDisk => Some(ProcessFault::Stop),

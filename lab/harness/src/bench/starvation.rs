@@ -1,0 +1,58 @@
+//! Measures what the nodes use of their cores or their links, and then leaves them a quarter of it.
+
+use std::net::SocketAddr;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use inforce_faults::{CpuCap, Shaper};
+use inforce_local::Node;
+use nix::sched::{CloneFlags, unshare};
+
+use crate::bench::clock::sleep_until;
+use crate::bench::scenario::{Fault, FaultKind};
+use crate::bench::usage::cpu_time;
+
+const SHARE_LEFT: f64 = 0.25;
+
+/// Moves the benchmark to a loopback of its own, so that shaping it touches nobody else. Call it
+/// before any thread is started.
+pub(crate) fn isolate_network() -> Result<()> {
+    unshare(CloneFlags::CLONE_NEWNET).context("cannot create a network namespace")?;
+    let status = Command::new("ip").args(["link", "set", "lo", "up"]).status();
+    ensure!(status.context("cannot run ip")?.success(), "cannot bring up loopback");
+    Ok(())
+}
+
+/// Measures from now until the `fault` is due, and returns once it has ended.
+pub(crate) fn inject(fault: &Fault, nodes: &[Arc<Node>], begin: Instant) -> Result<()> {
+    let (start, end) = (begin + fault.at, begin + fault.at + fault.lasts);
+    if fault.harm == FaultKind::ThrottleLinks {
+        let shaper = Shaper::new(&ports(nodes)?)?;
+        shaper.cap(measure_until(start))?;
+        sleep_until(end);
+        return shaper.lift();
+    }
+    let pids = nodes.iter().map(|node| node.pid().context("a node has ended"));
+    let before = pids.map(|pid| pid.map(|pid| (pid, cpu_time(pid)))).collect::<Result<Vec<_>>>()?;
+    let share = measure_until(start);
+    let cap = |(pid, before)| {
+        CpuCap::new(pid, (cpu_time(pid).saturating_sub(before)).as_secs_f64() * share)
+    };
+    let _caps = before.into_iter().map(cap).collect::<Result<Vec<_>>>()?;
+    sleep_until(end);
+    Ok(())
+}
+
+/// Where the nodes accept links.
+pub(crate) fn ports(nodes: &[Arc<Node>]) -> Result<Vec<u16>> {
+    nodes.iter().map(|node| Ok(node.address.address.parse::<SocketAddr>()?.port())).collect()
+}
+
+/// Sleeps, and returns the share of what was used meanwhile that is to be left for each second.
+fn measure_until(end: Instant) -> f64 {
+    let began = Instant::now();
+    sleep_until(end);
+    SHARE_LEFT / began.elapsed().as_secs_f64()
+}
