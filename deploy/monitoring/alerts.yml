@@ -116,6 +116,22 @@ groups:
 
   - name: inforce-upkeep
     rules:
+      - alert: InforceArchiveBehind
+        # Only the node that the archiver reads from has a recent figure.
+        expr: min(inforce_archive_lag_seconds) > 30 or absent(inforce_archive_lag_seconds)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive is behind or not running, so a restore would lose recent revocations."
+          runbook: an-archive-that-is-behind
+
+      - alert: InforceArchiveGap
+        expr: sum(increase(inforce_archive_gaps_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive missed some entries, so only the newest backups replay to its end."
+          runbook: an-archive-that-is-behind
+
       - alert: InforceAuditVolumesMissing
         expr: inforce_audit_volumes_missing > 0
         for: 30m

@@ -6,6 +6,7 @@ tests:
   - name: a healthy cluster, through the restart of a node and of an agent
     interval: 1m
     input_series:
+      - &archived {series: inforce_archive_lag_seconds, values: 2x240}
       - &five {series: inforce_voters, values: 5x60}
       - {series: inforce_voters_serving, values: 5x8 4 5x50}
       - {series: 'up{job="inforce-node"}', values: 1x8 0 1x50}
@@ -40,6 +41,7 @@ tests:
   - name: two of five nodes are lost
     interval: 1m
     input_series:
+      - *archived
       - *five
       - {series: inforce_voters_serving, values: 3x60}
       - {series: 'up{job="inforce-node"}', values: 0x60}
@@ -57,6 +59,7 @@ tests:
   - name: the majority is lost
     interval: 1m
     input_series:
+      - *archived
       - *five
       - {series: inforce_voters_serving, values: 2x60}
       - {series: inforce_node_has_leader, values: 0x60}
@@ -80,6 +83,7 @@ tests:
   - name: nothing answers a scrape
     interval: 1m
     input_series:
+      - *archived
       - {series: 'up{job="inforce-agent"}', values: 0x60}
     promql_expr_test:
       - expr: *ever_fired
@@ -92,6 +96,7 @@ tests:
   - name: a server is slow, and its certificate is old
     interval: 15s
     input_series:
+      - *archived
       - {series: inforce_voters, values: 5x240}
       - {series: inforce_voters_serving, values: 5x240}
       - {series: inforce_agent_current, values: 1x9 0 1x9 0 1x9 0 1x200}
@@ -106,3 +111,32 @@ tests:
           - {labels: '{alertname="InforceWritesSlow"}', value: 1}
           - {labels: '{alertname="InforceServerKeepsLapsing"}', value: 1}
           - {labels: '{alertname="InforceCertificateExpiring"}', value: 1}
+
+  - name: the archiver stops for 10 minutes, and has a gap when it returns
+    interval: 1m
+    input_series:
+      - *five
+      - {series: inforce_voters_serving, values: 5x60}
+      - {series: 'inforce_archive_lag_seconds{instance="1"}', values: 2x5 62+60x9 2x40}
+      - {series: 'inforce_archive_lag_seconds{instance="2"}', values: 900+60x60}
+      - {series: inforce_archive_gaps_total, values: 0x15 1x40}
+    promql_expr_test:
+      - expr: *ever_fired
+        eval_time: 5m
+        exp_samples: []
+      - expr: *ever_fired
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="InforceArchiveBehind"}', value: 1}
+          - {labels: '{alertname="InforceArchiveGap"}', value: 1}
+
+  - name: no archiver runs
+    interval: 1m
+    input_series:
+      - *five
+      - {series: inforce_voters_serving, values: 5x60}
+    promql_expr_test:
+      - expr: *ever_fired
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="InforceArchiveBehind"}', value: 1}

@@ -4,6 +4,7 @@
 //! write may rightly wait for a whole lease, so a late reply says nothing about its node. An
 //! unanswered HTTP/2 ping does: that is how the client leaves a frozen node within 1 s.
 
+mod archive;
 mod audit;
 mod error;
 mod queries;

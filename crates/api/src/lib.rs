@@ -3,6 +3,7 @@
 //! A value of one of these types has been validated: nothing behind the API checks a name again.
 //! They are shaped for JSON. Those in `stored.rs` are also the disk format.
 
+mod archive;
 mod audit;
 pub mod authzen;
 mod bounded;
@@ -25,6 +26,7 @@ mod time;
 mod typed;
 mod write;
 
+pub use archive::LogQuery;
 pub use audit::{
     AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,
     Verification, VerifyQuery, WatchQuery,

@@ -85,6 +85,9 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::Roster(_)
         | Administration::Backup {}
         | Administration::Skip { .. }
+        | Administration::Restore { .. }
+        | Administration::Release {}
+        | Administration::Seal {}
         | Administration::RevokeCertificate { .. } => None,
     }
 }

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::state::State;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"infckpt2";
+const MAGIC: [u8; 8] = *b"infckpt3";
 
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 

@@ -3,6 +3,7 @@
 mod admin;
 mod agent;
 mod apply;
+mod archive;
 mod audit;
 mod backup;
 mod cert;
@@ -17,8 +18,10 @@ mod init;
 mod node;
 mod probe;
 mod query;
+mod release;
 mod restore;
 mod roster;
+mod seal;
 mod skip;
 mod status;
 mod up;
@@ -59,7 +62,10 @@ pub(crate) enum Command {
     Excuse(excuse::Args),
     Skip(skip::Args),
     Backup(backup::Args),
+    Archive(archive::Args),
+    Seal(seal::Args),
     Restore(restore::Args),
+    Release(release::Args),
     #[command(subcommand)]
     Cert(cert::Command),
     Completions(completions::Args),
@@ -89,6 +95,9 @@ impl Command {
             Self::Skip(args) => block_on(skip::run(args, output))?,
             Self::Backup(args) => block_on(backup::run(args, output))?,
             Self::Restore(args) => block_on(restore::run(args, output))?,
+            Self::Archive(args) => block_on(archive::run(args, output))?,
+            Self::Seal(args) => block_on(seal::run(args, output))?,
+            Self::Release(args) => block_on(release::run(args, output))?,
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,
             Self::Agent(args) => block_on(agent::run(args, output))?,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::Position;
+use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -18,8 +19,8 @@ use crate::operate::{
     FORMATION_TIMEOUT, await_formation, client, command, founder, report, unreachable,
 };
 use crate::run::Run;
-use crate::types::{Addresses, Vote, addresses, node_address, position};
-use crate::{OperateError, Stopped};
+use crate::types::{Addresses, Types, Vote, addresses, log_id, node_address, position};
+use crate::{Committed, Founding, OperateError, Stopped, WriteSnapshot};
 
 const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
 
@@ -43,9 +44,34 @@ impl Backup {
         position(self.0.header.last)
     }
 
+    /// The term of the last entry that it includes.
+    pub fn term(&self) -> u64 {
+        self.0.header.last.map_or(0, |id| id.leader_id.term)
+    }
+
     /// When the backup's last proposal was appended, by the leader's clock.
     pub fn time(&self) -> SystemTime {
         UNIX_EPOCH + Duration::from_millis(self.0.header.unix_ms)
+    }
+
+    /// What the machine wrote, and what [`Machine::restore`](crate::Machine::restore) is told with it.
+    pub fn state(&self) -> (impl Read, Option<Founding>) {
+        (self.0.body(), self.0.header.founding())
+    }
+
+    /// Makes a backup of a `state` that ends with the entry `last`, in which the cluster has these
+    /// `nodes`. It is a temporary file beside `path`. Blocks.
+    pub fn of(
+        path: &Path,
+        last: &Committed,
+        nodes: &[NodeAddress],
+        state: WriteSnapshot,
+    ) -> io::Result<Self> {
+        let id = Some(log_id(last.term, last.position.previous().0));
+        let members = StoredMembershipOf::<Types>::new(id, addresses(nodes).into());
+        let unix_ms = last.unix_ms().unwrap_or_default();
+        let header = Header { last: id, members, unix_ms, ..Header::default() };
+        Ok(Self(Arc::new(Draft::create(path)?.fill(header, state)?)))
     }
 
     /// Writes the backup out, with its version and checksum. Blocks.

@@ -11,9 +11,10 @@ use tokio::sync::watch;
 
 use crate::leader::{Done, LeaderRequest};
 use crate::run::Run;
-use crate::types::position;
+use crate::types::{committed, position};
 use crate::{
-    Backup, BackupError, Change, ChangeError, Config, Machine, ProposeError, Status, Stopped, net,
+    Backup, BackupError, Change, ChangeError, Committed, Config, Machine, ProposeError, Status,
+    Stopped, net,
 };
 
 /// A barrier changes nothing, so one that was lost with its leader is simply sent again.
@@ -112,6 +113,15 @@ impl Log {
     /// The state with every entry that had committed before the call. Writes go on meanwhile.
     pub async fn backup(&self) -> Result<Backup, BackupError> {
         Ok(crate::backup::take(&self.0.run, self.barrier().await?).await?)
+    }
+
+    /// About `bytes` of the committed entries that follow `after`, up to `upto`. There are none if
+    /// compaction has dropped the first of them.
+    pub fn committed_after(&self, after: Position, upto: Position, bytes: usize) -> Vec<Committed> {
+        let Some(disk) = self.0.run.raft.get().and(self.0.run.disk()) else { return Vec::new() };
+        let log = disk.contents();
+        let end = log.id_at(after.0).map_or(0, |_| upto.min(position(log.committed())).0);
+        log.batch(after.0..end, bytes).into_iter().map(committed).collect()
     }
 
     /// Watches the disk under another directory that the machine writes to, like the log's own.

@@ -39,8 +39,8 @@ pub struct Founding {
     pub nodes: Vec<NodeAddress>,
 }
 
-/// An entry that a majority holds on disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// An entry that a majority holds on disk. Archives store this type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committed {
     /// The entry's position. The first entry names the first members, at position 1.
     pub position: Position,
@@ -60,8 +60,18 @@ impl Committed {
     }
 }
 
+impl Committed {
+    /// When the leader appended it, unless it is one of Raft's own.
+    pub fn unix_ms(&self) -> Option<u64> {
+        match self.body {
+            Body::Proposed { stamp, .. } | Body::Skipped { stamp, .. } => Some(stamp.unix_ms),
+            Body::Blank | Body::Members { .. } => None,
+        }
+    }
+}
+
 /// What an entry says.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     /// Nothing: a leader has begun its term.
     Blank,

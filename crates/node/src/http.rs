@@ -1,5 +1,6 @@
 //! The administrators' HTTP API. Its OpenAPI document is made from the routes listed here.
 
+mod archive;
 mod audit;
 mod auth;
 mod authzen;
@@ -109,6 +110,9 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(follow::follow))
         .routes(routes!(export::export))
         .routes(routes!(backup::backup))
+        .routes(routes!(archive::log))
+        .routes(routes!(archive::seal))
+        .routes(routes!(archive::release))
         .routes(routes!(roster::members, roster::change))
         .routes(routes!(roster::drain))
         .routes(routes!(questions::permissions))

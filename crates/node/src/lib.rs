@@ -17,6 +17,7 @@ mod listen;
 mod machine;
 mod node;
 mod read;
+mod replay;
 mod revocations;
 mod roster;
 mod runtimes;
@@ -25,3 +26,4 @@ mod write;
 
 pub use audit::upload_segments;
 pub use node::{Config, Node, StartError};
+pub use replay::Replay;

@@ -1,20 +1,19 @@
 //! The Raft state machine: applies committed entries to the state, passes the results on to the
 //! leases, the feed and the audit trail, and writes and restores snapshots.
 
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_audit::{Trail, TrailWriter};
-use inforce_ledger::Ledger;
+use inforce_audit::TrailWriter;
 use inforce_log::{Committed, Founding, WriteSnapshot};
-use inforce_protocol::{Head, Membership, Position};
+use inforce_protocol::Position;
 
 use crate::audit::Stamper;
 use crate::feed::Batcher;
 use crate::leases::Leases;
 use crate::revocations::Revocations;
-use crate::state::{Additions, Consequences, NextExpiry, SharedRights, SharedState, State};
+use crate::state::{Consequences, NextExpiry, SharedRights, SharedState, State};
 
 /// The log calls this on one thread, in the order of its entries.
 pub(crate) struct Machine {
@@ -66,48 +65,14 @@ impl inforce_log::Machine for Machine {
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {
-        let state = self.state.lock();
-        let (ledger, trail) = (state.ledger.pin(), self.trail_writer.copy());
-        let mut additions = state.additions.clone();
-        additions.issuers = state.administrators.issuers.clone();
-        let Membership { nodes, roster, .. } = &*state.head.membership;
-        let rest = (
-            (state.head.history.clone(), nodes.clone(), roster.clone()),
-            state.rosters.clone(),
-            state.administrators.clone(),
-            state.directory.clone(),
-            additions,
-        );
-        Box::new(move |out| {
-            ledger.write_snapshot(&mut *out)?;
-            trail()?.write(&mut *out)?;
-            postcard::to_io(&rest, out).map(drop).map_err(io::Error::other)
-        })
+        self.state.lock().snapshot(self.trail_writer.copy())
     }
 
     fn restore(&mut self, from: &mut dyn Read, founding: Option<Founding>) -> io::Result<()> {
-        let mut from = BufReader::new(from);
-        let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
-        let trail = Trail::read(&mut from)?;
-        let mut rest = Vec::new();
-        from.read_to_end(&mut rest)?;
-        let (((history, nodes, roster), rosters, administrators, directory), rest) =
-            postcard::take_from_bytes(&rest).map_err(io::Error::other)?;
-        let additions = match rest {
-            [] => Additions::default(),
-            _ => postcard::from_bytes(rest).map_err(io::Error::other)?,
-        };
-
+        let (restored, trail) = State::restore(from, founding)?;
         let mut state = self.state.lock();
-        let head = Head { history, ..Head::default() };
-        *state = State { ledger, head, rosters, administrators, directory, additions };
-        Arc::make_mut(&mut state.administrators).issuers =
-            std::mem::take(&mut state.additions.issuers);
-        state.set_membership(nodes, roster);
+        *state = restored;
         self.revocations.add(&state.head.membership.revoked);
-        if let Some(founding) = founding {
-            state.begin_anew(founding);
-        }
         self.rights.send_replace(state.applied_rights());
         self.stamper.expect(trail.unstamped());
         self.trail_writer.replace(trail);

@@ -4,8 +4,10 @@
 mod certificates;
 pub(crate) mod command;
 mod execute;
+mod mode;
 pub(crate) mod provision;
 mod skip;
+mod snapshot;
 
 use std::io;
 use std::sync::Arc;
@@ -27,6 +29,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use self::mode::Mode;
+
 /// Everything that the log determines. It is the same on every node at the same position.
 pub(crate) struct State {
     pub(crate) ledger: Ledger,
@@ -35,6 +39,7 @@ pub(crate) struct State {
     pub(crate) administrators: Arc<Administrators>,
     pub(crate) directory: Directory,
     pub(crate) additions: Additions,
+    pub(crate) mode: Mode,
 }
 
 /// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
@@ -109,8 +114,9 @@ impl NextExpiry {
 
 impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
-        let (head, rosters, administrators, directory, additions) = Default::default();
-        Ok(Self { ledger: Ledger::new()?, head, rosters, administrators, directory, additions })
+        let (head, rosters, administrators, directory, additions, mode) = Default::default();
+        let ledger = Ledger::new()?;
+        Ok(Self { ledger, head, rosters, administrators, directory, additions, mode })
     }
 
     pub(crate) fn applied_rights(&self) -> AppliedRights {
@@ -130,12 +136,20 @@ impl State {
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());
         self.head.history = history;
+        self.mode.sealed = false;
         self.set_membership(nodes, roster);
     }
 
     pub(crate) fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
         let revoked = self.additions.revoked_certificates.clone();
-        self.head.membership = Arc::new(Membership { nodes, roster, revoked });
+        self.head.membership =
+            Arc::new(Membership { nodes, roster, revoked, held: self.mode.held });
+    }
+
+    /// Tells the caches of a change to what travels with the membership.
+    fn renew_membership(&mut self) {
+        let Membership { nodes, roster, .. } = Arc::unwrap_or_clone(self.head.membership.clone());
+        self.set_membership(nodes, roster);
     }
 
     /// Applies one entry, adds to the `consequences`, and returns the reply.

@@ -17,6 +17,8 @@ pub struct Membership {
     pub roster: Roster,
     /// The certificates that nobody may hold a link with.
     pub revoked: Vec<CertificateId>,
+    /// H2: no cache answers, because a restore may have brought back access that was revoked.
+    pub held: bool,
 }
 
 /// Says what a copy of the state is a copy of. Snapshots and checkpoints start with one.

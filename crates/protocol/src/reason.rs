@@ -18,10 +18,19 @@ pub enum Reason {
     /// It has left, or another region has taken its place.
     #[error("the cache has stopped")]
     Closed,
+    /// The cluster was restored, and its operator has not released it yet (H2).
+    #[error("the cluster is held after a restore, until an operator runs `inforce release`")]
+    Held,
 }
 
 impl Reason {
     /// Every reason.
-    pub const ALL: [Self; 5] =
-        [Self::Starting, Self::CatchingUp, Self::NoMajority, Self::Suppressed, Self::Closed];
+    pub const ALL: [Self; 6] = [
+        Self::Starting,
+        Self::CatchingUp,
+        Self::NoMajority,
+        Self::Suppressed,
+        Self::Closed,
+        Self::Held,
+    ];
 }

@@ -98,6 +98,12 @@ pub enum Refusal {
     /// Whoever issued a token has seen it, and so must not regain rights through it.
     #[error("this token was issued by {0:?}, who is locked out or has lost the right `operate`")]
     Issuer(String),
+    /// No right is enough.
+    #[error("this needs the root token")]
+    RootOnly,
+    /// The cluster that is restored from this one will take the request.
+    #[error("the cluster is sealed, and accepts no change")]
+    Sealed,
 }
 
 impl Refusal {
@@ -113,7 +119,8 @@ impl Refusal {
         match self {
             Self::BadToken => ProblemKind::Unauthenticated,
             Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
-            Self::LockedOut(_) | Self::Issuer(_) => ProblemKind::Forbidden,
+            Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
+            Self::Sealed => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,
             Self::Invalid(_) => ProblemKind::BadRequest,

@@ -237,6 +237,13 @@ impl Administrators {
                 let token = Issued { to: name.clone(), hash, expires_at: *expires_at };
                 self.issue(position, context, token, &act.actor)
             }
+            // A restore may have brought back any other administrator, and a seal cannot be undone.
+            Administration::Restore { .. }
+            | Administration::Release {}
+            | Administration::Seal {} => {
+                let is_root = act.actor.credential == Credential::Root;
+                is_root.then_some(()).ok_or(Refusal::RootOnly)
+            }
             Administration::Trim { .. }
             | Administration::Roster(_)
             | Administration::Backup {}

@@ -77,6 +77,7 @@ impl Refusal {
             Self::Lapsed(Reason::NoMajority) => "no_majority",
             Self::Lapsed(Reason::Suppressed) => "suppressed",
             Self::Lapsed(Reason::Closed) => "closed",
+            Self::Lapsed(Reason::Held) => "held",
             Self::Behind { .. } => "behind",
             Self::OtherOrigin => "other_origin",
             Self::ForeignClock => "foreign_clock",

@@ -107,9 +107,9 @@ impl Log {
             entry.rosters.change(entry.position(), roster_of(&roster));
             let nodes = members.iter().map(|node| node.name());
             entry.head.membership = Arc::new(Membership {
-                revoked: Vec::new(),
                 nodes: nodes.map(|name| NodeAddress { name, address: String::new() }).collect(),
                 roster: roster_of(&roster),
+                ..Membership::default()
             });
             (entry.members, entry.roster) = (members, roster);
         });

@@ -52,14 +52,24 @@ struct Saved {
 }
 
 pub(crate) async fn run(Args { file, check_for, connection }: Args, output: Output) -> Result<()> {
-    let (client, dir) = (connection.client()?, SavedSegments(file.with_file_name(SEGMENTS_DIR)));
+    take(&connection.client()?, &file, check_for, output).await
+}
+
+/// The file may have been written even if this fails.
+pub(super) async fn take(
+    client: &Client,
+    file: &Path,
+    check_for: Duration,
+    output: Output,
+) -> Result<()> {
+    let dir = SavedSegments(file.with_file_name(SEGMENTS_DIR));
     let download = client.backup().await?;
     let position = download.position;
     // First, since no trouble with the trail may cost the state: it has the latest revocations.
-    save(download, &file, |draft| open(draft).map(drop)).await?;
+    save(download, file, |draft| open(draft).map(drop)).await?;
     let wrote = format!("wrote {} as of position {position}", file.display());
 
-    let saved = save_segments(&client, &dir, check_for).await.with_context(|| {
+    let saved = save_segments(client, &dir, check_for).await.with_context(|| {
         format!("{wrote}, but could not finish saving the audit trail in {}", dir.0.display())
     })?;
     let json = json!({

@@ -1,33 +1,59 @@
-//! `inforce restore`: a new cluster from a backup.
+//! `inforce restore`: a new cluster from a backup, and from the archive that continues it.
+
+mod replay;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use inforce_api::{AuditEntry, Timestamp};
 use inforce_audit::SegmentStore;
 use inforce_link::{Dialer, NodeAddress};
+use inforce_log::Backup;
+use inforce_node::Replay;
 use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
+use tempfile::TempDir;
 
+use self::replay::{Reach, write_left_out};
+use super::archive::ARCHIVE_DIR;
+use super::audit::show::describe;
 use super::backup::{SEGMENTS_DIR, open};
 use crate::failure::BadInput;
 use crate::operator::Operator;
 use crate::output::{Output, count};
+use crate::times;
+
+const BY_HAND: &str = "Copy them into the directory `audit` of any one node.";
 
 /// Create a new cluster from a backup
 ///
-/// Every change made after the backup is lost, revocations included: people who have lost access
-/// since then get it back, until you revoke it again.
+/// Give --replay, or at least --hold. With neither, people who have lost access since the backup
+/// get it back at once, until you revoke it again. Either flag loads the whole state into this
+/// machine's memory, and writes a copy under TMPDIR.
 ///
 /// Stop every node of the old cluster for good. Start the new nodes with empty directories, and run
 /// this in place of `inforce init`. Agents that are still running refuse checks, and then load the
 /// restored state by themselves if one of their --node addresses is a new node's.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  inforce restore monday.backup --old-nodes-are-stopped --tls tls/operator \\
+  inforce restore monday.backup --replay --old-nodes-are-stopped --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
     /// A file that `inforce backup` wrote, with its directory `audit-volumes` beside it.
     file: PathBuf,
+    /// First apply the directory `archive` beside the file, which `inforce archive` wrote. Implies
+    /// --hold, unless the old cluster was sealed and the replay reaches the seal.
+    #[arg(long)]
+    replay: bool,
+    /// Replay only what was committed by this time, such as 2030-01-31T17:00:00Z, or 2h ago.
+    #[arg(long, value_name = "TIME", requires = "replay", value_parser = times::past)]
+    until: Option<Timestamp>,
+    /// Write the archived changes that --until leaves out to this file, for `inforce apply`.
+    #[arg(long, value_name = "FILE", requires = "until")]
+    left_out: Option<PathBuf>,
+    /// Keep every server refusing checks until `inforce release`. Changes can be made meanwhile.
+    #[arg(long)]
+    hold: bool,
     /// Confirm that no node of the old cluster runs, or will again. Servers that could still reach
     /// them would go on answering from the old state.
     #[arg(long)]
@@ -36,52 +62,136 @@ pub(crate) struct Args {
     operator: Operator,
 }
 
+/// What the new cluster is founded from.
+struct Prepared {
+    backup: Backup,
+    reach: Reach,
+    held: bool,
+    /// The requests that `--until` leaves out, and that `apply` cannot repeat.
+    left_out: Vec<AuditEntry>,
+}
+
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let backup = open(&args.file).context(BadInput)?;
-    let position = backup.position();
-    let time = humantime::format_rfc3339_seconds(backup.time()).to_string();
-    let warning = format!(
-        "Every change after position {position} ({time}) is lost. Access that was revoked since \
-         then is granted again, and so are administrators' rights and tokens."
-    );
+    let reach = Reach::of(&backup)?;
     if !args.old_nodes_are_stopped {
+        let risk = if args.replay || args.hold { String::new() } else { warning(&reach) + " " };
         let advice = "To go on, stop every old node for good and add --old-nodes-are-stopped.";
-        return Err(anyhow!("{warning} {advice}").context(BadInput));
+        return Err(anyhow!("{risk}{advice}").context(BadInput));
     }
     // The old nodes' last leases must have run out before the new cluster acknowledges anything.
-    tokio::time::sleep(MAX_LEASE).await;
-    let dir = args.file.with_file_name(SEGMENTS_DIR);
+    let leases_run_out = tokio::time::sleep(MAX_LEASE);
+    let mut scratch = TempDir::with_prefix("inforce-restore-")?;
+    let prepared = if args.replay || args.hold {
+        prepare(&args, &backup, reach, scratch.path())?
+    } else {
+        eprintln!("WARNING: {}", warning(&reach));
+        Prepared { backup, reach, held: false, left_out: Vec::new() }
+    };
+    leases_run_out.await;
+
+    let dirs = [scratch.path().join(SEGMENTS_DIR), args.file.with_file_name(SEGMENTS_DIR)];
     let restoring = args.operator.command(async |dialer, nodes| {
-        inforce_log::restore(dialer, nodes, &backup).await?;
-        Ok(restore_segments(dialer, nodes, &dir, position).await)
+        inforce_log::restore(dialer, nodes, &prepared.backup).await?;
+        Ok(restore_segments(dialer, nodes, &dirs, prepared.backup.position()).await)
     });
-    let by_hand = "Copy them into the directory `audit` of any one node.";
-    let missing = restoring.await?.with_context(|| {
-        format!("The cluster is restored, but not its audit segments. {by_hand} {warning}")
+    let missing = restoring.await?;
+    let (mut text, [replayed, saved]) =
+        (prepared.describe(), dirs.each_ref().map(|it| it.display()));
+    scratch.disable_cleanup(missing.is_err());
+    let missing = missing.with_context(|| {
+        format!("{text}\nThe nodes lack the audit segments in {saved} and {replayed}. {BY_HAND}")
     })?;
-    let mut text = format!("The cluster is restored.\n{warning} Make those revocations again now.");
     if missing > 0 {
-        let (segments, dir) = (count(missing, "segment"), dir.display());
-        text +=
-            &format!("\nThe audit trail lacks {segments}, absent from {dir} or damaged. {by_hand}");
+        let segments = count(missing, "segment");
+        text += &format!(
+            "\nThe audit trail lacks {segments}, absent from {saved} or damaged. {BY_HAND}"
+        );
     }
-    let json = json!({"position": position, "time": time, "warning": warning, "audit_volumes_missing": missing});
+    let Prepared { reach, held, left_out, .. } = &prepared;
+    let json = json!({
+        "position": reach.position,
+        "time": reach.time,
+        "gap": reach.gap,
+        "held": held,
+        "warning": (!held && reach.gap.is_some()).then(|| warning(reach)),
+        "left_out": left_out,
+        "audit_volumes_missing": missing,
+    });
     output.show(&json, text)
 }
 
-/// Gives every node the segments, and says how many none of them has. One node is enough, since
-/// the others fetch from it.
+/// Makes the state to restore, before any node or server can see it.
+fn prepare(args: &Args, backup: &Backup, mut reach: Reach, scratch: &Path) -> Result<Prepared> {
+    if let Some(until) = args.until {
+        let earlier =
+            anyhow!("the backup is from {:.3}, after --until: use an earlier one", reach.time);
+        ensure!(reach.time <= until, earlier.context(BadInput));
+    }
+    let archive = args.file.with_file_name(ARCHIVE_DIR);
+    let mut state = Replay::load(backup, &scratch.join(SEGMENTS_DIR))?;
+    if args.replay {
+        reach.extend(&mut state, &archive, args.until)?;
+    }
+    let held = args.hold || reach.gap.is_some() || state.is_held();
+    let replayed = state.finish(held, &scratch.join("backup"))?;
+    let mut left_out = Vec::new();
+    if let Some(file) = &args.left_out {
+        let state = Replay::load(backup, &scratch.join("left-out"))?;
+        left_out = write_left_out(state, &archive, reach.position, file)?;
+    }
+    Ok(Prepared { backup: replayed, reach, held, left_out })
+}
+
+impl Prepared {
+    fn describe(&self) -> String {
+        let Reach { position, time, gap } = &self.reach;
+        let mut lines = vec![format!("The cluster is restored to position {position}.")];
+        lines.push(match gap {
+            None => "The old cluster was sealed, so it acknowledged no later change.".to_owned(),
+            Some(_) if !self.held => warning(&self.reach) + " Make those revocations again now.",
+            Some(why) => {
+                format!("GAP: changes acknowledged since {time:.3} may be missing: {why}.")
+            }
+        });
+        if !self.left_out.is_empty() {
+            lines.push("These requests are left out too, and `apply` cannot repeat them:".into());
+            lines.extend(self.left_out.iter().map(|entry| describe(entry, 1)));
+        }
+        if self.held {
+            let next = "Repeat any missing revocations, and then run `inforce release`.";
+            lines.push(format!("Every server refuses checks. {next}"));
+        }
+        lines.join("\n")
+    }
+}
+
+fn warning(Reach { position, time, .. }: &Reach) -> String {
+    format!(
+        "Every change after position {position} ({time:.0}) is lost. Access that was revoked since \
+         then is granted again, and so are administrators' rights and tokens. --replay or --hold \
+         prevents that."
+    )
+}
+
+/// Gives every node the segments in `dirs`, and says how many none of them has. One node is enough,
+/// since the others fetch from it.
 async fn restore_segments(
     dialer: &Dialer,
     nodes: &[NodeAddress],
-    dir: &Path,
+    dirs: &[PathBuf],
     position: Position,
 ) -> Result<usize> {
     let mut outcome = Err(anyhow!("no node was named"));
     for node in nodes {
-        let uploaded =
-            inforce_node::upload_segments(dialer, node, &SegmentStore::at(dir), position).await;
-        outcome = outcome.or(uploaded.map_err(Into::into));
+        let uploading = async {
+            let mut missing = 0;
+            for store in dirs.iter().map(|dir| SegmentStore::at(dir)) {
+                missing = inforce_node::upload_segments(dialer, node, &store, position).await?;
+            }
+            Ok(missing)
+        };
+        outcome = outcome.or(uploading.await);
     }
     outcome
 }

@@ -19,7 +19,7 @@ use crate::harness::{Cluster, Inforce, Worker, eventually, inforce, reader};
 const CONFIRMED: &str = "--old-nodes-are-stopped";
 
 /// Restores into the nodes at these indexes in `nodes()`.
-fn restore(cluster: &Cluster, nodes: std::ops::Range<usize>, rest: &str) -> Inforce {
+pub(crate) fn restore(cluster: &Cluster, nodes: std::ops::Range<usize>, rest: &str) -> Inforce {
     let peers: Vec<_> = cluster.node_addresses()[nodes].iter().map(ToString::to_string).collect();
     let line = format!("restore {rest} --peer {} --tls", peers.join(","));
     cluster.inforce(&line).arg(cluster.operator_tls())
@@ -125,7 +125,7 @@ async fn a_backup_taken_under_load_is_restored_into_other_nodes_once_the_old_one
 }
 
 /// Makes a change that is large enough to seal a segment.
-async fn seal_a_segment(cluster: &Cluster) {
+pub(crate) async fn seal_a_segment(cluster: &Cluster) {
     cluster.write((0..10_000).map(|subject| reader(format!("{subject:01000}")).grant())).await;
 }
 

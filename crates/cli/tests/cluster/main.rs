@@ -4,6 +4,7 @@
 
 mod administrators;
 mod agents;
+mod archives;
 mod audit;
 mod authzen;
 mod backups;

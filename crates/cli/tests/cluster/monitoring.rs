@@ -131,6 +131,7 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
     let cluster = Cluster::start_with(|config| (config.servers, config.server.http) = (3, true));
     let cluster = cluster.await;
     let (prometheus, nodes) = (Prometheus::watch(&cluster), cluster.nodes());
+    let _archiver = cluster.archiver().await;
     let busy = cluster.under_load(async |_| {
         prometheus.sees("sum(up) == 6").await;
         prometheus.sees("sum(rate(inforce_write_wait_seconds_count[1m])) > 0").await;

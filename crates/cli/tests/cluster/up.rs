@@ -79,7 +79,7 @@ async fn the_tour_that_it_prints_works_as_printed() {
 async fn the_tour_in_the_readme_prints_what_it_shows() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
     let up = Up::start(home.path(), "--lease 1s").await;
-    Transcript::of(include_str!("../../../../README.md")).replay(home.path()).await;
+    Transcript::of(include_str!("../../../../README.md")).replay(home.path(), &[]).await;
     up.end(Signal::INT).await;
 }
 

@@ -172,7 +172,7 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    pub(super) fn create(target: &Path) -> io::Result<Self> {
+    pub(crate) fn create(target: &Path) -> io::Result<Self> {
         Ok(Self { file: AtomicFile::create(target)?, hash: Xxh3::new(), unsynced: 0 })
     }
 

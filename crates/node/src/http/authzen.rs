@@ -9,13 +9,13 @@ use inforce_api::{Name, PageSize, Problem, ProblemKind, TypedId};
 use inforce_http::Failures;
 use inforce_http::authzen::{echo_request_id, expect_json};
 use inforce_ledger::Pin;
+use inforce_protocol::Reason;
 use inforce_rights::Need;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::Caller;
-use super::questions::answer;
-use super::{Api, Shared};
+use super::{Api, Shared, questions};
 
 const DEFAULT_LIMIT: usize = 1_000;
 
@@ -89,6 +89,21 @@ async fn search_action(State(api): Shared, asked: Asked) -> Result<Json<Results>
         })
     })
     .await
+}
+
+/// Applications act on these answers, so a hold refuses them like checks (H2). The node may load a
+/// held state while the search waits, or be released, so the hold is read before and after.
+async fn answer(
+    api: &Api,
+    caller: &Caller,
+    search: impl FnOnce(&Pin) -> Results + Send + 'static,
+) -> Result<Json<Results>, Problem> {
+    let was_held = api.leases.membership().held;
+    let results = questions::answer(api, caller, search).await?;
+    if was_held || api.leases.membership().held {
+        return Err(Problem::new(ProblemKind::NotCurrent, Reason::Held));
+    }
+    Ok(results)
 }
 
 /// A search by someone who seems to have the right. That is judged again with the answer.

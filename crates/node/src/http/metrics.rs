@@ -1,11 +1,11 @@
 //! `GET /metrics`, for Prometheus. The route needs no token, so it shows numbers and never a name.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Response;
-use inforce_api::{CacheState, LeaseLengths, NodeState, Status};
+use inforce_api::{CacheState, LeaseLengths, LogQuery, NodeState, Status};
 use inforce_http::Scrape;
 use inforce_protocol::Census;
 use prometheus_client::metrics::counter::Counter;
@@ -23,12 +23,26 @@ pub(super) struct Metrics {
     replies: Family<[(&'static str, u16); 1], Counter>,
     waits: Histogram,
     writes_that_fenced: Counter,
+    /// The time of the newest entry that an archiver has told this node it holds, or 0.
+    archived_ms: AtomicU64,
+    archive_gaps: Counter,
 }
 
 impl Metrics {
     pub(super) fn new() -> Self {
-        let (replies, writes_that_fenced) = Default::default();
-        Self { replies, waits: Histogram::new(WAIT_BUCKETS), writes_that_fenced }
+        let (replies, writes_that_fenced, archived_ms, archive_gaps) = Default::default();
+        Self {
+            replies,
+            waits: Histogram::new(WAIT_BUCKETS),
+            writes_that_fenced,
+            archived_ms,
+            archive_gaps,
+        }
+    }
+
+    pub(super) fn archived(&self, end: &LogQuery) {
+        self.archived_ms.fetch_max(end.unix_ms, Ordering::Relaxed);
+        self.archive_gaps.inc_by(end.after_gap.into());
     }
 
     pub(super) fn written(&self, waited: Duration, census: Census) {
@@ -55,7 +69,7 @@ pub(super) async fn count(State(api): Shared, reply: Response) -> Response {
     ))
 )]
 pub(super) async fn scrape(State(api): Shared) -> Scrape {
-    let Metrics { replies, waits, writes_that_fenced } = &api.metrics;
+    let Metrics { replies, waits, writes_that_fenced, archived_ms, archive_gaps } = &api.metrics;
     let mut scrape = Scrape::new("inforce");
     scrape.add("http_replies", "Replies by HTTP status", replies);
     scrape.add("write_wait_seconds", "From a write's arrival until it was in force", waits);
@@ -73,6 +87,11 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "How long an expired grant has gone unrevoked",
         overdue,
     );
+    if let archived_ms @ 1.. = archived_ms.load(Ordering::Relaxed) {
+        let lag = Duration::from_millis(now_ms.saturating_sub(archived_ms));
+        scrape.seconds("archive_lag_seconds", "The age of the newest archived entry", lag);
+    }
+    scrape.add("archive_gaps", "Times that an archiver had missed entries", archive_gaps);
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
     scrape.certificate(&api.node.credentials.certificate());

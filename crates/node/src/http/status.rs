@@ -35,11 +35,9 @@ impl Api {
             state,
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
-            outage: outage(
-                self.node.name(),
-                membership.roster.reached_by_majority(grants),
-                &listed,
-            ),
+            outage: membership.held.then(held).or_else(|| {
+                outage(self.node.name(), membership.roster.reached_by_majority(grants), &listed)
+            }),
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),
@@ -100,6 +98,13 @@ impl Api {
             None => NodeState::Unreachable,
         }
     }
+}
+
+fn held() -> Outage {
+    let summary = "Every server refuses checks, because the cluster is held after a restore.";
+    let advice = "Repeat the revocations that the restore may have lost, and then run `inforce \
+                  release` with the root token. See \"A restore\" in docs/runbook.md.";
+    Outage { summary: summary.to_owned(), advice: advice.to_owned() }
 }
 
 /// A node that has restarted knows no caches, so a lost majority counts even with none listed.

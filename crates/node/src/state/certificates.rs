@@ -1,9 +1,7 @@
 //! Revoked certificates are part of the log's state, and reach every cache with the membership.
 
-use std::sync::Arc;
-
 use inforce_api::Administration;
-use inforce_protocol::{CertificateId, Membership};
+use inforce_protocol::CertificateId;
 use inforce_rights::Refusal;
 
 use super::State;
@@ -24,8 +22,7 @@ impl State {
             )));
         }
         revoked.insert(place, id);
-        let Membership { nodes, roster, .. } = Arc::unwrap_or_clone(self.head.membership.clone());
-        self.set_membership(nodes, roster);
+        self.renew_membership();
         Ok(())
     }
 }

@@ -41,14 +41,12 @@ impl State {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
                 let locked_out = &|it: &str| self.ledger.locks_out(it);
                 let context = Context { edition, now_ms: unix_ms, locked_out };
-                let done = Arc::make_mut(&mut self.administrators).apply(
-                    position,
-                    &act,
-                    min_retention,
-                    context,
-                );
+                let administrators = Arc::make_mut(&mut self.administrators);
+                let done = (self.mode.admit_act(&act.action))
+                    .and_then(|()| administrators.apply(position, &act, min_retention, context));
                 let done =
                     done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
+                let done = done.inspect(|_| self.change_mode(&act.action));
                 (done.map(outcome_of), EventKind::Act(act), in_force)
             }
             Command::Expire => {
@@ -106,9 +104,8 @@ impl State {
     ) -> io::Result<Result<Outcome, Refusal>> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };
-        if let Err(refusal) =
-            self.administrators.admit_write(credential, request, &self.ledger, context)
-        {
+        let admitted = self.administrators.admit_write(credential, request, &self.ledger, context);
+        if let Err(refusal) = admitted.and(self.mode.admit_change()) {
             self.ledger.pass(position);
             // The right may have been lost since an attempt that applied, even by that attempt.
             let first = self.ledger.applied_at(request);

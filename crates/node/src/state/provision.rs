@@ -29,7 +29,10 @@ impl State {
     ) -> io::Result<Bytes> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };
-        let judged = self.administrators.admit(actor, Need::Provision, context);
+        let judged = self
+            .administrators
+            .admit(actor, Need::Provision, context)
+            .and(self.mode.admit_change());
         let entry = LogEntry { arrived: *arrived, position, unix_ms, edition };
         let is_administrator = &|it: &str| self.administrators.contains(it);
         let judged =

@@ -247,6 +247,7 @@ impl Replica {
         let deadline = membership.roster.reached_by_majority(|node| {
             self.nodes.get(node).map_or(Moment::ZERO, |leases| leases.usable_until(history))
         });
+        let deadline = if membership.held { Moment::ZERO } else { deadline };
         if std::mem::replace(&mut self.deadline, deadline) != deadline {
             self.effects.push_back(Effect::SetDeadline(deadline));
         }
@@ -263,7 +264,9 @@ impl Replica {
             Ok(floor) => !self.head.history.contains(floor),
             Err(withheld) => withheld == Withheld::Behind,
         };
-        if answers().any(|answer| answer == Err(Withheld::Suppressed)) {
+        if self.head.membership.held {
+            Reason::Held
+        } else if answers().any(|answer| answer == Err(Withheld::Suppressed)) {
             Reason::Suppressed
         } else if answers().any(unusable) {
             Reason::CatchingUp

@@ -30,8 +30,11 @@ pub(crate) fn server(name: &str) -> CacheName {
 /// The heads of a log of `length` entries by one leader, from position zero on.
 pub(crate) fn log_of(length: usize, run_id: u64) -> Vec<Head> {
     let nodes = (0..3).map(|number| NodeAddress { name: node(number), address: String::new() });
-    let membership =
-        Arc::new(Membership { nodes: nodes.collect(), roster: roster(0..3), revoked: Vec::new() });
+    let membership = Arc::new(Membership {
+        nodes: nodes.collect(),
+        roster: roster(0..3),
+        ..Membership::default()
+    });
     let mut head = Head { membership, ..Head::default() };
     let mut log = vec![head.clone()];
     for _ in 0..length {

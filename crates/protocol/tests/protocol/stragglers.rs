@@ -67,7 +67,7 @@ fn play(size: usize, peers_take: Duration, straggler_takes: Duration, burst_ever
     let membership = Arc::new(Membership {
         nodes: nodes.collect(),
         roster: roster(0..size),
-        revoked: Vec::new(),
+        ..Membership::default()
     });
     let (mut head, author) =
         (Head { membership, ..Head::default() }, Author::Leader { term: 1, run_id: 7 });

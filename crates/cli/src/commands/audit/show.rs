@@ -138,6 +138,11 @@ fn administration(action: &Administration) -> String {
         Administration::Skip { maybe_acknowledged } => {
             format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
         }
+        Administration::Restore { held } => {
+            format!("restore{}", if *held { " --hold" } else { "" })
+        }
+        Administration::Release {} => "release".to_owned(),
+        Administration::Seal {} => "seal".to_owned(),
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }
 }

@@ -35,12 +35,13 @@ impl<'a> Transcript<'a> {
         Self(steps)
     }
 
-    /// Runs them all in one shell, in the directory `dir`.
-    pub(crate) async fn replay(&self, dir: &Path) {
+    /// Runs them all in one shell, in the directory `dir` and with these variables.
+    pub(crate) async fn replay(&self, dir: &Path, variables: &[(&str, String)]) {
         let commands = self.0.iter().map(|step| format!("{}\nprintf {SEPARATOR}\n", step.command));
         let script = format!("exec 2>&1\n{}", commands.collect::<String>());
         let mut shell = Command::new("sh");
         shell.args(["-c", &script]).current_dir(dir).env_clear().env("PATH", "/usr/bin:/bin");
+        shell.envs(variables.iter().cloned());
         let child = shell.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
         let said = Ran::wait(child).await.succeeded();
         let outputs: Vec<&str> = said.split_terminator(SEPARATOR).collect();

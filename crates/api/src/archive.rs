@@ -1,0 +1,19 @@
+//! `GET /v1/log`: what an archiver asks of a node.
+
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+/// Where an archive ends. The node's metrics repeat what it says about the archive.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct LogQuery {
+    /// The last position that the archive holds on disk.
+    #[param(value_type = u64)]
+    pub after: Position,
+    /// When the leader appended that entry, in Unix milliseconds.
+    pub unix_ms: u64,
+    /// Whether the archive has just gone on from a new backup, having missed some entries.
+    pub after_gap: bool,
+}

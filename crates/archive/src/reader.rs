@@ -1,0 +1,124 @@
+//! Reads the entries that follow a backup, for as long as the archive is unbroken.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use inforce_log::Committed;
+use inforce_protocol::{History, Position};
+
+use crate::file::{Name, Records};
+use crate::{Batch, Point};
+
+/// Why the archive gives no further entry. None of these says that the cluster committed no more.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum End {
+    /// Every record has been read.
+    #[error("the archive ends there")]
+    Reached,
+    /// A record fails its checksum, and no later file goes on from before it.
+    #[error("{} is torn or altered after that", .0.display())]
+    Damaged(PathBuf),
+    /// Entries are missing, and the archive resumes after this position.
+    #[error("the archive has a gap from there to position {0}, and only a later backup bridges it")]
+    Gap(Position),
+    /// The cluster was restored or rolled back, or the archive is another cluster's.
+    #[error("{} is of another history, so this backup may not be the latest", .0.display())]
+    OtherHistory(PathBuf),
+}
+
+/// The entries after one position of one history.
+pub struct Reader {
+    dir: PathBuf,
+    files: VecDeque<Name>,
+    open: Option<(PathBuf, Records)>,
+    backup: History,
+    /// The end of the last batch that went beyond the backup.
+    reached: Option<Point>,
+    entries: VecDeque<Committed>,
+    end: Option<End>,
+}
+
+impl Reader {
+    /// Opens the archive in `dir`, to continue a backup's history.
+    pub fn open(dir: &Path, backup: History) -> io::Result<Self> {
+        let mut files = Name::list(dir)?;
+        let precedes = |it: &Name| it.origin == backup.origin() && it.after <= backup.position();
+        let first = files.iter().rposition(precedes);
+        let first = first.or(files.iter().position(|it| it.origin == backup.origin()));
+        let files = files.split_off(first.unwrap_or(files.len().saturating_sub(1))).into();
+        let (open, reached, entries, end) = Default::default();
+        Ok(Self { dir: dir.to_owned(), files, open, backup, reached, entries, end })
+    }
+
+    /// The next entry, or why there is none. It fails if records were rewritten, checksums and
+    /// all, and then no entry that it gave is to be trusted.
+    pub fn peek(&mut self) -> io::Result<Result<&Committed, End>> {
+        while self.entries.is_empty() && self.end.is_none() {
+            self.end = self.next_batch()?.and_then(|batch| self.take_in(batch)).err();
+        }
+        Ok(self.entries.front().ok_or_else(|| self.end.clone().unwrap_or(End::Reached)))
+    }
+
+    /// Moves past the entry that [`peek`](Self::peek) gave.
+    pub fn advance(&mut self) {
+        self.entries.pop_front();
+    }
+
+    fn take_in(&mut self, Batch { after, upto, entries }: Batch) -> Result<(), End> {
+        let position = self.reached.map_or(self.backup.position(), |it| it.mark.position);
+        let continues = match self.reached {
+            Some(reached) => after == reached,
+            None if after.origin != self.backup.origin() => false,
+            None if upto.mark.position <= position => return Ok(()),
+            None if after.mark.position == position => self.backup.contains(after.mark),
+            // The backup was taken within this batch, whose entries all have one running hash.
+            None => after.mark.position < position && upto.mark.hash == self.backup.mark().hash,
+        };
+        if continues {
+            self.reached = Some(upto);
+            self.entries.extend(entries.into_iter().filter(|entry| entry.position > position));
+            Ok(())
+        } else if after.origin == self.backup.origin() && after.mark.position > position {
+            Err(End::Gap(after.mark.position))
+        } else {
+            Err(End::OtherHistory(self.open.take().map(|(path, _)| path).unwrap_or_default()))
+        }
+    }
+
+    fn next_batch(&mut self) -> io::Result<Result<Batch, End>> {
+        loop {
+            if let Some((_, records)) = &mut self.open
+                && let Some(batch) = records.next()?
+            {
+                return Ok(Ok(batch));
+            }
+            let Some(name) = self.files.pop_front() else {
+                return Ok(Err(self.damage().unwrap_or(End::Reached)));
+            };
+            let path = name.path(&self.dir);
+            let next = Records::open(&path)?;
+            if let Some((previous, records)) = &self.open
+                && !next.damaged
+                && next.hash != records.hash
+            {
+                if let Some(damage) = self.damage() {
+                    return Ok(Err(damage));
+                }
+                let follows =
+                    |it: Point| (it.origin, it.mark.position) == (name.origin, name.after);
+                if self.reached.is_some_and(follows) {
+                    let (previous, path) = (previous.display(), path.display());
+                    let what = format!("the hash chain breaks between {previous} and {path}");
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, what));
+                }
+            }
+            self.open = Some((path, next));
+        }
+    }
+
+    fn damage(&self) -> Option<End> {
+        let (path, _) = self.open.as_ref().filter(|(_, records)| records.damaged)?;
+        Some(End::Damaged(path.clone()))
+    }
+}

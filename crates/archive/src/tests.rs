@@ -1,0 +1,123 @@
+//! What a reader makes of archives that are torn, altered, incomplete or of other histories.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use inforce_log::{Body, Committed, Stamp};
+use inforce_protocol::{Author, History, Position};
+use tempfile::TempDir;
+
+use crate::file::{self, Name};
+use crate::{Batch, End, Reader, Writer};
+
+/// A log with one entry by each of these runs of a leader.
+struct Log(Vec<u64>);
+
+impl Log {
+    fn at(&self, position: usize) -> History {
+        let mut history = History::default();
+        self.0[..position]
+            .iter()
+            .for_each(|&run_id| history.append(Author::Leader { term: 1, run_id }));
+        history
+    }
+
+    fn batch(&self, after: usize, upto: usize) -> Batch {
+        let entries = (after..upto).map(|index| {
+            let stamp = Stamp { run_id: self.0[index], unix_ms: 0 };
+            let body = Body::Proposed { stamp, command: None };
+            Committed { position: Position(index as u64 + 1), term: 1, body }
+        });
+        Batch::new(&self.at(self.0.len()), entries.collect()).unwrap()
+    }
+
+    /// One run of an archiver, which writes a batch up to each of the later positions.
+    fn archive(&self, dir: &Path, positions: &[usize]) -> PathBuf {
+        let mut writer = Writer::open(dir).unwrap();
+        positions.windows(2).for_each(|it| writer.append(&self.batch(it[0], it[1])).unwrap());
+        Name::list(dir).unwrap().pop().unwrap().path(dir)
+    }
+}
+
+/// The position that a replay reaches, and why it stops.
+fn replay(dir: &TempDir, backup: History) -> std::io::Result<(u64, End)> {
+    let (mut position, mut reader) = (backup.position(), Reader::open(dir.path(), backup)?);
+    loop {
+        match reader.peek()? {
+            Ok(entry) => assert_eq!(entry.position, position.next()),
+            Err(end) => return Ok((position.0, end)),
+        }
+        position = position.next();
+        reader.advance();
+    }
+}
+
+#[test]
+fn a_writer_goes_on_after_a_record_that_is_torn_at_any_byte() {
+    let (log, sample) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let first_record = fs::read(log.archive(sample.path(), &[1, 3])).unwrap().len();
+    let second_record = file::record([0; 32], &log.batch(3, 6)).unwrap().0.len();
+    for kept in first_record + 1..first_record + second_record {
+        let dir = TempDir::new().unwrap();
+        let file = log.archive(dir.path(), &[1, 3, 6]);
+        fs::write(&file, &fs::read(&file).unwrap()[..kept]).unwrap();
+        assert_eq!(replay(&dir, log.at(2)).unwrap(), (3, End::Damaged(file)));
+        assert_eq!(Writer::open(dir.path()).unwrap().end(), Some(log.batch(1, 3).upto));
+        log.archive(dir.path(), &[3, 9]);
+        (1..=9).for_each(|at| assert_eq!(replay(&dir, log.at(at)).unwrap(), (9, End::Reached)));
+    }
+}
+
+#[test]
+fn no_altered_byte_goes_unnoticed() {
+    let (log, dir) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    for file in [log.archive(dir.path(), &[1, 3, 6]), log.archive(dir.path(), &[6, 9])] {
+        let whole = fs::read(&file).unwrap();
+        for index in 0..whole.len() {
+            let mut bytes = whole.clone();
+            bytes[index] ^= 0x80;
+            fs::write(&file, bytes).unwrap();
+            if let Ok((position, end)) = replay(&dir, log.at(1)) {
+                assert!(position < 9 && end == End::Damaged(file.clone()), "{index}: {end}");
+            }
+        }
+        fs::write(&file, whole).unwrap();
+    }
+}
+
+#[test]
+fn a_file_that_is_rewritten_with_good_checksums_breaks_the_chain() {
+    let (log, dir) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let file = log.archive(dir.path(), &[1, 6]);
+    log.archive(dir.path(), &[6, 9]);
+    let mut forged = log.batch(1, 6);
+    forged.entries[2].body = Body::Blank;
+    fs::write(file, [file::header([0; 32]), file::record([0; 32], &forged).unwrap().0].concat())
+        .unwrap();
+    assert!(replay(&dir, log.at(1)).unwrap_err().to_string().contains("chain breaks"));
+}
+
+#[test]
+fn a_lost_file_is_a_gap_that_only_a_later_backup_bridges() {
+    let (log, dir) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let files = [[2, 4], [4, 6], [6, 9]].map(|batch| log.archive(dir.path(), &batch));
+    fs::remove_file(&files[1]).unwrap();
+    assert_eq!(replay(&dir, log.at(1)).unwrap(), (1, End::Gap(Position(2))));
+    assert_eq!(replay(&dir, log.at(3)).unwrap(), (4, End::Gap(Position(6))));
+    assert_eq!(replay(&dir, log.at(5)).unwrap(), (5, End::Gap(Position(6))));
+    assert_eq!(replay(&dir, log.at(6)).unwrap(), (9, End::Reached));
+}
+
+#[test]
+fn entries_of_another_history_are_never_given() {
+    let (log, dir) = (Log(vec![1, 1, 1, 2, 2, 2]), TempDir::new().unwrap());
+    assert_eq!(log.batch(1, 6), log.batch(1, 3), "a batch ends with its era");
+    let file = log.archive(dir.path(), &[1, 3, 5, 6]);
+    let (rolled_back, stranger) = (Log(vec![1, 1, 1, 3, 3]), Log(vec![7; 9]));
+    for backup in [rolled_back.at(4), rolled_back.at(5), stranger.at(3), stranger.at(9)] {
+        let position = backup.position().0;
+        assert_eq!(replay(&dir, backup).unwrap(), (position, End::OtherHistory(file.clone())));
+    }
+    let later = stranger.archive(dir.path(), &[6, 9]);
+    assert_eq!(replay(&dir, log.at(2)).unwrap(), (6, End::OtherHistory(later)));
+}

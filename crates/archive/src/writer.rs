@@ -1,0 +1,88 @@
+//! Appends batches to the archive, durably.
+//!
+//! No byte is ever rewritten. After a crash the writer begins a new file, chained to the last good
+//! record, and so a torn record stays behind harmlessly.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::file::{self, Hash, Name, Records};
+use crate::{Batch, Point};
+
+/// A start reads the last file, and damage costs the rest of one.
+const FILE_BYTES: usize = 64 << 20;
+
+/// Old files are deleted by their age, so even a quiet one must end.
+const FILE_AGE: Duration = Duration::from_secs(60 * 60);
+
+/// The only writer of a directory.
+pub struct Writer {
+    dir: PathBuf,
+    _lock: File,
+    last_number: u64,
+    hash: Hash,
+    end: Option<Point>,
+    open: Option<Open>,
+}
+
+struct Open {
+    file: File,
+    bytes: usize,
+    since: Instant,
+}
+
+impl Writer {
+    /// Opens the archive in `dir`, or makes it, and finds its last good record.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let _lock = inforce_files::lock_dir(dir)?;
+        inforce_files::remove_drafts(dir)?;
+        let (mut last_number, mut hash, mut end) = Default::default();
+        if let Some(last) = Name::list(dir)?.pop() {
+            let mut records = Records::open(&last.path(dir))?;
+            while let Some(batch) = records.next()? {
+                end = Some(batch.upto);
+            }
+            // A killed writer may have left records that only the page cache holds.
+            File::open(last.path(dir))?.sync_data()?;
+            (last_number, hash) = (last.number, records.hash);
+        }
+        Ok(Self { dir: dir.to_owned(), _lock, last_number, hash, end, open: None })
+    }
+
+    /// Where the archive ends, unless it is empty or its last file holds no good record.
+    pub fn end(&self) -> Option<Point> {
+        self.end
+    }
+
+    /// Whether nothing was ever archived here.
+    pub fn is_new(&self) -> bool {
+        self.last_number == 0
+    }
+
+    /// Appends `batch` and syncs it. One that does not continue the archive begins a new file.
+    pub fn append(&mut self, batch: &Batch) -> io::Result<()> {
+        let (record, hash) = file::record(self.hash, batch)?;
+        let has_room = |open: &Open| open.bytes < FILE_BYTES && open.since.elapsed() < FILE_AGE;
+        // Taken, so that nothing follows a write that failed half way.
+        let mut open = match self.open.take().filter(has_room) {
+            Some(mut open) if self.end == Some(batch.after) => {
+                open.file.write_all(&record)?;
+                open.file.sync_data().map(|()| open)?
+            }
+            _ => self.begin_file(batch.after, &record)?,
+        };
+        open.bytes += record.len();
+        (self.hash, self.end, self.open) = (hash, Some(batch.upto), Some(open));
+        Ok(())
+    }
+
+    /// A file appears with its first record, so a crash leaves none that is empty.
+    fn begin_file(&mut self, after: Point, record: &[u8]) -> io::Result<Open> {
+        self.last_number += 1;
+        let path = Name::new(self.last_number, after).path(&self.dir);
+        inforce_files::write(&path, [&file::header(self.hash), record].concat())?;
+        Ok(Open { file: File::options().append(true).open(path)?, bytes: 0, since: Instant::now() })
+    }
+}

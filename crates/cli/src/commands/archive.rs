@@ -1,0 +1,152 @@
+//! `inforce archive`: copies the log's entries off the nodes as they commit.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use inforce_api::client::{self, Client};
+use inforce_api::{LogQuery, ProblemKind, Timestamp, unix_ms};
+use inforce_archive::{Batch, Point, Writer};
+use tokio::time::sleep;
+
+use super::backup;
+use crate::connection::Connection;
+use crate::output::Output;
+use crate::runtime::interrupted;
+use crate::startup::become_member;
+
+/// The archive's directory, beside the backups that it continues.
+pub(super) const ARCHIVE_DIR: &str = "archive";
+
+/// Entries are gathered for this long, so that a busy log does not cost a request and a sync each.
+const GATHER: Duration = Duration::from_millis(20);
+
+/// After every node has failed.
+const BACKOFF: Duration = Duration::from_millis(500);
+
+/// Keep copying everything that commits, for `inforce restore --replay`
+///
+/// Run it on a machine that is not a node, and name every node in --url. It takes a backup into
+/// DIR, and appends each later entry of the log to DIR/archive. If the nodes have dropped entries
+/// that it lacks, or were restored, it logs an error and goes on from a new backup. Its token needs
+/// the rights `operate` and `read`.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  inforce archive /var/backups/inforce --cluster demo")]
+pub(crate) struct Args {
+    /// The directory that your backups go to.
+    dir: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+struct Archiver {
+    client: Client,
+    dir: PathBuf,
+    output: Output,
+    writer: Writer,
+    /// The node that gave the last batch is asked first for the next.
+    node: usize,
+    query: LogQuery,
+}
+
+/// What came of asking each node in turn.
+enum Fetched {
+    Next(Batch),
+    /// Some node's log does not go on from the archive's end, and no other node's does.
+    Gap,
+    Failed(client::Error),
+}
+
+pub(crate) async fn run(Args { dir, connection }: Args, output: Output) -> Result<()> {
+    let (client, archive) = (connection.client()?, dir.join(ARCHIVE_DIR));
+    become_member(output)?;
+    let interrupted = interrupted()?;
+    let writer = Writer::open(&archive).with_context(|| archive.display().to_string())?;
+    let archiver = Archiver { client, dir, output, writer, node: 0, query: LogQuery::default() };
+    tokio::select! {
+        () = interrupted => Ok(()),
+        failed = archiver.run() => failed.map(drop),
+    }
+}
+
+impl Archiver {
+    async fn run(mut self) -> Result<Infallible> {
+        let mut end = self.writer.end();
+        match end {
+            Some(end) => self.query.after = end.mark.position,
+            None => self.begin_from_backup().await?,
+        }
+        let mut is_failing = false;
+        loop {
+            let fetched = self.fetch(end).await?;
+            let was_failing =
+                std::mem::replace(&mut is_failing, matches!(fetched, Fetched::Failed(_)));
+            match fetched {
+                Fetched::Next(batch) => {
+                    self.writer.append(&batch).context("cannot write the archive")?;
+                    let unix_ms = batch.unix_ms().unwrap_or(self.query.unix_ms);
+                    let after = batch.upto.mark.position;
+                    (self.query, end) =
+                        (LogQuery { after, unix_ms, after_gap: false }, Some(batch.upto));
+                    if was_failing {
+                        tracing::info!("archiving again, at position {after}");
+                    }
+                    sleep(GATHER).await;
+                }
+                Fetched::Gap => {
+                    self.begin_from_backup().await?;
+                    end = None;
+                }
+                Fetched::Failed(error) if !error.is_retryable() => return Err(error.into()),
+                Fetched::Failed(error) => {
+                    if !was_failing {
+                        tracing::warn!(%error, "no node gives the log after position {}", self.query.after);
+                    }
+                    sleep(BACKOFF).await;
+                }
+            }
+        }
+    }
+
+    /// The batch that follows `end`. Straight after a backup only its position is known.
+    async fn fetch(&mut self, end: Option<Point>) -> Result<Fetched> {
+        let mut fetched = Fetched::Failed(client::Error::TimedOut);
+        for _ in self.client.urls() {
+            match self.client.log_once(self.node, &self.query).await {
+                Ok(bytes) => match Batch::decode(&bytes)? {
+                    batch if end.is_none_or(|end| end == batch.after) => {
+                        return Ok(Fetched::Next(batch));
+                    }
+                    _ => fetched = Fetched::Gap,
+                },
+                Err(error) if error.kind() == Some(ProblemKind::Gone) => fetched = Fetched::Gap,
+                Err(_) if matches!(fetched, Fetched::Gap) => {}
+                Err(error) => fetched = Fetched::Failed(error),
+            }
+            self.node += 1;
+        }
+        Ok(fetched)
+    }
+
+    /// Takes a backup, so that the newest backup and the archive together lack nothing.
+    async fn begin_from_backup(&mut self) -> Result<()> {
+        let after_gap = !self.writer.is_new();
+        if after_gap {
+            tracing::error!(
+                "THE ARCHIVE HAS A GAP after position {}: the nodes have compacted their logs or \
+                 were restored, or its last file is damaged. Taking a backup to go on from.",
+                self.query.after
+            );
+        }
+        let file = self.dir.join(Timestamp::now().strftime("%FT%H%M%S%.3f.backup").to_string());
+        if let Err(error) = backup::take(&self.client, &file, Duration::ZERO, self.output).await {
+            anyhow::ensure!(file.exists(), error);
+            tracing::warn!("{error:#}");
+        }
+        let backup = backup::open(&file)?;
+        let unix_ms = unix_ms(backup.time().try_into()?);
+        self.query = LogQuery { after: backup.position(), unix_ms, after_gap };
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+//! `inforce release`: ends the hold that a restore began (H2).
+
+use anyhow::Result;
+
+use crate::connection::Connection;
+use crate::output::Output;
+
+/// Let servers answer again, after a restore that held them
+///
+/// First repeat every revocation that the restore may have lost. It needs the root token, since the
+/// restore may have brought back an administrator who had been dismissed.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  inforce release --cluster demo")]
+pub(crate) struct Args {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let reply = args.connection.client()?.release().await?;
+    output.show(&reply, format!("Released at position {}. Servers answer again.", reply.position))
+}

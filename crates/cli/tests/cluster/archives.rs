@@ -1,0 +1,318 @@
+//! A restore lets nobody back in: the archive, its replay, the hold (H2) and the seal (H3).
+
+use std::cell::Cell;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use inforce_api::{Change, Grant, ProblemKind, Timestamp, WriteRequest};
+use inforce_archive::Writer;
+use inforce_faults::Wipe;
+use inforce_local::Process;
+use inforce_protocol::Position;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::backups::{restore, seal_a_segment};
+use crate::harness::Answer::{Allow, Deny, Refused};
+use crate::harness::{BINARY, Cluster, Ran, Transcript, Worker, eventually, reader, reply};
+
+impl Cluster {
+    /// Returns once the archiver has taken its first backup and has caught up.
+    pub(crate) async fn archiver(&self) -> Process {
+        let dir = self.dir().display().to_string();
+        let argv = [BINARY, "archive", &dir, "--cluster", &dir].map(String::from);
+        let archiver = Process::new(argv.into(), self.dir().join("archiver.log"));
+        archiver.start().unwrap();
+        self.wait_for_archive().await;
+        archiver
+    }
+
+    /// Waits until a node's metrics say that the archive has all that was acknowledged by now.
+    async fn wait_for_archive(&self) {
+        self.write([reader("marker").grant()]).await;
+        let acknowledged = tokio::time::Instant::now();
+        // Entries are stamped to the millisecond.
+        let has_caught_up = async || {
+            let waited = acknowledged.elapsed().as_secs_f64() - 0.002;
+            self.write([reader("marker").grant()]).await;
+            self.metric("inforce_archive_lag_seconds").await.iter().any(|lag| *lag < waited)
+                && !self.archive_files().is_empty()
+        };
+        eventually("the archive has caught up", has_caught_up).await;
+    }
+
+    /// The value on each running node that has one.
+    async fn metric(&self, name: &str) -> Vec<f64> {
+        let mut values = Vec::new();
+        for node in 0..3 {
+            let Ok(scrape) = self.http(node, Method::GET, "/metrics").send().await else {
+                continue;
+            };
+            let scrape = scrape.text().await.unwrap();
+            values.extend(
+                scrape.lines().find_map(|it| it.strip_prefix(name)?.trim().parse::<f64>().ok()),
+            );
+        }
+        values
+    }
+
+    fn archive_files(&self) -> Vec<PathBuf> {
+        files(&self.dir().join("archive"), "log")
+    }
+
+    fn backups(&self) -> Vec<PathBuf> {
+        files(self.dir(), "backup")
+    }
+
+    fn lose_every_disk(&self) {
+        self.nodes().iter().for_each(|node| node.kill());
+        self.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
+    }
+
+    /// Loses every disk, and restores from the backup at this index in `backups()`.
+    async fn restore_from(&self, backup: usize, flags: &str) -> Ran {
+        self.lose_every_disk();
+        let file = self.backups()[backup].display().to_string();
+        restore(self, 0..3, &format!("{file} {flags} --old-nodes-are-stopped")).run().await
+    }
+
+    /// Runs `events` while every server, and a private cache, is asked about each of `revoked`.
+    async fn never_allows<T>(&self, revoked: &[Grant], events: impl Future<Output = T>) -> T {
+        let mut workers: Vec<_> = (0..self.servers().len()).map(|it| self.worker(it)).collect();
+        workers.push(Worker::private(self, &self.server(0)));
+        let done = Cell::new(false);
+        let checks = async {
+            while !done.get() {
+                for (index, grant) in
+                    (0..workers.len()).flat_map(|it| revoked.iter().map(move |grant| (it, grant)))
+                {
+                    assert_ne!(workers[index].check(grant).await, Allow, "{grant:?}");
+                }
+            }
+            for worker in &mut workers {
+                assert_eq!(worker.check_waiting(&revoked[0]).await, Deny);
+            }
+        };
+        tokio::join!(async { (events.await, done.set(true)).0 }, checks).0
+    }
+
+    async fn wait_until_held(&self) {
+        for server in 0..self.servers().len() {
+            let (mut worker, question) = (self.worker(server), json!(reader("ana")).to_string());
+            let is_held = async || worker.ask(&question).await["reason"] == "held";
+            eventually("the server says that it is held", is_held).await;
+        }
+    }
+}
+
+fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(dir).into_iter().flatten().map(|file| file.unwrap().path());
+    let mut files: Vec<_> =
+        files.filter(|it| it.extension().is_some_and(|it| it == extension)).collect();
+    files.sort();
+    files
+}
+
+#[tokio::test]
+async fn the_restore_in_the_runbook_prints_what_it_shows_and_lets_nobody_back_in() {
+    let cluster = Cluster::start(2).await;
+    cluster.write(["ana", "bo", "cy"].map(|name| reader(name).grant())).await;
+    let archiver = cluster.archiver().await;
+    cluster.write([reader("ana").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    // The runbook's operator repeats this one, which the archive has missed.
+    cluster.inforce("suspend bo").run().await.succeeded();
+
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let variables = [
+        ("PATH", format!("{}:/usr/bin:/bin", Path::new(BINARY).parent().unwrap().display())),
+        ("INFORCE_CLUSTER", cluster.dir().display().to_string()),
+        ("INFORCE_TLS", cluster.operator_tls().display().to_string()),
+        ("INFORCE_PEER", peers.join(",")),
+    ];
+    let runbook = include_str!("../../../../docs/runbook.md");
+    let section = runbook.split("\n## ").find(|it| it.starts_with("A restore\n")).unwrap();
+    let restoring = async {
+        cluster.lose_every_disk();
+        Transcript::of(section).replay(cluster.dir(), &variables).await;
+    };
+    cluster.never_allows(&[reader("ana"), reader("bo")], restoring).await;
+    assert_eq!(cluster.worker(0).check_waiting(&reader("cy")).await, Allow);
+}
+
+#[tokio::test]
+async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_counts_only_once() {
+    let cluster = Cluster::start(2).await;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("admin appoint eve --operate --read").run().await.succeeded();
+    let token = cluster.inforce("admin issue-token eve --expires 1d --json").run().await.json();
+    let as_eve =
+        |line| cluster.inforce(line).env("INFORCE_TOKEN", token["token"].as_str().unwrap());
+    let archiver = cluster.archiver().await;
+
+    // The archive outlasts the loss of the node that it reads from, and its own crash.
+    cluster.nodes()[0].kill();
+    let dismissal = WriteRequest::new(vec![reader("ana").revoke()]);
+    let dismissed = cluster.client.write(&dismissal).await.unwrap();
+    cluster.wait_for_archive().await;
+    cluster.nodes()[0].start().unwrap();
+    archiver.restart().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    seal_a_segment(&cluster).await;
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "dee"})).await;
+    let stolen = cluster.plan_server(&cluster.config().server).unwrap();
+    cluster.inforce("cert revoke").arg(stolen.tls.join("cert.pem")).run().await.succeeded();
+    as_eve("seal --for-good").run().await.ended(1, "root token");
+    cluster.inforce("admin dismiss eve").run().await.succeeded();
+    let sealed = cluster.inforce("seal --for-good --json").run().await.json();
+    let late = cluster.client.write_once(0, &WriteRequest::new(vec![reader("bo").grant()])).await;
+    assert_eq!(late.unwrap_err().kind(), Some(ProblemKind::Unavailable));
+    cluster.inforce("admin appoint fay --read --timeout 1s").run().await.ended(75, "");
+    let deletion = cluster.http(0, Method::DELETE, &format!("/scim/v2/{user}"));
+    assert_eq!(reply(deletion).await.0, 503, "the provider must try again later");
+    let sealed_at = Position(sealed["position"].as_u64().unwrap());
+    let trail = cluster.client.verify_audit(Some(sealed_at)).await.unwrap();
+    let copy = cluster.dir().join("copy");
+    let has_seal = async || {
+        let last = cluster.archive_files().pop().unwrap();
+        fs::create_dir_all(&copy).unwrap();
+        fs::copy(&last, copy.join(last.file_name().unwrap())).unwrap();
+        Writer::open(&copy).unwrap().end().is_some_and(|it| it.mark.position >= sealed_at)
+    };
+    eventually("the seal is archived", has_seal).await;
+    archiver.stop().await;
+    assert_eq!(cluster.backups().len(), 1, "there was no gap");
+
+    let restoring = cluster.restore_from(0, "--replay --json");
+    let restored = cluster.never_allows(&[reader("ana")], restoring).await.json();
+    assert_eq!((&restored["held"], &restored["gap"]), (&json!(false), &Value::Null));
+    assert_eq!(restored["audit_volumes_missing"], 0);
+    assert_eq!(cluster.client.verify_audit(Some(sealed_at)).await.unwrap(), trail);
+    assert_eq!(cluster.client.write(&dismissal).await.unwrap().position, dismissed.position);
+    as_eve("admin whoami").run().await.ended(1, "revoked");
+    let (status, _) = reply(cluster.http(0, Method::GET, &format!("/scim/v2/{user}"))).await;
+    assert_eq!(status, 200);
+    let mut revoked = Worker::private(&cluster, &stolen);
+    let question = json!({"subject": "ana", "action": "read", "resource": "x", "wait_ms": 2000});
+    assert_eq!(revoked.ask(&question.to_string()).await["decision"], "refused");
+
+    // This cluster acknowledges changes that the seal knows nothing of.
+    cluster.write([reader("bo").grant()]).await;
+    cluster.restore_from(0, "--replay").await.ended(0, "may have gone on from the seal");
+}
+
+#[tokio::test]
+async fn a_hold_outlasts_restarts_and_compaction_and_only_root_ends_it() {
+    let compact_often = |config: &mut inforce_local::Config| {
+        (config.servers, config.node_args) = (2, vec!["--snapshot-every=10".into()]);
+    };
+    let cluster = Cluster::start_with(compact_often).await;
+    cluster.write(["ana", "bo"].map(|name| reader(name).grant())).await;
+    cluster.inforce("admin appoint eve --operate").run().await.succeeded();
+    let token = cluster.inforce("admin issue-token eve --expires 1d --json").run().await.json();
+    cluster.inforce("backup monday.backup").run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
+
+    let events = async {
+        cluster.restore_from(0, "--hold").await.ended(0, "Every server refuses checks");
+        cluster.wait_until_held().await;
+        for round in 0..30 {
+            cluster.write([reader(round).grant()]).await;
+        }
+        cluster.nodes().iter().for_each(|node| node.kill());
+        cluster.nodes().iter().for_each(|node| node.start().unwrap());
+        cluster.server(1).restart().unwrap();
+        cluster.write([reader("cy").grant()]).await;
+        cluster.wait_for_node(0).await.unwrap();
+        cluster.wait_until_held().await;
+        cluster.inforce("status").run().await.ended(75, "held after a restore");
+        let search = json!({
+            "subject": {"type": "user"},
+            "action": {"name": "read"},
+            "resource": {"type": "ward", "id": "4"},
+        });
+        let searching = cluster.http(0, Method::POST, "/access/v1/search/subject").json(&search);
+        assert_eq!(reply(searching).await.1["type"], "not_current");
+
+        let release =
+            cluster.inforce("release").env("INFORCE_TOKEN", token["token"].as_str().unwrap());
+        release.run().await.ended(1, "root token");
+        cluster.write([reader("ana").revoke()]).await;
+        assert_eq!(cluster.worker(0).check(&reader("bo")).await, Refused);
+        cluster.inforce("release").run().await.succeeded();
+    };
+    cluster.never_allows(&[reader("ana")], events).await;
+    assert_eq!(cluster.worker(1).check_waiting(&reader("bo")).await, Allow);
+    cluster.inforce("audit").run().await.ended(0, "restore --hold");
+}
+
+#[tokio::test]
+async fn a_replay_to_a_chosen_time_holds_and_gives_what_it_left_out_in_a_form_that_applies() {
+    let cluster = Cluster::start(1).await;
+    cluster.write(["ana", "bo", "cy"].map(|name| reader(name).grant())).await;
+    let archiver = cluster.archiver().await;
+    cluster.write([reader("ana").revoke()]).await;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    cluster.write([reader("bo").revoke(), reader("mistake").grant()]).await;
+    cluster.inforce("admin appoint eve --read").run().await.succeeded();
+    cluster.wait_for_archive().await;
+    archiver.kill();
+
+    let events = async {
+        cluster.restore_from(0, "--replay --until 1h").await.ended(2, "use an earlier one");
+        let flags = format!("--replay --until {chosen} --left-out later.jsonl");
+        let ran = cluster.restore_from(0, &flags).await;
+        ran.ended(0, "--until leaves out the rest");
+        ran.ended(0, "appoint eve");
+        let rows = ["bo,read,ward/4", "cy,read,ward/4", "marker,read,ward/4"];
+        assert_eq!(cluster.export().await, rows);
+        cluster.wait_until_held().await;
+        let later = fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
+        let wanted: Vec<_> = later.lines().filter(|line| !line.contains("mistake")).collect();
+        assert_eq!(serde_json::from_str::<Change>(wanted[0]).unwrap(), reader("bo").revoke());
+        cluster.inforce("apply -").feed(&wanted.join("\n")).await.succeeded();
+        cluster.inforce("release").run().await.succeeded();
+    };
+    cluster.never_allows(&[reader("ana"), reader("bo")], events).await;
+}
+
+#[tokio::test]
+async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap_or_damage() {
+    let cluster =
+        Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=100".into()]).await;
+    cluster.write(["ana", "bo"].map(|name| reader(name).grant())).await;
+    let archiver = cluster.archiver().await;
+    archiver.kill();
+    cluster.write([reader("ana").revoke()]).await;
+    for _ in 0..250 {
+        cluster.write([reader("marker").grant()]).await;
+    }
+    archiver.start().unwrap();
+    cluster.wait_for_archive().await;
+    cluster.write([reader("bo").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    assert!(fs::read_to_string(archiver.log()).unwrap().contains("THE ARCHIVE HAS A GAP"));
+    assert!(cluster.metric("inforce_archive_gaps_total").await.iter().sum::<f64>() >= 1.0);
+
+    let (newest, file) = (cluster.backups().len() - 1, cluster.archive_files().pop().unwrap());
+    let restores = async |backup, why: &str, rows: &[&str]| {
+        let restored = cluster.restore_from(backup, "--replay --json").await.json();
+        assert!(
+            restored["held"] == true && restored["gap"].as_str().unwrap().contains(why),
+            "{restored}"
+        );
+        let people = cluster.export().await.into_iter().filter(|row| !row.starts_with("marker"));
+        assert_eq!(people.collect::<Vec<_>>(), rows);
+    };
+    restores(0, "has a gap", &["ana,read,ward/4", "bo,read,ward/4"]).await;
+    restores(newest, "no seal", &[]).await;
+    let mut bytes = fs::read(&file).unwrap();
+    let revocation = bytes.windows(3).position(|it| it == b"\x02bo").unwrap();
+    bytes[revocation + 1] = b'c';
+    fs::write(&file, bytes).unwrap();
+    restores(newest, "torn or altered", &["bo,read,ward/4"]).await;
+}

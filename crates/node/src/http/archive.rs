@@ -1,0 +1,98 @@
+//! Routes around a restore: the log for an archiver, the seal before, and the release after.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use inforce_api::{Administration, LogQuery, Problem, ProblemKind, WriteReply};
+use inforce_archive::Batch;
+use inforce_http::{Failures, Query};
+use inforce_rights::{Act, Actor, Need};
+use tokio::time::timeout;
+
+use super::auth::{Caller, Operator};
+use super::problems::unavailable;
+use super::{Api, Shared};
+use crate::state::with_state;
+
+/// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
+/// node that is cut off fails rather than saying that there is no news.
+const HEARTBEAT: Duration = Duration::from_secs(2);
+
+const BATCH_BYTES: usize = 4 << 20;
+
+/// Fetch the next committed entries of the log, for `inforce archive`
+///
+/// Needs the rights `operate` and `read`. It waits for at least one entry, and fails with `gone` if
+/// this node's log does not go on from `after`.
+#[utoipa::path(
+    get,
+    path = "/v1/log",
+    params(LogQuery),
+    responses(
+        (
+            status = OK,
+            description = "In the archive's own encoding.",
+            content_type = "application/octet-stream",
+            body = String
+        ),
+        Failures
+    )
+)]
+pub(super) async fn log(
+    State(api): Shared,
+    caller: Caller,
+    Query(end): Query<LogQuery>,
+) -> Result<Vec<u8>, Problem> {
+    for need in [Need::Operate, Need::Read] {
+        api.admit(&caller, need).await?;
+    }
+    api.metrics.archived(&end);
+    let (reader, after) = (&api.node.reader, end.after);
+    let mut applied = reader.rights.subscribe();
+    if timeout(HEARTBEAT, applied.wait_for(|it| it.applied > after)).await.is_err() {
+        reader.refresh_rights().await.map_err(unavailable)?;
+    }
+    let history = with_state(reader.state.clone(), |state| state.head.history.clone()).await;
+    // Again, so that nobody reads past their own dismissal.
+    for need in [Need::Operate, Need::Read] {
+        api.judge(&caller, need)?;
+    }
+    let entries = reader.log.committed_after(after, history.position(), BATCH_BYTES);
+    let gone = || Problem::new(ProblemKind::Gone, format!("the log does not go on from {after}"));
+    Ok(Batch::new(&history, entries).ok_or_else(gone)?.encode())
+}
+
+/// Seal the cluster: it accepts no further change, ever
+///
+/// Needs the root token. Checks go on. An archive that holds the seal is provably complete.
+#[utoipa::path(
+    post,
+    path = "/v1/seal",
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn seal(
+    State(api): Shared,
+    Operator(actor): Operator,
+) -> Result<Json<WriteReply>, Problem> {
+    act(&api, actor, Administration::Seal {}).await
+}
+
+/// Let servers answer again, after a restore that held them
+///
+/// Needs the root token. It changes nothing if the cluster is not held.
+#[utoipa::path(
+    post,
+    path = "/v1/release",
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn release(
+    State(api): Shared,
+    Operator(actor): Operator,
+) -> Result<Json<WriteReply>, Problem> {
+    act(&api, actor, Administration::Release {}).await
+}
+
+async fn act(api: &Api, actor: Actor, action: Administration) -> Result<Json<WriteReply>, Problem> {
+    api.act(Act { actor, id: None, reason: None, action, secret_hash: None }).await.map(Json)
+}

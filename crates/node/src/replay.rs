@@ -1,0 +1,89 @@
+//! Runs the nodes' state machine outside any node, to bring a backup up to date before a restore.
+//!
+//! The result is another backup. So the new cluster never holds the older state, and no cache can
+//! answer from it.
+
+use std::io;
+use std::path::Path;
+
+use inforce_api::{Administration, AuditEntry};
+use inforce_audit::{Archive, InForceStamp, TrailWriter};
+use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
+use inforce_protocol::{History, Position};
+use inforce_rights::{Act, Actor};
+
+use crate::state::command::Command;
+use crate::state::{Consequences, State};
+
+/// A backup's state and audit trail, and the entries applied to them since. Every call blocks.
+pub struct Replay {
+    state: State,
+    trail_writer: TrailWriter,
+    trail: Archive,
+    /// The last entry's. A restored cluster must begin in a higher one (D2).
+    term: u64,
+}
+
+impl Replay {
+    /// Loads `backup`. Audit segments that later entries fill are written to `segments`.
+    pub fn load(backup: &Backup, segments: &Path) -> io::Result<Self> {
+        let (body, founding) = backup.state();
+        let (state, restored) = State::restore(body, founding)?;
+        let (trail_writer, trail) = TrailWriter::start(segments)?;
+        trail_writer.replace(restored);
+        Ok(Self { state, trail_writer, trail, term: backup.term() })
+    }
+
+    /// How far it has got, and in which log.
+    pub fn history(&self) -> &History {
+        &self.state.head.history
+    }
+
+    /// Whether the cluster could acknowledge no change after this position (H3).
+    pub fn is_sealed(&self) -> bool {
+        self.state.mode.sealed
+    }
+
+    /// Whether the cluster was held at this position, and so will be again (H2).
+    pub fn is_held(&self) -> bool {
+        self.state.mode.held
+    }
+
+    /// Applies the entry at the next position, exactly as the nodes did.
+    pub fn apply(&mut self, entry: &Committed) -> io::Result<()> {
+        let mut consequences = Consequences::default();
+        self.state.apply(entry, &mut consequences)?;
+        self.trail_writer.record(consequences.news, entry.position);
+        self.term = entry.term;
+        Ok(())
+    }
+
+    /// Shows each request that applied after `position`, as `inforce watch` did.
+    pub fn requests_after(
+        &self,
+        mut position: Position,
+        mut show: impl FnMut(AuditEntry) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.trail_writer.copy()()?;
+        while position < self.history().position() {
+            let (entries, next) = self.trail.latest().follow(position).map_err(io::Error::other)?;
+            entries.into_iter().try_for_each(&mut show)?;
+            position = next;
+        }
+        Ok(())
+    }
+
+    /// Appends the entry that records the restore and begins any hold, and makes the backup to
+    /// found a cluster from, as a temporary file beside `path`.
+    pub fn finish(mut self, held: bool, path: &Path) -> io::Result<Backup> {
+        let action = Administration::Restore { held };
+        let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash: None };
+        let command = Some(Command::Act(Box::new(act), InForceStamp::default()).encode());
+        let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms() };
+        let position = self.history().position().next();
+        let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };
+        self.apply(&last)?;
+        let state = self.state.snapshot(self.trail_writer.copy());
+        Backup::of(path, &last, &self.state.head.membership.nodes, state)
+    }
+}
