@@ -79,7 +79,7 @@ impl Cluster {
 
     /// Runs `events` while every server, and a private cache, is asked about each of `revoked`.
     async fn never_allows<T>(&self, revoked: &[Grant], events: impl Future<Output = T>) -> T {
-        let mut workers: Vec<_> = (0..self.servers().len()).map(|it| self.worker(it)).collect();
+        let mut workers: Vec<_> = (0..self.config().servers).map(|it| self.worker(it)).collect();
         workers.push(Worker::private(self, &self.server(0)));
         let done = Cell::new(false);
         let checks = async {
@@ -98,7 +98,7 @@ impl Cluster {
     }
 
     async fn wait_until_held(&self) {
-        for server in 0..self.servers().len() {
+        for server in 0..self.config().servers {
             let (mut worker, question) = (self.worker(server), json!(reader("ana")).to_string());
             let is_held = async || worker.ask(&question).await["reason"] == "held";
             eventually("the server says that it is held", is_held).await;
