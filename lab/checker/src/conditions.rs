@@ -6,12 +6,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::history::{Event, Fault, Moment, Reach, Server, Span, Stage, StallMonitor};
+use crate::{
+    history::{Event, Fault, Moment, Reach, Server, Span, Stage, StallMonitor},
+    leases::Lengths,
+};
 
 /// A server is healthy again this long after a fault on it has ended.
 pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// With a leader, an expiry commits within this time.
 const EXPIRY_BOUND: Duration = Duration::from_secs(1);
+/// With the checks' grace period, adaptive leases must ride out the stalls that this fixed one does.
+const ADAPTIVE_SLACK: Duration = Duration::from_millis(500);
 /// Shorter stalls count all the same, but are too many to list.
 const NOTABLE_STALL: Duration = Duration::from_millis(40);
 
@@ -19,6 +24,9 @@ const NOTABLE_STALL: Duration = Duration::from_millis(40);
 pub(crate) struct Conditions<'a> {
     pub(crate) stage: Option<&'a Stage>,
     pub(crate) faults: Vec<&'a Fault>,
+    pub(crate) leases: Lengths<'a>,
+    /// When servers could reach only a node that was isolated.
+    stranded: Vec<(&'a [Server], Span)>,
     stalls: BTreeMap<StallMonitor, Spans>,
     node_trouble: Spans,
     /// When a core stalled for so much of a lease that a healthy cache may have lost its own.
@@ -34,13 +42,20 @@ impl<'a> Conditions<'a> {
                 Event::Staged(stage) => this.stage = Some(stage),
                 Event::Fault(fault) => this.faults.push(fault),
                 Event::Stall(bystander, span) => stalls.entry(*bystander).or_default().push(*span),
+                Event::OneNodeLeft(servers, node, span) => {
+                    let spans = isolation(events, node).overlaps(*span);
+                    this.stranded.extend(spans.into_iter().map(|span| (&servers[..], span)));
+                }
                 _ => {}
             }
         }
         this.stalls = stalls.into_iter().map(|(who, spans)| (who, Spans::of(spans))).collect();
         this.node_trouble = this
             .during(|reach| matches!(reach, Reach::Minority | Reach::Leaderless | Reach::Outage));
-        this.starved = this.stage.map(|stage| this.starvation(stage.lease)).unwrap_or_default();
+        if let Some(stage) = this.stage {
+            this.starved = this.starvation(stage.lease.unwrap_or(ADAPTIVE_SLACK));
+            this.leases = Lengths::gather(stage, events);
+        }
         this
     }
 
@@ -51,7 +66,9 @@ impl<'a> Conditions<'a> {
     /// When a server has leave to refuse.
     pub(crate) fn unhealthy(&self, server: Server) -> Spans {
         let hit = self.faults.iter().filter(|fault| match &fault.reach {
-            Reach::Silenced(servers) | Reach::Hampered(servers) => servers.contains(&server),
+            Reach::Silenced(servers) | Reach::Relayed(servers) | Reach::Hampered(servers) => {
+                servers.contains(&server)
+            }
             reach => *reach == Reach::Outage,
         });
         Spans::of(hit.map(|fault| Span { to: fault.span.to + RECOVERY_TIME, ..fault.span }))
@@ -59,12 +76,17 @@ impl<'a> Conditions<'a> {
 
     /// When every lease that a server ever got has run out.
     pub(crate) fn leaseless(&self, server: Server) -> Spans {
-        let Some(stage) = self.stage else { return Spans::default() };
         let hit = self.faults.iter().filter(|fault| match &fault.reach {
             Reach::Silenced(servers) => servers.contains(&server),
             reach => *reach == Reach::Outage,
         });
-        Spans::of(hit.map(|fault| Span { from: fault.held.from + stage.lease, ..fault.held }))
+        let cuts = hit.map(|fault| fault.held).chain(self.stranded(server).0);
+        Spans::of(cuts.flat_map(|cut| self.leases.lapsed(server, cut)))
+    }
+
+    /// When a server could reach only a node that was isolated.
+    pub(crate) fn stranded(&self, server: Server) -> Spans {
+        Spans::of(self.stranded.iter().filter(|it| it.0.contains(&server)).map(|it| it.1))
     }
 
     pub(crate) fn nodes_are_well(&self, span: Span) -> bool {
@@ -121,6 +143,13 @@ impl<'a> Conditions<'a> {
     }
 }
 
+fn isolation(events: &[Event], node: &str) -> Spans {
+    Spans::of(events.iter().filter_map(|event| match event {
+        Event::Isolated(isolated, span) if isolated == node => Some(*span),
+        _ => None,
+    }))
+}
+
 /// Spans in order, none touching another.
 #[derive(Default)]
 pub(crate) struct Spans(Vec<Span>);
@@ -146,6 +175,11 @@ impl Spans {
 
     pub(crate) fn cover(&self, span: Span) -> bool {
         self.meeting(span).iter().any(|it| it.contains(span))
+    }
+
+    fn overlaps(&self, span: Span) -> Vec<Span> {
+        let clip = |it: &Span| Span { from: it.from.max(span.from), to: it.to.min(span.to) };
+        self.meeting(span).iter().map(clip).collect()
     }
 
     fn within(&self, span: Span) -> Duration {

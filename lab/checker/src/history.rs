@@ -11,6 +11,8 @@ use crate::ward::{Op, Triple, Ward};
 pub type Position = u64;
 /// A server's number, from zero.
 pub type Server = usize;
+/// A node's name.
+pub type Node = String;
 
 /// Anything recorded that is not a check.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +40,24 @@ pub enum Event {
     Offer(Offer),
     /// The nemesis made agents load a snapshot from another.
     Sharing(Sharing),
+    /// A node was asked for its leases. Recorded only where their lengths adapt.
+    Leases(Leases),
+    /// Throughout the span, these servers could reach no node but this one.
+    OneNodeLeft(Vec<Server>, Node, Span),
+    /// Throughout the span, this node could bring a server no leases from a majority.
+    Isolated(Node, Span),
+}
+
+/// What is known of the leases that one node granted between two looks at its status.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Leases {
+    /// The node.
+    pub node: Node,
+    /// From before the previous look until after this one.
+    pub span: Span,
+    /// For each server, the milliseconds within which all its leases end, from the end of the span.
+    /// None if the node died without saying.
+    pub left_ms: Option<Vec<u16>>,
 }
 
 /// What became of a wave of agents that were to load from another.
@@ -68,8 +88,10 @@ pub struct Offer {
 /// The setting of a run on one machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
-    /// The length of every cache's leases.
-    pub lease: Duration,
+    /// The length of every cache's leases, unless it adapts.
+    pub lease: Option<Duration>,
+    /// How many nodes the roster has, except while one is being added.
+    pub nodes: usize,
     /// How many servers there are.
     pub servers: usize,
 }
@@ -187,6 +209,9 @@ pub enum Reach {
     Workers,
     /// Servers that can get no lease. They must refuse.
     Silenced(Vec<Server>),
+    /// Servers that can get leases only through one node. They must refuse while that node is
+    /// [isolated](Event::Isolated), and may delay a write no more than silenced ones.
+    Relayed(Vec<Server>),
     /// Servers that are slow or half connected. They may refuse.
     Hampered(Vec<Server>),
     /// A minority of the nodes, or the roster. Writes and checks must go on.

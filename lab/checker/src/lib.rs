@@ -11,6 +11,7 @@
 
 mod conditions;
 pub mod history;
+mod leases;
 mod model;
 pub mod record;
 mod report;

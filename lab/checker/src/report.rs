@@ -61,6 +61,7 @@ pub enum Count {
     Together,
     Refused,
     RefusedLeaseless,
+    RefusedStranded,
     RefusedStarved,
     OwedAnAnswer,
     Due,
@@ -82,6 +83,7 @@ pub enum Count {
     SharedInPart,
     WaitsTimed,
     WaitsTimedInSilence,
+    WaitsTimedByShortLease,
 }
 
 impl Count {
@@ -96,6 +98,7 @@ impl Count {
             Self::Together => "  asked many in one call",
             Self::Refused => "checks refused",
             Self::RefusedLeaseless => "  as they had to be, for want of a lease",
+            Self::RefusedStranded => "    behind a feeder that was cut from the other nodes",
             Self::RefusedStarved => "  on a healthy server, excused by a stall of the machine",
             Self::OwedAnAnswer => "checks that had no excuse to refuse",
             Self::Due => "writes that fell due at the rate asked for",
@@ -117,6 +120,7 @@ impl Count {
             Self::SharedInPart => "snapshots that a node had to finish for another agent",
             Self::WaitsTimed => "waits held against the bound",
             Self::WaitsTimedInSilence => "  while a cache was unreachable",
+            Self::WaitsTimedByShortLease => "    and its lease was known to be under 250 ms",
         }
     }
 }

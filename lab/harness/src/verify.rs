@@ -10,6 +10,7 @@ mod event_log;
 mod flags;
 mod http_probe;
 mod judge;
+mod lease_monitor;
 mod local;
 mod names;
 mod nemesis;

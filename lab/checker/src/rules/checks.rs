@@ -17,6 +17,7 @@ pub(crate) fn judge(
         handle,
         unhealthy: checker.conditions.unhealthy(handle.server),
         leaseless: checker.conditions.leaseless(handle.server),
+        stranded: checker.conditions.stranded(handle.server),
         highest: 0,
         reason: String::new(),
         report: Report::default(),
@@ -40,6 +41,7 @@ struct Judge<'a> {
     handle: &'a Handle,
     unhealthy: Spans,
     leaseless: Spans,
+    stranded: Spans,
     /// The highest position that the handle has answered from.
     highest: Position,
     /// Why it last refused.
@@ -142,6 +144,8 @@ impl Judge<'_> {
         }
         self.report.add(Count::Refused, true);
         self.report.add(Count::RefusedLeaseless, duty == Duty::Refuse);
+        let stranded = || self.stranded.cover(Span { from: round.began, to: round.began });
+        self.report.add(Count::RefusedStranded, duty == Duty::Refuse && stranded());
         self.report.add(Count::RefusedStarved, duty == Duty::Starved);
         if duty == Duty::Answer {
             let breach = format!("refused: {}", self.reason);

@@ -4,18 +4,21 @@ use std::time::Duration;
 
 use crate::{
     Checker, Count, Report, Rule,
-    history::{Fault, Reach, Span},
+    history::{Fault, Reach, Server, Span},
+    leases::MAX_LEASE,
     requests::Fate,
 };
 
-/// The longest that any cache may delay a write, whatever it does.
-const MAX_LEASE: Duration = Duration::from_secs(2);
 /// What a write may take when no cache delays it. The promise bounds the delay on top of that.
 const UNDELAYED: Duration = Duration::from_millis(250);
+/// For the report alone, to show how closely adaptive leases were judged.
+const SHORT_LEASE: Duration = Duration::from_millis(250);
 
 pub(crate) fn judge(checker: &Checker, report: &mut Report) {
-    let Some(stage) = checker.conditions.stage else { return };
-    bounds(checker, stage.lease, report);
+    if checker.conditions.stage.is_none() {
+        return;
+    }
+    bounds(checker, report);
     let acknowledged: Vec<Span> = (checker.requests.stories.iter())
         .filter_map(|story| match story.fate() {
             Fate::Applied(_, attempt) => {
@@ -30,24 +33,40 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
 }
 
 /// While all nodes are well, an attempt must end within the bound.
-fn bounds(checker: &Checker, lease: Duration, report: &mut Report) {
+fn bounds(checker: &Checker, report: &mut Report) {
     let conditions = &checker.conditions;
     let hampered = conditions.during(|reach| matches!(reach, Reach::Hampered(_)));
-    let silenced = conditions.during(|reach| matches!(reach, Reach::Silenced(_)));
     let mut longest = None;
     for attempt in checker.requests.attempts().filter(|it| conditions.nodes_are_well(it.span)) {
         let span = attempt.span;
+        let silenced = silenced(&conditions.faults, span);
+        let lease = conditions.leases.longest(&silenced, span);
         let delay = if hampered.meeting(span).is_empty() { lease } else { MAX_LEASE };
         let running = conditions.running_time(span);
         report.require(Rule::Wait, running <= delay + UNDELAYED, || {
             let (id, outcome) = (attempt.request, &attempt.outcome);
-            format!("request {id} waited from {span} for {outcome:?}; the machine ran {running:?}")
+            format!(
+                "request {id} waited from {span} for {outcome:?}; the machine ran {running:?}, \
+                 and a cache might delay it by {delay:?}"
+            )
         });
         report.add(Count::WaitsTimed, true);
-        report.add(Count::WaitsTimedInSilence, !silenced.meeting(span).is_empty());
+        report.add(Count::WaitsTimedInSilence, !silenced.is_empty());
+        report.add(Count::WaitsTimedByShortLease, !silenced.is_empty() && delay < SHORT_LEASE);
         longest = longest.max(Some((running, span.length())));
     }
     report.longest_wait = longest.map(|(running, wait)| (wait, running));
+}
+
+/// The servers that were unreachable at some time in `span`.
+fn silenced(faults: &[&Fault], span: Span) -> Vec<Server> {
+    let servers = faults.iter().filter_map(|fault| match &fault.reach {
+        Reach::Silenced(servers) | Reach::Relayed(servers) if fault.span.meets(span) => {
+            Some(servers)
+        }
+        _ => None,
+    });
+    servers.flatten().copied().collect()
 }
 
 /// Writes that began and ended within a fault: needed with a majority, forbidden without.
@@ -63,6 +82,6 @@ fn through(fault: &Fault, acknowledged: &[Span], report: &mut Report) {
                 format!("a write was sent and acknowledged {}", during())
             });
         }
-        Reach::Workers | Reach::Silenced(_) | Reach::Hampered(_) => {}
+        Reach::Workers | Reach::Silenced(_) | Reach::Relayed(_) | Reach::Hampered(_) => {}
     }
 }

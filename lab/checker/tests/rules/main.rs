@@ -2,6 +2,7 @@
 
 mod checks;
 mod history;
+mod leases;
 mod meaning;
 mod runs;
 mod writes;

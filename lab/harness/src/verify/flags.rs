@@ -21,9 +21,9 @@ pub(crate) struct Args {
     /// Where the caches live
     #[arg(long, value_enum, default_value_t = Layout::Shared)]
     pub(crate) layout: Layout,
-    /// The caches' lease
-    #[arg(long, default_value = "500ms", value_parser = crate::verify::lease)]
-    pub(crate) lease: LeaseLength,
+    /// Fix the caches' lease [default: it adapts, and the run is judged by what was granted]
+    #[arg(long, value_parser = crate::verify::lease)]
+    pub(crate) lease: Option<LeaseLength>,
     /// Checks a second, by all workers together
     #[arg(long, default_value_t = 20_000)]
     pub(crate) checks: u64,

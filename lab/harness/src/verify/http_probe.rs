@@ -18,6 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct HttpProbe {
     pub(crate) server: Server,
     pub(crate) url: String,
+    pub(crate) wait_ms: Option<u32>,
     pub(crate) records: PathBuf,
     pub(crate) clock: Clock,
     pub(crate) administrator: Arc<Administrator>,
@@ -38,7 +39,8 @@ impl HttpProbe {
             }
             let ((ward, first), told, began) =
                 (notice.acknowledged, notice.told(), self.clock.now());
-            let question = CheckRequest { wait_ms: Some(0), ..names::grant(ward, first).into() };
+            let question =
+                CheckRequest { wait_ms: self.wait_ms, ..names::grant(ward, first).into() };
             let response = http.post(format!("{}/v1/check", self.url)).json(&question).send();
             let reply = async { read(response.await?, told).await }.await;
             let replies =

@@ -31,7 +31,7 @@ use crate::verify::{
 const FLUSH_EVERY: Duration = Duration::from_millis(250);
 /// A probe that was frozen makes up for this much of the time that it lost.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(100);
-/// Waiting would hide a lapse from the rule `Available`.
+/// A fixed lease must not lapse at all, and waiting would hide that from the rule `Available`.
 const NO_WAIT: Demand = Demand { at_least: None, wait: Wait::For(Duration::ZERO) };
 
 #[derive(Debug, clap::Args)]
@@ -70,16 +70,16 @@ pub(crate) struct Args {
     /// Another address for the private cache to reach a node at
     #[arg(long)]
     route: Vec<NodeAddress>,
-    /// The private cache's lease
-    #[arg(long, default_value = "500ms", value_parser = crate::verify::lease)]
-    lease: LeaseLength,
+    /// The cache's fixed lease, if it has one. No check then waits for a renewal
+    #[arg(long, value_parser = crate::verify::lease)]
+    lease: Option<LeaseLength>,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let Some(tls) = args.tls.clone() else {
         return probe(args, &Cache::open(args.cache.as_ref().context("no cache")?));
     };
-    let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), Some(args.lease));
+    let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), args.lease);
     let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease })?;
     probe(args, &cache)?;
     Ok(cache.leave()?)
@@ -95,7 +95,9 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
     std::fs::create_dir_all(&args.records)?;
     let mut recorder = Recorder::of_rounds(&args.records, &handle)?;
     let clock = args.epoch.map_or_else(Clock::start, Clock::since);
-    let mut asker = Asker { cache, clock, length: args.round.get().into(), last_error: None };
+    let demand = if args.lease.is_some() { NO_WAIT } else { Demand::default() };
+    let mut asker =
+        Asker { cache, demand, clock, length: args.round.get().into(), last_error: None };
 
     let period = Duration::from_secs(args.round.get().into()) / args.checks;
     let (mut due, mut flushed) = (Instant::now(), Instant::now());
@@ -121,6 +123,7 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
 
 struct Asker<'a> {
     cache: &'a Cache,
+    demand: Demand,
     clock: Clock,
     length: usize,
     last_error: Option<CheckError>,
@@ -167,7 +170,7 @@ impl Asker<'_> {
     ) -> Vec<Result<(bool, Position), CheckError>> {
         if manner == Manner::Together {
             let mut allowed = vec![false; questions.len()];
-            let answered = self.cache.check_many(questions, &mut allowed, NO_WAIT);
+            let answered = self.cache.check_many(questions, &mut allowed, self.demand);
             return allowed
                 .iter()
                 .map(|&allowed| Ok((allowed, answered?.token.position.0)))
@@ -178,10 +181,11 @@ impl Asker<'_> {
             // Only one from the future shows whether tokens are looked at.
             (Manner::AtLeast(lead), Some(mut token)) => {
                 token.position.0 += lead;
-                let demand = Demand { at_least: Some(token), ..NO_WAIT };
+                let otherwise = if lead > 0 { NO_WAIT } else { self.demand };
+                let demand = Demand { at_least: Some(token), ..otherwise };
                 self.cache.check_with(subject, action, resource, demand)
             }
-            _ => self.cache.check_with(subject, action, resource, NO_WAIT),
+            _ => self.cache.check_with(subject, action, resource, self.demand),
         };
         questions
             .iter()

@@ -14,6 +14,7 @@ use inforce_api::{CacheState, Status};
 use inforce_checker::history::{self, Event, Fault, Reach};
 use inforce_faults::Network;
 use inforce_local::{Config, Fleet, Process, Server, ServerConfig};
+use inforce_protocol::LeaseLength;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::{
@@ -29,6 +30,7 @@ use crate::verify::{
     event_log::EventLog,
     flags::{Args, Layout},
     http_probe::HttpProbe,
+    lease_monitor::LeaseMonitor,
     notice::Publisher,
     stall_monitors::StallMonitors,
 };
@@ -41,6 +43,7 @@ const LOADS_ALONE: usize = 4;
 /// Short, so that a node or a cache that was away often finds the log compacted.
 const SNAPSHOT_EVERY: &str = "1000";
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
+const LOOK_TIMEOUT: Duration = Duration::from_millis(500);
 const LEAVING_TIME: Duration = Duration::from_secs(30);
 
 /// A server and its workers.
@@ -54,12 +57,14 @@ pub(crate) struct Testbed {
     pub(crate) fleet: Fleet,
     pub(crate) network: Arc<Network>,
     pub(crate) layout: Layout,
-    pub(crate) lease: Duration,
+    /// None if it adapts.
+    pub(crate) lease: Option<Duration>,
     pub(crate) administrator: Arc<Administrator>,
     pub(crate) clock: Clock,
     pub(crate) event_log: EventLog,
     callers: Mutex<JoinSet<Result<()>>>,
     _stall_monitors: StallMonitors,
+    lease_monitors: JoinSet<()>,
 }
 
 /// What every probe is told on its command line.
@@ -109,8 +114,8 @@ impl Testbed {
         let hosts =
             (0..args.servers).map(|index| probe_flags.host(index)).collect::<Result<_>>()?;
 
-        let (layout, lease, callers) = (args.layout, args.lease.get(), Mutex::default());
-        let testbed = Self {
+        let (layout, lease) = (args.layout, args.lease.map(LeaseLength::get));
+        let mut testbed = Self {
             hosts,
             fleet,
             network,
@@ -119,13 +124,26 @@ impl Testbed {
             administrator,
             clock,
             event_log,
-            callers,
+            callers: Mutex::default(),
             _stall_monitors,
+            lease_monitors: JoinSet::new(),
         };
-        let setting = history::Stage { lease, servers: args.servers };
+        let setting = history::Stage { lease, nodes: args.nodes, servers: args.servers };
         testbed.event_log.record(&Event::Staged(setting));
+        if lease.is_none() {
+            testbed.monitor_leases();
+        }
         testbed.open(&records).await?;
         Ok(testbed)
+    }
+
+    fn monitor_leases(&mut self) {
+        for (index, node) in self.fleet.nodes().iter().cloned().enumerate() {
+            let client = self.fleet.client().only(index).with_timeout(LOOK_TIMEOUT);
+            let (servers, event_log) = (self.hosts.len(), self.event_log.clone());
+            let monitor = LeaseMonitor { node, client, servers, clock: self.clock, event_log };
+            self.lease_monitors.spawn(monitor.run());
+        }
     }
 
     async fn open(&self, records: &Path) -> Result<()> {
@@ -143,7 +161,8 @@ impl Testbed {
         for (server, host) in self.hosts.iter().enumerate() {
             if let Some(url) = host.server.url.clone() {
                 let (records, administrator) = (records.to_owned(), self.administrator.clone());
-                let caller = HttpProbe { server, url, records, clock: self.clock, administrator };
+                let (clock, wait_ms) = (self.clock, self.lease.map(|_| 0));
+                let caller = HttpProbe { server, url, wait_ms, records, clock, administrator };
                 self.callers.lock().spawn(caller.run());
             }
         }
@@ -174,6 +193,11 @@ impl Testbed {
         let Host { server, workers } = &self.hosts[host];
         let agent = (self.layout == Layout::Shared).then_some::<&Process>(server);
         agent.into_iter().chain(workers).collect()
+    }
+
+    /// The reach of a fault that leaves servers one node, which relays leases unless they are fixed.
+    pub(crate) fn with_one_node_left(&self, hosts: Vec<usize>) -> Reach {
+        if self.lease.is_some() { Reach::Silenced(hosts) } else { Reach::Relayed(hosts) }
     }
 
     /// The servers whose agents share snapshots and whose links can be cut.
@@ -222,7 +246,7 @@ impl ProbeFlags<'_> {
         let http = wired && self.args.layout == Layout::Shared;
         let share = shares(self.args.layout, index).then(|| "--share=127.0.0.1:0".into());
         let args = share.into_iter().collect();
-        let config = ServerConfig { lease: Some(self.args.lease), http, proxied: wired, args };
+        let config = ServerConfig { lease: self.args.lease, http, proxied: wired, args };
         let server = self.fleet.plan_server(&config)?;
         let log = self.fleet.dir().join("logs").join(format!("{}-workers.log", server.name));
         let workers = (0..self.args.workers)
@@ -247,11 +271,12 @@ impl ProbeFlags<'_> {
             true => format!("--administrator={}", self.wire),
             false => format!("--board={}", self.board.display()),
         });
+        let lease = self.args.lease.map(|it| humantime::format_duration(it.get()));
+        argv.extend(lease.map(|lease| format!("--lease={lease}")));
         match self.args.layout {
             Layout::Shared => argv.push(format!("--cache={}", server.cache.display())),
             Layout::Private => {
                 argv.push(format!("--tls={}", server.tls.display()));
-                argv.push(format!("--lease={}", humantime::format_duration(self.args.lease.get())));
                 argv.extend(self.fleet.node_addresses().iter().map(|it| format!("--node={it}")));
                 argv.extend(server.routes.iter().map(|route| format!("--route={route}")));
             }

@@ -32,6 +32,11 @@ impl<'a> ActiveFault<'a> {
         outcome
     }
 
+    /// When the fault was last [held](Self::hold).
+    pub(super) fn held(&self) -> Span {
+        self.fault.held
+    }
+
     /// For a fault that cannot fail to fire, and that undoes itself.
     pub(super) async fn during(mut self, harm: impl Future<Output = ()>) {
         self.hold(true, harm).await;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use inforce_api::{NodeState, client::Client};
-use inforce_checker::history::Reach;
+use inforce_checker::history::{Event, Reach};
 use inforce_faults::{DiskFault, ProcessFault, disk};
 use inforce_local::{Node, Process};
 use rand::{RngExt, seq::SliceRandom};
@@ -49,6 +49,7 @@ enum FaultKind {
     Reset,
     TemptToVote(DiskFault),
     TemptToVouch,
+    TemptToRelay,
     Roster(Operation),
 }
 
@@ -96,12 +97,18 @@ const DECK: &[Card<(Targets, FaultKind)>] = &[
     ("drain the leader and restart it", (Leader, FaultKind::Roster(Operation::Drain))),
 ];
 
+/// Added to the deck where leases adapt, since no others are relayed.
+const RELAY_CARD: Card<(Targets, FaultKind)> =
+    ("tempt a feeder that is cut from the nodes to relay", (Anyone, FaultKind::TemptToRelay));
+
 pub(super) async fn lane(lane: Lane<'_>) -> Result<()> {
     let fleet = &lane.testbed.fleet;
     let roster = fleet.nodes()[..fleet.config().nodes].to_vec();
     let (mut this, mut hand) = (NodeLane { lane, roster }, Vec::new());
     this.lane.testbed.administrator.turn_to(this.client()?);
-    while let Some((kind, (targets, harm))) = this.lane.deal(DECK, &mut hand) {
+    let relay_card = this.lane.testbed.lease.is_none().then_some(RELAY_CARD);
+    let deck: Vec<_> = DECK.iter().copied().chain(relay_card).collect();
+    while let Some((kind, (targets, harm))) = this.lane.deal(&deck, &mut hand) {
         this.lane.pause(1_500..3_500).await;
         this.line_up(targets).await?;
         this.harm(kind, targets, harm).await.with_context(|| format!("after \"{kind}\""))?;
@@ -142,6 +149,7 @@ impl<'a> NodeLane<'a> {
         let fault = match harm {
             FaultKind::TemptToVote(damage) => self.tempt_to_vote(kind, damage).await?,
             FaultKind::TemptToVouch => self.tempt_to_vouch(kind).await?,
+            FaultKind::TemptToRelay => self.tempt_to_relay(kind).await,
             FaultKind::Roster(operation) => self.operate(kind, operation).await?,
             FaultKind::Process(process_fault, damage) => {
                 let (mut fault, unlucky) = (begin(), &victims[..count.min(all / 2)]);
@@ -166,9 +174,20 @@ impl<'a> NodeLane<'a> {
                 fault
             }
         };
+        if let FaultKind::Process(..)
+        | FaultKind::Link(LinkFault::Cut | LinkFault::Mute | LinkFault::Deaf, _) = harm
+        {
+            self.record_isolated(&victims, &fault);
+        }
         self.recovery().await?;
         fault.over();
         Ok(())
+    }
+
+    fn record_isolated(&self, nodes: &[Arc<Node>], fault: &ActiveFault<'_>) {
+        for node in names(nodes) {
+            self.lane.testbed.event_log.record(&Event::Isolated(node, fault.held()));
+        }
     }
 
     /// A disk needs a past to be rolled back to.

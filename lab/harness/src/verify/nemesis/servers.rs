@@ -6,7 +6,7 @@ mod sharing;
 use std::{ops::Range, time::Duration};
 
 use anyhow::Result;
-use inforce_checker::history::Reach;
+use inforce_checker::history::{Event, Reach, Span};
 use inforce_faults::{DiskFault, ProcessFault};
 use inforce_local::Process;
 use rand::{RngExt, seq::IteratorRandom};
@@ -129,6 +129,9 @@ impl Lane<'_> {
             | FaultKind::CrashLoop
             | FaultKind::Flap
             | FaultKind::Reset => Reach::Hampered(hosts.clone()),
+            FaultKind::OneNodeLeft | FaultKind::Sharing(_) => {
+                testbed.with_one_node_left(hosts.clone())
+            }
             _ => Reach::Silenced(hosts.clone()),
         };
         let begin = || ActiveFault::begin(testbed, kind, reach.clone(), &victims);
@@ -152,11 +155,13 @@ impl Lane<'_> {
                 self.share_a_snapshot(begin(), &hosts, source_fault).await?
             }
             FaultKind::Link(fault) => {
-                self.obstruct(begin(), &Partition { fault, ..partition }).await
+                self.obstruct(begin(), &Partition { fault, ..partition }).await;
             }
             FaultKind::OneNodeLeft => {
-                partition.others.swap_remove(self.random.random_range(0..partition.others.len()));
-                self.obstruct(begin(), &partition).await;
+                let left = self.random.random_range(0..partition.others.len());
+                let left = partition.others.swap_remove(left);
+                let held = self.obstruct(begin(), &partition).await;
+                testbed.event_log.record(&Event::OneNodeLeft(hosts, left, held));
             }
             FaultKind::CrashLoop => self.crash_loop(begin(), &caches).await?,
             FaultKind::Relapse => self.relapse(begin, &partition).await,
@@ -194,11 +199,14 @@ impl Lane<'_> {
         Ok(())
     }
 
-    async fn obstruct(&mut self, mut fault: ActiveFault<'_>, partition: &Partition) {
+    /// Returns when the partition was in place.
+    async fn obstruct(&mut self, mut fault: ActiveFault<'_>, partition: &Partition) -> Span {
         self.links.raise(partition);
         fault.hold(true, self.pause(OUTAGE)).await;
         self.links.lift(partition);
+        let held = fault.held();
         fault.over();
+        held
     }
 
     async fn crash_loop(&mut self, mut fault: ActiveFault<'_>, caches: &[&Process]) -> Result<()> {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use inforce_checker::history::Reach;
+use inforce_checker::history::{Event, Reach};
+use inforce_protocol::{LeaseLength, MAX_LEASE};
 use rand::RngExt;
 use tokio::time::sleep;
 
@@ -69,17 +70,49 @@ impl<'a> NodeLane<'a> {
             Reach::Hampered(vec![host]),
             server,
         );
+        let lease = testbed.lease.unwrap_or(LeaseLength::DEFAULT.get());
         links.raise(&first_cut);
-        isolation.hold(true, sleep(testbed.lease + Duration::from_secs(1))).await;
+        isolation.hold(true, sleep(lease + Duration::from_secs(1))).await;
 
         let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, &relied_on[0].name);
         links.raise(&second_cut);
         let forgetful = processes(&relied_on[..1]);
         let fired = ProcessFault::Kill.inject(&forgetful).await;
         ProcessFault::Kill.heal_all(&forgetful).await?;
-        fault.hold(fired, a_while(testbed, testbed.lease, true)).await;
+        fault.hold(fired, a_while(testbed, lease, true)).await;
         [first_cut, second_cut].iter().for_each(|cut| links.lift(cut));
         isolation.over();
         Ok(fault)
+    }
+
+    /// The case that a feeder's word must be good for (N5). A server comes to rely on one node to
+    /// relay all its leases. That node is then left with a minority, while the majority goes on
+    /// writing. The server still hears its feeder, and must refuse all the same.
+    pub(super) async fn tempt_to_relay(&mut self, kind: &str) -> ActiveFault<'a> {
+        let (testbed, links) = (self.lane.testbed, self.lane.links);
+        let (minority, majority) = self.roster.split_at(self.roster.len() / 2);
+        let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
+        let (server, feeder) = (&testbed.hosts[host].server.name, &minority[0].name);
+        let mut others = names(testbed.fleet.nodes());
+        others.retain(|node| node != feeder);
+        let [first_cut, second_cut] =
+            [(vec![server.clone()], others), (names(minority), names(majority))]
+                .map(|(victims, others)| Partition { victims, others, fault: LinkFault::Cut });
+
+        let reach = Reach::Relayed(vec![host]);
+        let mut reliance = ActiveFault::begin(testbed, "leave a server one feeder", reach, server);
+        links.raise(&first_cut);
+        let began = testbed.clock.now();
+        reliance.hold(true, sleep(MAX_LEASE)).await;
+
+        let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, feeder);
+        links.raise(&second_cut);
+        fault.hold(true, a_while(testbed, MAX_LEASE + Duration::from_secs(1), true)).await;
+        let held = testbed.clock.until_now(began);
+        testbed.event_log.record(&Event::OneNodeLeft(vec![host], feeder.clone(), held));
+        self.record_isolated(minority, &fault);
+        [first_cut, second_cut].iter().for_each(|cut| links.lift(cut));
+        reliance.over();
+        fault
     }
 }

@@ -21,7 +21,10 @@ use rand::{
 use tokio::time::{Instant, sleep};
 
 use super::{ActiveFault, Lane, LinkFault, Partition, ProcessFault};
-use crate::verify::nemesis::{POLL, links::Links};
+use crate::verify::{
+    nemesis::{POLL, links::Links},
+    testbed::Testbed,
+};
 
 /// A source and the two that it supplies. In a larger wave, those supply others in turn.
 pub(super) const LEAST_WAVE: usize = 3;
@@ -57,7 +60,7 @@ impl Lane<'_> {
         hosts
     }
 
-    /// Until the end the wave reaches one node at most, so it must refuse throughout.
+    /// Until the end the wave reaches one node at most, so with fixed leases it must refuse throughout.
     pub(super) async fn share_a_snapshot(
         &mut self,
         mut fault: ActiveFault<'_>,
@@ -69,6 +72,8 @@ impl Lane<'_> {
         let mut wave = Wave {
             servers: hosts.iter().map(|&host| &*testbed.hosts[host].server).collect(),
             nodes: nodes.iter().map(|node| &**node).collect(),
+            testbed,
+            hosts,
             links: self.links,
             partitions: Vec::new(),
             choke_bytes: CHOKE_BYTES,
@@ -91,6 +96,8 @@ struct Wave<'a> {
     servers: Vec<&'a Server>,
     /// So does the one that the wave is let through to.
     nodes: Vec<&'a Node>,
+    testbed: &'a Testbed,
+    hosts: &'a [usize],
     links: &'a Links<'a>,
     partitions: Vec<Partition>,
     choke_bytes: usize,
@@ -103,6 +110,8 @@ impl<'a> Wave<'a> {
             Sharing { disturbed: source_fault != SourceFault::None, whole: 0, part: 0 };
         let until = Instant::now() + TRYING;
         while Instant::now() < until {
+            self.obstruct(self.servers.len(), 1..self.nodes.len(), LinkFault::Refused);
+            let (began, mut is_done) = (self.testbed.clock.now(), false);
             if let Some(loaders) = self.line_up().await?
                 && self.strike(source_fault).await
             {
@@ -111,9 +120,12 @@ impl<'a> Wave<'a> {
                 within(RECOVERY_TIME, || loaders.iter().all(is_over)).await;
                 let count = |words| loaders.iter().filter(|it| it.has_said(&[words])).count();
                 (outcome.whole, outcome.part) = (count(FINISHED) as u64, count(GAVE_UP) as u64);
-                if outcome.disturbed || outcome.whole > 0 {
-                    break;
-                }
+                is_done = outcome.disturbed || outcome.whole > 0;
+            }
+            let (node, held) = (self.nodes[0].name.clone(), self.testbed.clock.until_now(began));
+            self.testbed.event_log.record(&Event::OneNodeLeft(self.hosts.to_vec(), node, held));
+            if is_done {
+                break;
             }
             self.servers.iter().for_each(|server| server.kill());
             self.lift_partitions();
@@ -125,7 +137,6 @@ impl<'a> Wave<'a> {
 
     /// Starts the agents. Returns those that load from the source, if they are now stuck halfway.
     async fn line_up(&mut self) -> Result<Option<Vec<AgentRun<'a>>>> {
-        self.obstruct(self.servers.len(), 1..self.nodes.len(), LinkFault::Refused);
         self.obstruct(1, 0..1, LinkFault::Choked(self.choke_bytes));
         let mut runs = Vec::new();
         for server in &self.servers {
