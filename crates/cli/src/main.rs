@@ -47,7 +47,7 @@ struct Cli {
     /// Print JSON, for scripts.
     #[arg(long, global = true, env = "INFORCE_JSON", help_heading = "Global options")]
     json: bool,
-    /// A TOML file of flags: `lease = "500ms"`, for every command or under `[agent]` for one.
+    /// A TOML file of flags: `tls = "/etc/inforce/tls"`, for every command or under `[agent]` for one.
     #[arg(long, global = true, value_name = "FILE")]
     #[arg(env = settings::CONFIG_VARIABLE, help_heading = "Global options")]
     config: Option<PathBuf>,
