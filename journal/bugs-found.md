@@ -37,6 +37,12 @@ The tests are in `crates/protocol/tests/protocol/recoveries.rs`, unless a row sa
 | A server whose links had been slow was still refusing 5 s after they recovered, because a node was deafened meanwhile. It had left its probation owing nearly its limit, so the moment that a change of feeder takes fenced it out again. | A probation clears the debt, and takes 2 s, so that two fit into the promise. | `a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds` in `crates/protocol/src/policy/suppression/lateness.rs` |
 | **A volume of the audit trail was lost.** Two nodes' copies were damaged half a minute apart, nobody read them, and then the third node's disk was wiped. | A node reads all its volumes when it starts, and daily, and fetches those that are damaged. | `a_segment_that_was_damaged_while_its_node_was_down_is_replaced_unasked` in `crates/cli/tests/cluster/audit.rs` |
 
+## By reading how relayed leases are kept
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| A cache that was cut from its preferred node still got that node's answers through its feeder, took the node for well, and turned to it again every 5 to 10 s. That cost it the feed, and a cache that reached one node its leases too. | A node is fit to follow only while its direct link is up. | `a_cache_never_turns_to_a_node_that_it_hears_only_through_its_feeder` in `crates/protocol/tests/protocol/riding.rs` |
+
 ## By the log's own tests
 
 The tests are in `crates/log/tests/cluster`. This gave no wrong answer.

@@ -117,8 +117,9 @@ impl Leases {
     }
 
     /// How far the node has applied the log, if it is up and has answered all that it was asked.
+    /// An answer that was relayed does not show that the node could be reached to feed the cache.
     pub(super) fn latest(&self) -> Option<Position> {
         let reply = self.last_reply.filter(|reply| reply.floor != Err(Withheld::Starting))?;
-        self.asked.is_none().then_some(reply.latest.position)
+        self.is_ready().then_some(reply.latest.position)
     }
 }

@@ -119,6 +119,18 @@ fn a_feed_that_falls_silent_never_brings_the_deadline_within_19_ms() {
 }
 
 #[test]
+fn a_cache_never_turns_to_a_node_that_it_hears_only_through_its_feeder() {
+    let mut ride = Ride::settled();
+    let favourite = ride.stage.cache.feeder().unwrap();
+    ride.stage.cache.disconnected(favourite);
+    ride.stage.tell_cache(Replica::feed_lost);
+    for _ in 0..15_000 {
+        ride.run(ms(1));
+        assert_ne!(ride.stage.cache.feeder(), Some(favourite), "at {:?}", ride.stage.now);
+    }
+}
+
+#[test]
 fn one_stall_at_most_doubles_the_length_and_is_forgotten_in_seconds() {
     let mut ride = Ride::settled();
     ride.stage.wait(ms(1_000));
