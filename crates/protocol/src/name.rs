@@ -27,7 +27,7 @@ macro_rules! name {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        #[serde(try_from = "String")]
+        #[serde(try_from = "ArrayString<MAX_NAME_BYTES>")]
         pub struct $name(ArrayString<MAX_NAME_BYTES>);
 
         impl $name {
@@ -45,10 +45,10 @@ macro_rules! name {
             }
         }
 
-        impl TryFrom<String> for $name {
+        impl TryFrom<ArrayString<MAX_NAME_BYTES>> for $name {
             type Error = BadName;
 
-            fn try_from(text: String) -> Result<Self, BadName> {
+            fn try_from(text: ArrayString<MAX_NAME_BYTES>) -> Result<Self, BadName> {
                 text.parse()
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{NodeName, Position};
 
@@ -18,7 +19,7 @@ impl Roster {
 
     /// The highest value that a majority of the roster reaches, or the default for an empty roster.
     pub fn reached_by_majority<T: Copy + Ord + Default>(&self, of: impl Fn(&NodeName) -> T) -> T {
-        let mut values: Vec<T> = self.0.iter().map(of).collect();
+        let mut values: SmallVec<[T; 8]> = self.0.iter().map(of).collect();
         values.sort_unstable_by(|a, b| b.cmp(a));
         values.get(self.majority() - 1).copied().unwrap_or_default()
     }
