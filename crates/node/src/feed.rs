@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inforce_link::Frame;
 use inforce_protocol::Position;
@@ -18,7 +18,7 @@ use inforce_protocol::policy::FeedLoad;
 use tokio::sync::watch;
 
 pub(crate) use self::batcher::Batcher;
-use self::pacing::Pacing;
+use self::pacing::{LONGEST_INTERVAL, Pacing};
 pub(crate) use self::snapshots::Snapshots;
 pub(crate) use self::subscriber::Subscriber;
 
@@ -40,16 +40,25 @@ pub(crate) struct Feed {
     window: watch::Sender<Window<EncodedRange>>,
     pacing: Pacing,
     in_force: watch::Receiver<Position>,
+    fleet_lag: watch::Receiver<Duration>,
     /// The end of the last burst that was announced.
     burst_upto: AtomicU64,
 }
 
 impl Feed {
     /// An empty feed, and the batcher that fills it.
-    pub(crate) fn start(in_force: watch::Receiver<Position>) -> io::Result<(Arc<Self>, Batcher)> {
+    pub(crate) fn start(
+        in_force: watch::Receiver<Position>,
+        fleet_lag: watch::Receiver<Duration>,
+    ) -> io::Result<(Arc<Self>, Batcher)> {
         let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
-        let feed =
-            Arc::new(Self { window, pacing: Pacing::default(), in_force, burst_upto: 0.into() });
+        let feed = Arc::new(Self {
+            window,
+            pacing: Pacing::default(),
+            in_force,
+            fleet_lag,
+            burst_upto: 0.into(),
+        });
         Ok((Arc::clone(&feed), Batcher::start(feed)?))
     }
 
@@ -64,9 +73,13 @@ impl Feed {
         *self.in_force.borrow() >= position
     }
 
+    fn backpressure(&self) -> Duration {
+        FeedLoad::backpressure(*self.fleet_lag.borrow()).min(LONGEST_INTERVAL)
+    }
+
     fn load(&self) -> FeedLoad {
         FeedLoad {
-            batch_interval: self.pacing.interval(self.subscribers()),
+            batch_interval: self.pacing.interval(self.subscribers()).max(self.backpressure()),
             burst: !self.is_in_force(Position(self.burst_upto.load(Relaxed))),
         }
     }

@@ -35,6 +35,8 @@ pub(crate) struct Leases {
     tally: Mutex<Tally>,
     outbox: Outbox,
     relays: Relays,
+    /// How far the fleet trails the log, as of the last survey.
+    fleet_lag: watch::Sender<Duration>,
     /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
     pub(crate) stalled: AtomicBool,
     /// No lease depends on it. It is here because the messages carry the nodes' clocks.
@@ -50,6 +52,7 @@ pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases
         tally: Mutex::default(),
         outbox: Outbox::default(),
         relays: Relays::default(),
+        fleet_lag: watch::Sender::default(),
         stalled: AtomicBool::new(false),
         wall_clock: WallClock::default(),
         membership: watch::Sender::default(),
@@ -92,6 +95,10 @@ impl Leases {
 
     pub(crate) fn watch_in_force(&self) -> watch::Receiver<Position> {
         self.tally.lock().watch()
+    }
+
+    pub(crate) fn watch_fleet_lag(&self) -> watch::Receiver<Duration> {
+        self.fleet_lag.subscribe()
     }
 
     /// A roster change that is in force, although the log does not say so yet.
@@ -157,7 +164,10 @@ impl Leases {
     /// Vouches as leases run out, which no message announces.
     async fn keep_time(self: Arc<Self>) {
         loop {
-            self.update(Grantor::survey);
+            self.fleet_lag.send_replace(self.update(|grantor, now| {
+                grantor.survey(now);
+                grantor.policy().fleet_lag()
+            }));
             let now = clock::now();
             let expiry = self.grantor.lock().next_vouch_by_time(now);
             sleep(expiry.map_or(SURVEY_EVERY, |expiry| expiry.since(now).min(SURVEY_EVERY))).await;

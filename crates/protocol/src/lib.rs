@@ -31,7 +31,7 @@ pub use backoff::Backoff;
 pub use head::{Head, Membership, Range};
 pub use history::{Author, History, Mark, Misfit, Span};
 pub use message::{
-    Census, Condition, FromFeeder, Gossip, Grant, LeaseReply, LeaseRequest, Pause, Report,
+    Census, Condition, FromFeeder, Gossip, Grant, LeaseReply, LeaseRequest, Pause, Renewal, Report,
     RequestId, ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};

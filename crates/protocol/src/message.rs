@@ -49,8 +49,20 @@ pub struct Condition {
     pub refusing: bool,
     /// Since it last heard from any node.
     pub unheard_for: Duration,
-    /// Whether its lease length adapts, or was fixed by the operator.
-    pub adaptive: bool,
+    /// How it renews.
+    pub renewal: Renewal,
+}
+
+/// What kind of lease a request is for, and by which way it comes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Renewal {
+    /// The operator has fixed the length.
+    #[default]
+    Fixed,
+    /// The length adapts, and the request comes through the feeder.
+    Relayed,
+    /// The length adapts, and the cache asks directly, usually because its feed is late.
+    Direct,
 }
 
 /// A spell in which a cache could ask no node for a lease.

@@ -24,7 +24,7 @@ const BURST_BYTES: usize = 32 << 10;
 /// About 2,000 changes, as the log holds them.
 const BURST_COMMAND_BYTES: usize = 64 << 10;
 
-/// How often the batcher looks whether a burst is in force.
+/// How often the batcher looks whether the fleet has caught up.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
@@ -95,13 +95,11 @@ impl Pending {
             self.take(first);
             loop {
                 let awaiting_burst = !self.feed.is_in_force(self.burst_upto);
-                let interval = if awaiting_burst {
-                    LONGEST_INTERVAL
-                } else {
-                    self.feed.pacing.interval(self.feed.subscribers())
-                };
+                let interval =
+                    if awaiting_burst { LONGEST_INTERVAL } else { self.feed.load().batch_interval };
                 let Some(wait) = interval.checked_sub(self.cut_at.elapsed()) else { break };
-                let wait = if awaiting_burst { wait.min(LOOK_AGAIN) } else { wait };
+                let awaiting_fleet = awaiting_burst || !self.feed.backpressure().is_zero();
+                let wait = if awaiting_fleet { wait.min(LOOK_AGAIN) } else { wait };
                 steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
             }
             self.cut();

@@ -164,6 +164,11 @@ impl<P: Policy> Grantor<P> {
         self.policy.on_survey(now, &mut caches);
     }
 
+    /// The policy, for what it has measured.
+    pub fn policy(&self) -> &P {
+        &self.policy
+    }
+
     /// How many caches held a lease from this node at the last survey.
     pub fn leaseholders(&self) -> u32 {
         self.leaseholders

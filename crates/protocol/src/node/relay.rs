@@ -19,7 +19,7 @@ pub struct Relay {
     /// The cache's last request, and when it came.
     last: Option<(Moment, LeaseRequest)>,
     delivered_at: Moment,
-    /// The shortest lease in the last delivery.
+    /// The shortest lease in the last delivery that had any.
     delivered: Option<LeaseLength>,
     credit: u8,
 }
@@ -45,7 +45,7 @@ impl Relay {
         let (came, mut request) = self.last?;
         let age = now.since(came);
         request.condition.unheard_for += age;
-        (age <= 2 * load.heartbeat(self.asked()))
+        (age <= 2 * load.heartbeat(self.delivered))
             .then(|| LeaseRequest { length: load.lengthen(request.length), ..request })
     }
 
@@ -57,9 +57,7 @@ impl Relay {
 
     /// When to [`deliver`](Self::deliver) if no range goes out before.
     pub fn next_heartbeat(&self, load: FeedLoad) -> Moment {
-        // A fleet that is busy with a burst is woken as seldom as its long leases allow.
-        let lease = if load.burst { self.delivered.max(self.asked()) } else { self.asked() };
-        self.delivered_at + load.heartbeat(lease)
+        self.delivered_at + load.heartbeat(self.delivered)
     }
 
     /// The answers to send, if they are due: ahead of a range that is going out, or as a heartbeat.
@@ -70,7 +68,7 @@ impl Relay {
             return None;
         }
         (self.delivered_at, self.credit) = (now, (self.credit + 1).min(MAX_CREDIT));
-        self.delivered = self.grants.iter().map(|grant| grant.reply.length).min();
+        self.delivered = self.grants.iter().map(|it| it.reply.length).min().or(self.delivered);
         let room = Vec::with_capacity(self.grants.len());
         Some(std::mem::replace(&mut self.grants, room))
     }

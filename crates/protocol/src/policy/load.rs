@@ -1,8 +1,10 @@
-//! How a feeder's load lengthens the leases that it relays, and spaces their renewals.
+//! How a node's load lengthens leases, and spaces ranges and renewals.
 
 use std::time::Duration;
 
-use super::tuning::{BURST_LEASE, LONGEST_ADAPTIVE, SHORTEST_ADAPTIVE};
+use super::tuning::{
+    BURST_LEASE, CONGESTED, CONGESTED_RESCUE_FACTOR, LONGEST_ADAPTIVE, SHORTEST_ADAPTIVE,
+};
 use crate::LeaseLength;
 
 /// How busy a feeder is. It knows before its caches can measure it.
@@ -14,7 +16,22 @@ pub struct FeedLoad {
     pub burst: bool,
 }
 
+/// The least lease for a cache that asks directly, while the fleet trails the log by `fleet_lag`.
+///
+/// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by then
+/// a longer lease would be stuck in the queue. The node can tell at once.
+pub(super) fn rescue_length(fleet_lag: Duration) -> Duration {
+    let congested = fleet_lag > CONGESTED;
+    (fleet_lag * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
+}
+
 impl FeedLoad {
+    /// Backpressure: the least time between two ranges while the fleet trails the log by `fleet_lag`.
+    /// Writes wait for the fleet anyway then, and more ranges would only lengthen its queue.
+    pub fn backpressure(fleet_lag: Duration) -> Duration {
+        fleet_lag.saturating_sub(CONGESTED) * 3 / 4
+    }
+
     /// The lease to obtain for a cache that has `asked` for this length.
     ///
     /// A grant waits one interval for its range, and must last until the next. The factor leaves
@@ -27,8 +44,10 @@ impl FeedLoad {
 
     /// How long grants wait for a range before they go alone. A heartbeat between two ranges would
     /// wake the cache twice, and so undo the batching.
-    pub(crate) fn heartbeat(self, lease: Option<LeaseLength>) -> Duration {
-        (self.batch_interval * 3 / 2).max(Self::least_spacing(lease) * 2)
+    /// But the lease that was last `delivered` has to be replaced in time.
+    pub(crate) fn heartbeat(self, delivered: Option<LeaseLength>) -> Duration {
+        let in_time = delivered.map_or(Duration::MAX, |lease| lease.get() / 3);
+        (self.batch_interval * 3 / 2).min(in_time).max(Self::least_spacing(delivered) * 2)
     }
 
     /// However often ranges go out, a cache renews at most 10 times in a lease.

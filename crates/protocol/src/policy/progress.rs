@@ -49,6 +49,11 @@ impl FleetProgress {
         }
     }
 
+    /// For how long this node has been ahead of more than a quarter of the leaseholders.
+    pub(super) fn fleet_lag(&self, now: Moment) -> Duration {
+        self.behind_log(now, self.reached.ago(now, Duration::ZERO))
+    }
+
     /// For how long its peers have been ahead of a cache that is still at `applied`.
     pub(super) fn behind_peers(&self, now: Moment, applied: Position) -> Duration {
         self.reached.passed(applied).map_or(Duration::ZERO, |since| now.since(since))

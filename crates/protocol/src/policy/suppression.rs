@@ -18,9 +18,11 @@ use self::servers::ServerPenalties;
 use self::spells::Spells;
 use super::progress::FleetProgress;
 use super::tuning::{NODE_STALL, OUTAGE, SHORTEST_ADAPTIVE, STUCK, Scale, TOLERATED_LAG};
-use super::{Cache, Decision, Policy};
+use super::{Cache, Decision, Policy, load};
 use crate::node::{Record, SURVEY_EVERY};
-use crate::{CacheName, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Report, Withheld};
+use crate::{
+    CacheName, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Renewal, Report, Withheld,
+};
 
 /// Grants every lease that is asked for, except to caches that would only delay writes.
 #[derive(Debug, Default)]
@@ -34,6 +36,7 @@ pub struct Suppression {
     had_leaseholders: bool,
     /// The mean length of the adaptive leases at the last survey.
     usual_lease: Duration,
+    fleet_lag: Duration,
 }
 
 /// What is held against one incarnation. Boxed to keep the lease table small, since a vouch scans it.
@@ -71,7 +74,7 @@ impl Policy for Suppression {
         } else {
             let watched = account.watch(now, server, scale);
             (watched.scale, watched.newcomer) = (scale, false);
-            watched.adaptive = request.condition.adaptive;
+            watched.adaptive = request.condition.renewal != Renewal::Fixed;
             self.servers.readmit(server, watched.spells.present_since());
             Ok(self.length(now, request, record))
         };
@@ -113,6 +116,8 @@ impl Policy for Suppression {
         self.usual_lease = adaptive.0.checked_div(adaptive.1).unwrap_or_default();
         (self.surveyed_at, self.had_leaseholders) = (now, !reported.is_empty());
         self.progress.observe(now, &mut reported);
+        self.fleet_lag =
+            if self.had_leaseholders { self.progress.fleet_lag(now) } else { Duration::ZERO };
     }
 
     fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
@@ -121,6 +126,11 @@ impl Policy for Suppression {
 }
 
 impl Suppression {
+    /// How far the fleet trailed the log at the last survey, not counting its slowest quarter.
+    pub fn fleet_lag(&self) -> Duration {
+        self.fleet_lag
+    }
+
     /// Charges a cache for a pause that it reports, and for the faults of its predecessors.
     fn charge_past_faults(
         &mut self,
@@ -158,15 +168,19 @@ impl Suppression {
         trails_log && !gaining || self.progress.late_since(now, record.applied(), scale).is_some()
     }
 
-    /// What was asked for, less what would harm a write or the cache itself.
+    /// What was asked for, or more in a congested fleet, less what would harm a write or the cache itself.
     fn length(&self, now: Moment, request: &LeaseRequest, record: &Record) -> LeaseLength {
         // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
         // that a write waits for one lease only, these count from when the cache fell behind.
         // The cache's clock may be an eighth slow.
         let unheard_for = request.condition.unheard_for.min(MAX_LEASE) * 8 / 7;
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
-        let mut length = request.length.get().saturating_sub(deaf_for);
-        if request.condition.adaptive {
+        let mut length = request.length.get();
+        if request.condition.renewal == Renewal::Direct {
+            length = length.max(load::rescue_length(self.fleet_lag));
+        }
+        length = length.saturating_sub(deaf_for);
+        if request.condition.renewal != Renewal::Fixed {
             // N2 would lift a longer lease's floor above the cache, which could then not use it.
             let usable = MAX_LEASE.saturating_sub(self.progress.behind_log(now, record.applied()));
             length = length.min(usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE));

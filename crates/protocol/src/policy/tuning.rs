@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{LeaseLength, LeaseRequest, MAX_LEASE};
+use crate::{LeaseLength, LeaseRequest, MAX_LEASE, Renewal};
 
 /// A threshold, as it stands while leases adapt and are under 500 ms.
 ///
@@ -27,7 +27,10 @@ impl Scale {
     /// An adaptive cache is judged by the `usual` lease of its fleet, and not by its own. Otherwise
     /// a slow cache would earn leniency by being slow.
     pub(super) fn of_request(request: &LeaseRequest, usual: Duration) -> Self {
-        if request.condition.adaptive { Self::adaptive(usual) } else { Self::of(request.length) }
+        match request.condition.renewal {
+            Renewal::Fixed => Self::of(request.length),
+            Renewal::Relayed | Renewal::Direct => Self::adaptive(usual),
+        }
     }
 }
 
@@ -95,6 +98,13 @@ pub(super) const LENGTH_DECAY: Duration = Duration::from_secs(2);
 
 /// With one part in this many of its lease left, a cache asks every node directly.
 pub(super) const RESCUE_ONE_IN: u32 = 5;
+
+/// A fleet that trails the log by more than this is congested, and not merely between two ranges.
+pub(super) const CONGESTED: Duration = Duration::from_millis(50);
+
+/// In a congested fleet, a rescue is granted this many times the lag. The queue that its reply has
+/// to pass is still growing, and the lease must outlast the next reply's way through it as well.
+pub(super) const CONGESTED_RESCUE_FACTOR: u32 = 16;
 
 /// The least lease ahead of a large range, whose bytes hold up the grants behind them.
 pub(super) const BURST_LEASE: Duration = Duration::from_millis(500);

@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use super::{Length, Replica};
 use crate::cache::{Effect, Leases};
-use crate::policy::length::AdaptiveLength;
 use crate::{
-    Condition, Grant, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, RequestId, ToFeeder,
+    Condition, Grant, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal, RequestId, ToFeeder,
     ToGrantor, Withheld,
 };
 
@@ -43,7 +42,7 @@ impl Replica {
         if self.nodes.values().any(Leases::is_ready) {
             self.pauses.present(now);
         }
-        let request = self.request(now, AdaptiveLength::direct);
+        let request = self.request(now, Renewal::Direct);
         for (&node, leases) in &mut self.nodes {
             let id = RequestId(self.last_request.0 + 1);
             if !self.left && leases.ask_if_due(now, id) {
@@ -66,7 +65,7 @@ impl Replica {
         }
         self.heard_at = now;
         self.pauses.present(now);
-        let request = self.request(now, AdaptiveLength::relayed);
+        let request = self.request(now, Renewal::Relayed);
         self.last_request = request.id;
         self.relayed.note(now, request.id);
         self.effects.push_back(Effect::Report(ToFeeder::Renew(request)));
@@ -147,15 +146,12 @@ impl Replica {
         length.riding_until()
     }
 
-    /// The next request, for the length that `adaptive` picks unless the length is fixed.
-    fn request(
-        &self,
-        now: Moment,
-        adaptive: fn(&AdaptiveLength, Moment) -> LeaseLength,
-    ) -> LeaseRequest {
-        let (length, adaptive) = match &self.length {
-            Length::Fixed(length) => (*length, false),
-            Length::Adaptive(length) => (adaptive(length, now), true),
+    /// The next request, which goes by `way` unless the length is fixed.
+    fn request(&self, now: Moment, way: Renewal) -> LeaseRequest {
+        let (length, renewal) = match &self.length {
+            Length::Fixed(length) => (*length, Renewal::Fixed),
+            Length::Adaptive(length) if way == Renewal::Direct => (length.direct(now), way),
+            Length::Adaptive(length) => (length.relayed(now), way),
         };
         let (refusing, unheard_for) = (self.deadline <= now, now.since(self.heard_at));
         LeaseRequest {
@@ -163,7 +159,7 @@ impl Replica {
             id: RequestId(self.last_request.0 + 1),
             length,
             applied: self.head.history.mark(),
-            condition: Condition { refusing, unheard_for, adaptive, ..self.pauses.condition(now) },
+            condition: Condition { refusing, unheard_for, renewal, ..self.pauses.condition(now) },
         }
     }
 }
