@@ -31,7 +31,7 @@ pub use self::error::{BadConfig, Error};
 pub use self::reads::Export;
 use self::transport::to_nodes;
 pub use self::transport::{secure_url, trusting};
-use crate::{Outcome, WriteReply, WriteRequest};
+use crate::{ChangesReply, Outcome, WriteReply, WriteRequest};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(250));
@@ -91,6 +91,11 @@ impl Client {
 
     /// Makes the changes, and returns once they are in force.
     pub async fn write(&self, request: &WriteRequest) -> Result<WriteReply, Error> {
+        self.post("/v1/changes", request).await
+    }
+
+    /// The same, with the receipt that says what the changes did.
+    pub async fn write_with_receipt(&self, request: &WriteRequest) -> Result<ChangesReply, Error> {
         self.post("/v1/changes", request).await
     }
 

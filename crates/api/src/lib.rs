@@ -18,6 +18,7 @@ mod page;
 mod problem;
 mod profile;
 mod query;
+mod receipt;
 mod rights;
 mod roster;
 mod status;
@@ -43,6 +44,7 @@ pub use profile::{Impact, ImpactRequest, Profile, ProfileKind, ProfileQuery, SAM
 pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };
+pub use receipt::{ChangesReply, Finding, Receipt};
 pub use rights::{
     Administrator, Administrators, MAX_SCOPES, RevokeCertificateRequest, RightsRequest, TokenReply,
     TokenRequest,

@@ -6,7 +6,9 @@ use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Change, Delay, Precondition, Problem, Reason, RequestId, Safeguard, bounded};
+use crate::{
+    Change, ChangesReply, Delay, Precondition, Problem, Reason, RequestId, Safeguard, bounded,
+};
 
 /// The most changes in one request.
 pub const MAX_CHANGES: usize = 250_000;
@@ -38,6 +40,9 @@ pub struct WriteRequest {
     /// Mistakes for which the whole request is refused, with a 409 of that type. None, unless given.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub refuse: BTreeSet<Safeguard>,
+    /// Applies nothing and uses up no id, but gives the receipt or the refusal that the request would.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
     /// The changes. With none, the reply says that everything before it is in force.
     #[serde(deserialize_with = "changes")]
     #[schema(max_items = 250_000)]
@@ -61,8 +66,8 @@ impl WriteRequest {
 
     /// An unconditional request under a fresh idempotency key.
     pub fn new(changes: Vec<Change>) -> Self {
-        let (reason, preconditions, refuse) = Default::default();
-        Self { id: RequestId::random(), reason, preconditions, refuse, changes }
+        let (reason, preconditions, refuse, dry_run) = Default::default();
+        Self { id: RequestId::random(), reason, preconditions, refuse, dry_run, changes }
     }
 }
 
@@ -92,7 +97,7 @@ pub enum Stage {
     /// It is durable, but some servers may still answer from before it.
     Committed(Spread),
     /// It has succeeded.
-    InForce(WriteReply),
+    InForce(ChangesReply),
     /// It has not, and the problem says whether it may have been applied.
     Failed(Problem),
 }

@@ -76,8 +76,8 @@ impl Command {
     pub(crate) fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Up(args) => block_on(up::run(args, output))?,
-            Self::Change(command) => block_on(change::run(command, output))?,
-            Self::Apply(args) => block_on(apply::run(args, output))?,
+            Self::Change(command) => return block_on(change::run(command, output)),
+            Self::Apply(args) => return block_on(apply::run(args, output)),
             Self::Import(args) => block_on(import::run(args, output))?,
             Self::Export(args) => block_on(export::run(args, output))?,
             Self::Ask(command) => block_on(query::run(command, output))?,

@@ -42,6 +42,16 @@ pub(crate) struct Attempt {
     pub(crate) outcome: FirstOutcome,
 }
 
+impl Attempt {
+    /// What a later request under the same key is told.
+    pub(crate) fn repeated(self, fingerprint: u64) -> Outcome {
+        if fingerprint != self.fingerprint {
+            return Outcome::IdConflict;
+        }
+        self.outcome.rejection().unwrap_or(Outcome::Repeated { first: self.position })
+    }
+}
+
 /// The outcome of a first attempt. The order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum FirstOutcome {

@@ -140,6 +140,15 @@ impl Ledger {
         self.judge(unix_ms, request, FirstOutcome::refused(objection))
     }
 
+    /// The outcome that the request would have at the next position. Nothing is remembered.
+    pub fn dry_run(&self, request: &Request<'_>, objection: Option<Objection>) -> Outcome {
+        if let Some(first) = self.idempotency.find(Key::of(request.id)) {
+            return first.repeated(request.fingerprint());
+        }
+        let outcome = objection.map_or(FirstOutcome::Applied, FirstOutcome::refused);
+        self.unless_precondition_fails(request, outcome).rejection().unwrap_or(Outcome::Applied)
+    }
+
     /// Where this very request was applied, if its id is still remembered.
     pub fn applied_at(&self, request: &Request<'_>) -> Option<Position> {
         let first = self.idempotency.find(Key::of(request.id))?;
@@ -191,24 +200,17 @@ impl Ledger {
         let log_seconds = self.clock.seconds();
         self.idempotency.forget_old(log_seconds);
         let (key, fingerprint) = (Key::of(request.id), request.fingerprint());
-        let (outcome, otherwise) = match self.idempotency.find(key) {
-            Some(first) if first.fingerprint != fingerprint => return Outcome::IdConflict,
-            Some(first) => (first.outcome, Outcome::Repeated { first: first.position }),
-            None => {
-                let failed = first_failure(self.index.view(), &request.preconditions);
-                let (position, outcome) =
-                    (self.position, failed.map_or(outcome, FirstOutcome::PreconditionFailed));
-                self.idempotency.remember(Attempt {
-                    key,
-                    fingerprint,
-                    position,
-                    log_seconds,
-                    outcome,
-                });
-                (outcome, Outcome::Applied)
-            }
-        };
-        outcome.rejection().unwrap_or(otherwise)
+        if let Some(first) = self.idempotency.find(key) {
+            return first.repeated(fingerprint);
+        }
+        let (position, outcome) = (self.position, self.unless_precondition_fails(request, outcome));
+        self.idempotency.remember(Attempt { key, fingerprint, position, log_seconds, outcome });
+        outcome.rejection().unwrap_or(Outcome::Applied)
+    }
+
+    fn unless_precondition_fails(&self, request: &Request<'_>, or: FirstOutcome) -> FirstOutcome {
+        let failed = first_failure(self.index.view(), &request.preconditions);
+        failed.map_or(or, FirstOutcome::PreconditionFailed)
     }
 
     fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {

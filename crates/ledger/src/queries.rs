@@ -54,7 +54,7 @@ impl Pin {
 }
 
 /// The relation that a check follows from a name in this space.
-fn upward(space: Space) -> Relation {
+pub(crate) fn upward(space: Space) -> Relation {
     match space {
         Space::Subject => Relation::Groups,
         Space::Action => Relation::Roles,

@@ -3,7 +3,8 @@
 //! No check needs these, so no write waits for them. They have a region of their own, which a
 //! thread brings up to date a few thousand edges at a time, and a reader the rest of the way.
 
-use std::io::Read;
+use std::io::{self, Read};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use inforce_index::{Delta, Edge, Pinned, WriteError, Writer};
@@ -18,6 +19,7 @@ const BACKLOG: usize = 4_096;
 /// The lock is never contended. It only lets a shared ledger be pinned.
 pub(crate) struct Reverse(Mutex<Lagging>);
 
+#[derive(Default)]
 struct Lagging {
     /// Forward edges that the region has not been told of, oldest first.
     backlog: Vec<(Edge, bool)>,
@@ -55,6 +57,23 @@ impl Reverse {
         let backlog = std::mem::take(&mut this.backlog);
         let writer = this.take_writer().and_then(|writer| apply(writer, backlog));
         this.writer.insert(writer.expect("the node is out of memory")).pin()
+    }
+
+    /// The same pin, from a thread, so that the log does not wait for the backlog.
+    pub(crate) fn pin_later(&self) -> io::Result<mpsc::Receiver<Pinned>> {
+        let (pinned, pin) = mpsc::sync_channel(1);
+        let mut this = self.0.lock();
+        // Shared, so that the state comes back if no thread can be started.
+        let earlier = Arc::new(Mutex::new(std::mem::take(&mut *this)));
+        let moved = earlier.clone();
+        let thread = thread::Builder::new().name("reverse".into()).spawn(move || {
+            let mut earlier = std::mem::take(&mut *moved.lock());
+            let writer = apply(earlier.take_writer()?, earlier.backlog)?;
+            _ = pinned.send(writer.pin());
+            Ok(writer)
+        });
+        this.working = Some(thread.inspect_err(|_| *this = std::mem::take(&mut earlier.lock()))?);
+        Ok(pin)
     }
 
     fn of(writer: Writer) -> Self {

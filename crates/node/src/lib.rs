@@ -17,6 +17,7 @@ mod listen;
 mod machine;
 mod node;
 mod read;
+mod receipts;
 mod replay;
 mod revocations;
 mod roster;

@@ -12,6 +12,7 @@ use inforce_protocol::Position;
 use crate::audit::Stamper;
 use crate::feed::Batcher;
 use crate::leases::Leases;
+use crate::receipts::Receipts;
 use crate::revocations::Revocations;
 use crate::state::{Consequences, NextExpiry, SharedRights, SharedState, State};
 
@@ -24,6 +25,7 @@ pub(crate) struct Machine {
     pub(crate) next_expiry: NextExpiry,
     pub(crate) rights: SharedRights,
     pub(crate) trail_writer: TrailWriter,
+    pub(crate) receipts: Arc<Receipts>,
     pub(crate) stamper: Arc<Stamper>,
 }
 
@@ -33,7 +35,8 @@ impl inforce_log::Machine for Machine {
         self.leases.expect(upto);
         self.batcher.expect(upto, entries.iter().map(Committed::command_bytes).sum());
         let mut state = self.state.lock();
-        let mut consequences = Consequences::default();
+        let mut consequences =
+            Consequences { receipts: Some(self.receipts.clone()), ..Consequences::default() };
         let membership = state.head.membership.clone();
         let replies = entries
             .iter()

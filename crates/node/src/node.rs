@@ -23,6 +23,7 @@ use crate::leases::{self, Leases};
 use crate::listen::{Services, listen};
 use crate::machine::Machine;
 use crate::read::StateReader;
+use crate::receipts::Receipts;
 use crate::revocations::Revocations;
 use crate::runtimes::Runtimes;
 use crate::state::{NextExpiry, SharedRights, State};
@@ -81,6 +82,7 @@ pub struct Node {
     pub(crate) reader: StateReader,
     pub(crate) writer: Arc<Writer>,
     pub(crate) audit: Arc<Audit>,
+    pub(crate) receipts: Arc<Receipts>,
     pub(crate) next_expiry: NextExpiry,
 }
 
@@ -104,7 +106,9 @@ impl Node {
         let (trail_writer, archive) = TrailWriter::start(&audit_directory)?;
         let audit = Arc::new(Audit { archive, missing: 0.into() });
         let (stamper, next_expiry) = (Arc::<Stamper>::default(), NextExpiry::none());
+        let receipts = Receipts::start()?;
         let machine = Machine {
+            receipts: receipts.clone(),
             revocations: Revocations::load(&data, credentials.clone()),
             next_expiry: next_expiry.clone(),
             state: state.clone(),
@@ -146,7 +150,7 @@ impl Node {
         });
         services.runtimes.arrivals.spawn(listen(services.clone(), listener, limits(caches)));
         let reader = StateReader { log, leases, state, rights };
-        let node = Self { credentials, reader, writer, audit, next_expiry };
+        let node = Self { credentials, reader, writer, audit, receipts, next_expiry };
         node.spawn_tasks(dialer);
         Ok(node)
     }

@@ -48,7 +48,8 @@ impl StateReader {
         self.apply_through(vouched).await
     }
 
-    async fn apply_through(&self, position: Position) -> Result<(), WriteError> {
+    /// Waits until this node has applied `position`.
+    pub(crate) async fn apply_through(&self, position: Position) -> Result<(), WriteError> {
         let mut rights = self.rights.subscribe();
         let caught_up = timeout(APPLY_TIMEOUT, rights.wait_for(|it| it.applied >= position));
         caught_up.await.map(drop).map_err(|_| WriteError::NotInForce(position))

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::mode::Mode;
+use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub(crate) struct State {
@@ -58,6 +59,8 @@ pub(crate) struct Consequences {
     pub(crate) delta: Delta,
     /// For the audit trail.
     pub(crate) news: Vec<TrailInput>,
+    /// Is told of each write before the write applies, so that its receipt is ready in time.
+    pub(crate) receipts: Option<Arc<Receipts>>,
 }
 
 impl Consequences {

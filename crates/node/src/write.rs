@@ -1,6 +1,7 @@
 //! The write path: proposes a request to the log, and returns once its position is in force (W1).
 
 pub(crate) mod admission;
+pub(crate) mod dry_run;
 pub(crate) mod housekeeping;
 mod objection;
 
@@ -8,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Change, Problem, RequestId, Rights, WriteRequest};
+use inforce_api::{Administration, Change, Problem, RequestId, Rights, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{Objection, Outcome, Request};
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token};
-use inforce_rights::{Act, Actor, Refusal};
+use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Kind, Operation};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -56,12 +57,19 @@ impl Proposal {
         Self { command, changes, charge, repeatable: true }
     }
 
-    /// Puts an objection to this write into words. That decodes the whole request again.
+    /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
+    pub(crate) fn decode(&self) -> (Credential, (Request<'_>, Vec<Safeguard>)) {
+        let decoded = postcard::take_from_bytes::<(Command, Command)>(&self.command).ok();
+        let write = decoded.and_then(|((_, command), rest)| {
+            command.credential().zip(Request::decode_guarded(rest).ok())
+        });
+        write.expect("this node has just encoded the write")
+    }
+
+    /// Puts an objection to this write into words.
     pub(crate) fn explain(&self, objection: Objection) -> Problem {
-        let rest = postcard::take_from_bytes::<(Command, Command)>(&self.command).ok();
-        let request = rest.and_then(|(_, rest)| Request::decode(rest).ok());
-        let changes = request.map(|request| request.changes).unwrap_or_default();
-        objection::problem(objection, changes.get(objection.change as usize))
+        let (_, (request, _)) = self.decode();
+        objection::problem(objection, request.changes.get(objection.change as usize))
     }
 
     /// Encodes a request about the service itself.
@@ -171,23 +179,29 @@ impl Writer {
         proposal: Proposal,
         committed: impl FnOnce(&Reply, Position),
     ) -> Result<(Reply, Position, Census), WriteError> {
-        if self.is_off_the_roster() {
-            return Err(WriteError::OffTheRoster);
-        }
-        let Proposal { command, changes, charge, .. } = proposal;
-        let permit = self.admission.acquire(changes, self.leases.leaseholders(), charge.as_ref());
-        let Permit { capacity, quota } = permit.await.ok_or(WriteError::Overloaded)?;
+        let Permit { capacity, quota } = self.admit(&proposal).await?;
         // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
         let log = self.log.clone();
         let proposing = tokio::spawn(async move {
             let _quota = quota;
-            (log.propose(command).await, capacity)
+            (log.propose(proposal.command).await, capacity)
         });
         let (decided, _capacity) = proposing.await.map_err(|_| ProposeError::Unknown)?;
         let (position, reply) = decode(decided?)?;
         committed(&reply, position);
         let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
         Ok((reply, position, census))
+    }
+
+    async fn admit(
+        &self,
+        Proposal { changes, charge, .. }: &Proposal,
+    ) -> Result<Permit, WriteError> {
+        if self.is_off_the_roster() {
+            return Err(WriteError::OffTheRoster);
+        }
+        let permit = self.admission.acquire(*changes, self.leases.leaseholders(), charge.as_ref());
+        permit.await.ok_or(WriteError::Overloaded)
     }
 
     /// Enters in the audit trail what `actor` is about to do outside the log, and judges their right

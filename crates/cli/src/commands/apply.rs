@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use inforce_api::{Change, MAX_CHANGES, Precondition, Reason, RequestId, Safeguard, WriteRequest};
@@ -42,6 +43,8 @@ struct Draft {
     preconditions: Vec<Precondition>,
     #[serde(default)]
     refuse: BTreeSet<Safeguard>,
+    #[serde(default)]
+    dry_run: bool,
     changes: Vec<Change>,
 }
 
@@ -51,7 +54,7 @@ struct Glance {
     changes: Option<IgnoredAny>,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let request = read(&args.file).with_context(|| args.file.display().to_string());
     args.write.send(request.context(BadInput)?, output).await
 }
@@ -70,8 +73,9 @@ fn parse(text: &str) -> Result<WriteRequest> {
     let first: Glance =
         Deserializer::from_str(text).into_iter().next().context("it is empty")??;
     if first.changes.is_some() {
-        let Draft { id, reason, preconditions, refuse, changes } = serde_json::from_str(text)?;
-        return Ok(WriteRequest { id, reason, preconditions, refuse, changes });
+        let Draft { id, reason, preconditions, refuse, dry_run, changes } =
+            serde_json::from_str(text)?;
+        return Ok(WriteRequest { id, reason, preconditions, refuse, dry_run, changes });
     }
     Ok(WriteRequest::new(Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?))
 }

@@ -1,5 +1,9 @@
 //! `inforce grant`, `revoke` and the other commands that make one change.
 
+mod receipt;
+
+use std::process::ExitCode;
+
 use anyhow::{Context, Result};
 use inforce_api::{
     Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, Timestamp,
@@ -7,6 +11,7 @@ use inforce_api::{
 };
 
 use crate::connection::Connection;
+use crate::failure::STILL_ALLOWED;
 use crate::output::{Output, count};
 use crate::times::future;
 
@@ -24,16 +29,18 @@ pub(crate) enum Command {
         #[arg(long, value_name = "WHEN", value_parser = future)]
         expires: Option<Timestamp>,
         #[command(flatten)]
-        write: Write,
+        write: Previewable,
     },
     /// Take a grant away
+    ///
+    /// Exits with 3 if the subject still has that access another way, and says by which path.
     #[command(after_help = "Example:
   inforce revoke ana read ward/4 --reason 'moved to ward 5' --cluster demo")]
     Revoke {
         #[command(flatten)]
         grant: Names,
         #[command(flatten)]
-        write: Write,
+        write: Previewable,
     },
     /// Take away every grant and membership of a subject
     #[command(after_help = "Example:\n  inforce revoke-all ana --reason left --cluster demo")]
@@ -58,7 +65,7 @@ pub(crate) enum Command {
         /// All its actions, which may be roles themselves. With none, the role is removed.
         actions: Vec<Name>,
         #[command(flatten)]
-        write: Write,
+        write: Previewable,
     },
     /// Put a resource under another, whose grants then reach it
     #[command(after_help = "Example:\n  inforce set-parent chart/17 ward/4 --cluster demo")]
@@ -103,7 +110,7 @@ pub(crate) struct Parentage {
     /// The resource above.
     parent: Name,
     #[command(flatten)]
-    write: Write,
+    write: Previewable,
 }
 
 // The flags of every command that sends one request.
@@ -119,6 +126,16 @@ pub(crate) struct Write {
     pub(super) connection: Connection,
 }
 
+// The flags of every command that changes who may do what.
+#[derive(clap::Args)]
+pub(crate) struct Previewable {
+    /// Say what would happen, and change nothing.
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    write: Write,
+}
+
 // The flags of every command that could miss a lock-out, or lift one as a side effect.
 #[derive(clap::Args)]
 pub(crate) struct Guarded {
@@ -129,10 +146,10 @@ pub(crate) struct Guarded {
     #[arg(long)]
     lift_lockout: bool,
     #[command(flatten)]
-    write: Write,
+    write: Previewable,
 }
 
-pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
+pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
     let (change, write): (_, Guarded) = match command {
         Command::Grant { grant: Names { subject, action, resource }, expires, write } => {
             (Change::Grant { subject, action, resource, expires_at: expires }, write.into())
@@ -162,46 +179,70 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     write.send(WriteRequest::new(vec![change]), output).await
 }
 
-impl From<Write> for Guarded {
-    fn from(write: Write) -> Self {
+impl From<Previewable> for Guarded {
+    fn from(write: Previewable) -> Self {
         Self { allow_unknown: false, lift_lockout: false, write }
     }
 }
 
 impl Guarded {
     /// Sends `request` with every safeguard that no flag waives.
-    pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
+    pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
         request.refuse.extend((!self.allow_unknown).then_some(Safeguard::UnknownSubject));
         request.refuse.extend((!self.lift_lockout).then_some(Safeguard::LiftsLockout));
         self.write.send(request, output).await
     }
 }
 
-impl Write {
-    /// Sends `request`, with the id and reason of the flags if given, and says that it is in force.
-    async fn send(self, mut request: WriteRequest, output: Output) -> Result<()> {
-        request.id = self.id.unwrap_or(request.id);
-        request.reason = self.reason.or(request.reason);
-        conclude(self.connection.client()?.write(&request).await, &request.id, output)
-    }
-
-    /// The same, for a change to who may administer.
-    pub(super) async fn send_rights(self, change: RightsChange, output: Output) -> Result<()> {
-        let id = self.id.unwrap_or_else(RequestId::random);
-        let request = RightsRequest { id, reason: self.reason, change };
-        conclude(self.connection.client()?.change_rights(&request).await, &request.id, output)
+impl Previewable {
+    /// Sends `request`, with the id and reason of the flags if given, and says what it did.
+    async fn send(self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
+        let Write { reason, id, connection } = self.write;
+        request.id = id.unwrap_or(request.id);
+        request.reason = reason.or(request.reason);
+        request.dry_run |= self.dry_run;
+        let sent = connection.client()?.write_with_receipt(&request).await;
+        let (reply, heading) = if request.dry_run {
+            let reply = sent.context("dry run")?;
+            let position = reply.write.position;
+            (reply, format!("dry run at position {position}: nothing was applied"))
+        } else {
+            let reply = advise(sent, &request.id)?;
+            let heading = describe(&reply.write);
+            (reply, heading)
+        };
+        let summary = receipt::summary(&reply, &request.changes);
+        output
+            .show(&reply, summary.into_iter().fold(heading, |text, it| format!("{text}\n{it}")))?;
+        if output == Output::Text {
+            for warning in receipt::warnings(&reply, &request.changes) {
+                eprintln!("warning: {warning}");
+            }
+        }
+        let remains = reply.receipt.is_some_and(|receipt| !receipt.still_allowed.is_empty());
+        Ok(if remains { STILL_ALLOWED.into() } else { ExitCode::SUCCESS })
     }
 }
 
-fn conclude(sent: Result<WriteReply, client::Error>, id: &RequestId, output: Output) -> Result<()> {
+impl Write {
+    /// Sends a change to who may administer, and says that it is in force.
+    pub(super) async fn send_rights(self, change: RightsChange, output: Output) -> Result<()> {
+        let id = self.id.unwrap_or_else(RequestId::random);
+        let request = RightsRequest { id, reason: self.reason, change };
+        let reply = advise(self.connection.client()?.change_rights(&request).await, &request.id)?;
+        output.show(&reply, describe(&reply))
+    }
+}
+
+/// Adds to a failure whether anything may have changed.
+fn advise<T>(sent: Result<T, client::Error>, id: &RequestId) -> Result<T> {
     match sent {
-        Ok(reply) => output.show(&reply, describe(&reply)),
         Err(error) if error.outcome() == Outcome::NotApplied => {
             Err(error).context("nothing was changed")
         }
-        Err(error) => Err(error).context(format!(
-            "the change may or may not have been made; repeat it with --id {id} to be sure"
-        )),
+        sent => sent.with_context(|| {
+            format!("the change may or may not have been made; repeat it with --id {id} to be sure")
+        }),
     }
 }
 

@@ -135,30 +135,36 @@ pub(super) fn explain(
     check: &Grant,
     Explanation { position, because, .. }: &Explanation,
 ) -> String {
-    let (verdict, lists) = match because {
-        Because::Granted { grant, groups, roles, parents } => (
-            format!("allowed at position {position} by the grant {}", spell(grant)),
-            vec![groups, roles, parents],
-        ),
-        Because::Suspended { suspended, groups } => {
-            (format!("denied at position {position}: {suspended} is suspended"), vec![groups])
+    let verdict = match because {
+        Because::Granted { grant, .. } => {
+            format!("allowed at position {position} by the grant {}", spell(grant))
         }
-        Because::NotGranted { groups, roles, parents } => (
-            format!("denied at position {position}: no grant reaches it"),
-            vec![groups, roles, parents],
-        ),
+        Because::Suspended { suspended, .. } => {
+            format!("denied at position {position}: {suspended} is suspended")
+        }
+        Because::NotGranted { .. } => format!("denied at position {position}: no grant reaches it"),
+    };
+    verdict + &chains(check, because)
+}
+
+/// An indented line for each name of `check` that has anything above it.
+pub(super) fn chains(check: &Grant, because: &Because) -> String {
+    let lists = match because {
+        Because::Granted { groups, roles, parents, .. }
+        | Because::NotGranted { groups, roles, parents } => vec![groups, roles, parents],
+        Because::Suspended { groups, .. } => vec![groups],
     };
     let starts =
         [(&check.subject, "is in"), (&check.action, "is part of"), (&check.resource, "is under")];
     let lines = starts.into_iter().zip(lists).filter(|(_, names)| !names.is_empty());
-    lines.fold(verdict, |text, ((start, verb), names)| {
+    lines.fold(String::new(), |text, ((start, verb), names)| {
         let is_chain = !matches!(because, Because::NotGranted { .. });
         let joint = if is_chain { format!(", which {verb} ") } else { ", ".to_owned() };
         format!("{text}\n  {start} {verb} {}", names.join(&joint))
     })
 }
 
-fn spell(HeldGrant { subject, action, resource, expires_at }: &HeldGrant) -> String {
+pub(super) fn spell(HeldGrant { subject, action, resource, expires_at }: &HeldGrant) -> String {
     let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
     format!("{subject} {action} {resource}{until}")
 }

@@ -29,6 +29,7 @@ mod oidc;
 mod outside;
 mod poison;
 mod ports;
+mod receipts;
 mod rights;
 mod roster;
 mod scim;

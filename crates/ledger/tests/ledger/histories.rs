@@ -1,18 +1,19 @@
 //! Random histories over a few names, so that cycles, repeats and reused ids are everywhere.
 //!
-//! One history drives the reference model, two ledgers and a cache. Checks, lists, explanations and
-//! exports must all agree with the reference model, and so with each other.
+//! One history drives the reference model, two ledgers and a cache. Checks, lists, explanations,
+//! receipts and exports must all agree with the reference model, and so with each other.
 
 use std::collections::BTreeSet;
 
 use inforce_api::{
     AccessPage, Because, Change, Cursor, Grant, HeldGrant, HoldersQuery, Must, Name, NameKind,
-    NamesQuery, PermissionsQuery, Precondition, Timestamp, Verdict, WriteRequest,
+    NamesQuery, PermissionsQuery, Precondition, Receipt, Timestamp, Verdict, WriteRequest,
 };
 use inforce_index::Delta;
 use inforce_ledger::{Edition, Ledger, Pin, Request};
 use rand::prelude::*;
 
+use crate::receipts::assert_receipt;
 use crate::reference::{Links, Model, above};
 use crate::replica::Replica;
 
@@ -25,6 +26,7 @@ const NAMES: [&str; 6] = ["a", "ab", "b", "3.b", "ward/4", "é"];
 #[test]
 fn every_answer_agrees_with_the_reference_model() {
     let (mut allowed, mut denied) = (0, 0);
+    let mut receipts = Vec::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
         let mut history = History::new(seed);
@@ -40,7 +42,13 @@ fn every_answer_agrees_with_the_reference_model() {
             allowed += expected.len();
             denied += checks().count() - expected.len();
         }
+        receipts.append(&mut history.receipts);
     }
+    let having = |has: fn(&Receipt) -> bool| receipts.iter().filter(|it| has(it)).count();
+    assert!(having(|it| !it.still_allowed.is_empty()) > 100);
+    assert!(having(|it| !it.still_denied.is_empty()) > 100);
+    assert!(having(|it| !it.reached_nobody.is_empty()) > 100);
+    assert!(having(|it| it.people_reached > Some(1)) > 10);
     assert!(allowed > denied / 10 && denied > allowed / 10, "{allowed} allowed, {denied} denied");
 }
 
@@ -48,6 +56,7 @@ struct History {
     random: StdRng,
     now: i64,
     sent: Vec<WriteRequest>,
+    receipts: Vec<Receipt>,
     model: Model,
     ledger: Ledger,
     /// Keeps being replaced by its own snapshot, and must still choose the same ids.
@@ -62,6 +71,7 @@ impl History {
             random: StdRng::seed_from_u64(seed),
             now: 1_000,
             sent: Vec::new(),
+            receipts: Vec::new(),
             model: Model::default(),
             cache: Replica::of(&ledger.pin()),
             ledger,
@@ -95,14 +105,26 @@ impl History {
                 .map(|ledger| ledger.expire(at, now, Edition::CURRENT).unwrap())
         } else {
             let request = self.request();
+            let (before, logged) = (self.model.clone(), Request::new(&request, "admin").encode());
             let expected = self.model.apply(at, self.now, &request);
-            let logged = Request::new(&request, "admin").encode();
-            [&mut self.ledger, &mut self.restored].map(|ledger| {
+            let receipts = [&self.ledger, &self.restored].map(|ledger| {
+                let request = Request::decode(&logged).unwrap();
+                assert_eq!(ledger.dry_run(&request, None), expected);
+                ledger.baseline(&request.changes)
+            });
+            let deltas = [&mut self.ledger, &mut self.restored].map(|ledger| {
                 let request = Request::decode(&logged).unwrap();
                 let (outcome, delta) = ledger.apply(at, now, &request).unwrap();
                 assert_eq!(outcome, expected);
                 delta
-            })
+            });
+            // A baseline must go on showing the state before the request.
+            let changes = Request::decode(&logged).unwrap().changes;
+            let [receipt, again] = receipts.map(|baseline| baseline.receipt(&changes, now));
+            assert_eq!(receipt, again, "a restored node gave another receipt");
+            assert_receipt(&before, &request.changes, self.now, &receipt);
+            self.receipts.push(receipt);
+            deltas
         };
         assert_eq!(delta.encode(), again.encode(), "a restored node chose other ids");
         let next_expiry = self.model.grants.values().flatten().min().map(|&time| time as u64);
@@ -186,7 +208,7 @@ fn assert_checks(History { model, cache, .. }: &History, pin: &Pin) {
     }
 }
 
-fn assert_reason(model: &Model, check: &Grant, because: Because) {
+pub(crate) fn assert_reason(model: &Model, check: &Grant, because: Because) {
     match because {
         Because::Granted { grant, groups, roles, parents } => {
             assert_chain(&model.groups, &check.subject, &groups, &grant.subject);

@@ -3,6 +3,7 @@
 mod cases;
 mod histories;
 mod lockouts;
+mod receipts;
 mod reference;
 mod replica;
 mod scopes;

@@ -9,7 +9,7 @@ use inforce_protocol::Position;
 /// Pairs of a name and one that is directly above it.
 pub(crate) type Links = BTreeSet<(Name, Name)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Model {
     /// With the Unix time in milliseconds at which each expires.
     pub(crate) grants: BTreeMap<Grant, Option<i64>>,
@@ -75,7 +75,7 @@ impl Model {
         }
     }
 
-    fn change(&mut self, change: Change, now: i64) {
+    pub(crate) fn change(&mut self, change: Change, now: i64) {
         match change {
             Change::Grant { subject, action, resource, expires_at } => {
                 let grant = Grant { subject, action, resource };

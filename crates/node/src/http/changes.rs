@@ -1,53 +1,62 @@
 //! `POST /v1/changes`: makes changes, and replies once they are in force.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{Problem, ProblemKind, WriteReply, WriteRequest};
+use inforce_api::{ChangesReply, Problem, ProblemKind, Receipt, WriteReply, WriteRequest};
 use inforce_http::{Failures, Held};
 use inforce_ledger::Outcome;
-use inforce_protocol::{Census, Position};
+use inforce_protocol::{Census, Position, Token};
 use inforce_rights::Need;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::auth::Caller;
 use super::problems::unavailable;
 use super::{Api, Shared};
 use crate::write::Proposal;
+use crate::write::dry_run::Trial;
+
+/// Other nodes can put a write in force while this one lags. Its client then waits this long for a receipt.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Make changes, all at one position or not at all
 ///
 /// The reply comes once they are in force: from then on, every check on every server reflects them
 /// or is refused. After a failure whose `outcome` is `unknown`, send the same request again.
+/// The reply is a receipt that says what the changes did. `dry_run` gives the receipt alone.
 #[utoipa::path(
     post,
     path = "/v1/changes",
     request_body = WriteRequest,
-    responses((status = OK, description = "In force everywhere.", body = WriteReply), Failures)
+    responses((status = OK, description = "In force everywhere.", body = ChangesReply), Failures)
 )]
 pub(super) async fn write(
     State(api): Shared,
     caller: Caller,
     body: Body,
-) -> Result<Json<WriteReply>, Problem> {
+) -> Result<Json<ChangesReply>, Problem> {
     let arrived = Instant::now();
-    let (proposal, _memory) = api.receive(caller, body).await?;
-    api.commit(proposal, arrived, |_| ()).await.map(Json)
+    let ((proposal, is_dry_run), _memory) = api.receive(&caller, body).await?;
+    if is_dry_run {
+        return api.dry_run(&caller, proposal, arrived).await.map(Json);
+    }
+    api.commit_with_receipt(&caller, proposal, arrived, |_| ()).await.map(Json)
 }
 
 impl Api {
-    /// Reads a request for changes, if the caller may make any.
+    /// Reads a request for changes, if the caller may make any, and says whether it is a dry run.
     pub(super) async fn receive(
         &self,
-        caller: Caller,
+        caller: &Caller,
         body: Body,
-    ) -> Result<(Proposal, Held), Problem> {
-        let rights = self.admit(&caller, Need::Change).await?;
-        let writer = self.node.writer.clone();
+    ) -> Result<((Proposal, bool), Held), Problem> {
+        let rights = self.admit(caller, Need::Change).await?;
+        let (writer, actor) = (self.node.writer.clone(), caller.0.clone());
         let encode = move |request: WriteRequest| {
-            Ok(Proposal::write(&writer, (&caller.0, &rights), &request))
+            Ok((Proposal::write(&writer, (&actor, &rights), &request), request.dry_run))
         };
         self.bodies.json_into(body, encode).await
     }
@@ -60,24 +69,81 @@ impl Api {
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
         let (outcome, token, census) = self.node.writer.write(proposal.clone(), committed).await?;
-        match outcome? {
-            Outcome::Applied | Outcome::Repeated { .. } => {}
-            Outcome::IdConflict => {
-                let detail = "this id was used before, for other changes or preconditions";
-                return Err(Problem::new(ProblemKind::IdReused, detail));
-            }
-            Outcome::PreconditionFailed { index } => {
-                let detail = format!("precondition {index} does not hold");
-                return Err(Problem::new(ProblemKind::PreconditionFailed, detail));
-            }
-            Outcome::Refused(objection) => {
-                let explained = spawn_blocking(move || proposal.explain(objection)).await;
-                return Err(explained.unwrap_or_else(unavailable));
-            }
-        }
-        let waited = arrived.elapsed();
-        self.metrics.written(waited, census);
-        let (Census { caches, fenced }, waited_ms) = (census, waited.as_millis() as u64);
-        Ok(WriteReply { position: token.position, token, waited_ms, caches, fenced })
+        accept(outcome?, proposal).await?;
+        self.metrics.written(arrived.elapsed(), census);
+        Ok(in_force(token, census, arrived))
     }
+
+    /// The same, with the receipt of the attempt that applied.
+    pub(super) async fn commit_with_receipt(
+        &self,
+        caller: &Caller,
+        proposal: Proposal,
+        arrived: Instant,
+        committed: impl FnOnce(Position),
+    ) -> Result<ChangesReply, Problem> {
+        let mut latest = Position::ZERO;
+        let note = |position| {
+            latest = position;
+            committed(position);
+        };
+        let write = self.commit(proposal, arrived, note).await?;
+        // Through a retry's own position, so that the caller's rights are no older than that.
+        let receipt = match timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest)).await {
+            Ok(Ok(())) => self.node.receipts.get(write.position).await,
+            _ => None,
+        };
+        let waited_ms = arrived.elapsed().as_millis() as u64;
+        Ok(self.reply(caller, WriteReply { waited_ms, ..write }, receipt))
+    }
+
+    async fn dry_run(
+        &self,
+        caller: &Caller,
+        proposal: Proposal,
+        arrived: Instant,
+    ) -> Result<ChangesReply, Problem> {
+        let tried = self.node.writer.dry_run(proposal.clone(), &self.node.reader).await;
+        let Trial { outcome, baseline, unix_ms, token, census } = tried.map_err(unavailable)?;
+        let outcome = outcome?;
+        accept(outcome, proposal.clone()).await?;
+        let receipt = if let Outcome::Repeated { first } = outcome {
+            self.node.receipts.get(first).await
+        } else {
+            let work = move || baseline.receipt(&proposal.decode().1.0.changes, unix_ms);
+            Some(self.questions.run(work).await?)
+        };
+        let reply = self.reply(caller, in_force(token, census, arrived), receipt);
+        Ok(ChangesReply { dry_run: true, ..reply })
+    }
+
+    fn reply(&self, caller: &Caller, write: WriteReply, receipt: Option<Receipt>) -> ChangesReply {
+        let may_read = self.judge(caller, Need::Read).is_ok();
+        let receipt = receipt.map(|receipt| if may_read { receipt } else { receipt.redact() });
+        ChangesReply { write, dry_run: false, receipt_unavailable: receipt.is_none(), receipt }
+    }
+}
+
+/// Turns an outcome that applies nothing, now or before, into its problem.
+async fn accept(outcome: Outcome, proposal: Proposal) -> Result<(), Problem> {
+    match outcome {
+        Outcome::Applied | Outcome::Repeated { .. } => Ok(()),
+        Outcome::IdConflict => {
+            let detail = "this id was used before, for other changes or preconditions";
+            Err(Problem::new(ProblemKind::IdReused, detail))
+        }
+        Outcome::PreconditionFailed { index } => {
+            let detail = format!("precondition {index} does not hold");
+            Err(Problem::new(ProblemKind::PreconditionFailed, detail))
+        }
+        Outcome::Refused(objection) => {
+            let explained = spawn_blocking(move || proposal.explain(objection)).await;
+            Err(explained.unwrap_or_else(unavailable))
+        }
+    }
+}
+
+fn in_force(token: Token, Census { caches, fenced }: Census, arrived: Instant) -> WriteReply {
+    let waited_ms = arrived.elapsed().as_millis() as u64;
+    WriteReply { position: token.position, token, waited_ms, caches, fenced }
 }

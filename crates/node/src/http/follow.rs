@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures_util::stream;
-use inforce_api::{Problem, ProblemKind, Stage, WriteReply, WriteRequest};
+use inforce_api::{ChangesReply, Problem, ProblemKind, Stage, WriteRequest};
 use inforce_http::Failures;
 use inforce_protocol::Position;
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -51,14 +51,19 @@ pub(super) async fn follow(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let arrived = Instant::now();
-    let (proposal, memory) = api.receive(caller, body).await?;
+    let ((proposal, is_dry_run), memory) = api.receive(&caller, body).await?;
+    if is_dry_run {
+        let detail = "a dry run has no progress to follow; send it to /v1/changes";
+        return Err(Problem::new(ProblemKind::BadRequest, detail));
+    }
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many writes are being followed");
     let _permit = api.progress_streams.clone().try_acquire_owned().map_err(busy)?;
     let (committed, writer) = (watch::Sender::new(None), api.clone());
     let position = committed.subscribe();
     let write = tokio::spawn(async move {
         let _memory = memory;
-        writer.commit(proposal, arrived, |at| _ = committed.send_replace(Some(at))).await
+        let committed = |at| _ = committed.send_replace(Some(at));
+        writer.commit_with_receipt(&caller, proposal, arrived, committed).await
     });
     let progress = ProgressStream { api, write, position, _permit };
     let lines = stream::unfold(Some(progress), async |progress: Option<ProgressStream>| {
@@ -72,7 +77,7 @@ pub(super) async fn follow(
 
 struct ProgressStream {
     api: Arc<Api>,
-    write: JoinHandle<Result<WriteReply, Problem>>,
+    write: JoinHandle<Result<ChangesReply, Problem>>,
     position: watch::Receiver<Option<Position>>,
     _permit: OwnedSemaphorePermit,
 }
@@ -92,7 +97,7 @@ impl ProgressStream {
     }
 }
 
-fn outcome(ended: Result<Result<WriteReply, Problem>, tokio::task::JoinError>) -> Stage {
+fn outcome(ended: Result<Result<ChangesReply, Problem>, tokio::task::JoinError>) -> Stage {
     let ended = ended.unwrap_or_else(|error| Err(Problem::unknown(ProblemKind::Internal, error)));
     ended.map_or_else(Stage::Failed, Stage::InForce)
 }

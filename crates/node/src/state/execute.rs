@@ -6,8 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::{AuditOutcome, Safeguard};
 use inforce_audit::{Event, EventKind, TrailInput};
-use inforce_index::Delta;
-use inforce_ledger::{Edition, Outcome, Request};
+use inforce_ledger::{Edition, Objection, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
@@ -24,17 +23,15 @@ impl State {
         (edition, command): (Edition, &Bytes),
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let Consequences { delta, news } = consequences;
         let (decoded, rest) =
             postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
         // Before the command, which may end the very token.
         let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, in_force } => {
-                let write = Request::decode_guarded(rest).map_err(|it| unreadable(position, it))?;
-                let outcome =
-                    self.write((position, unix_ms), edition, credential, &write, delta)?;
-                let kind = EventKind::Write(command.slice_ref(rest), self.ledger.take_effects());
+                let (at, request) = ((position, unix_ms), command.slice_ref(rest));
+                let outcome = self.write(at, edition, credential, &request, consequences)?;
+                let kind = EventKind::Write(request, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
             Command::Act(act, in_force) => {
@@ -55,7 +52,7 @@ impl State {
                 if expired.is_empty() {
                     return Ok(Bytes::new());
                 }
-                delta.merge(expired);
+                consequences.delta.merge(expired);
                 (
                     Ok(Outcome::Applied),
                     EventKind::Expiry(self.ledger.take_effects()),
@@ -82,12 +79,12 @@ impl State {
                 return Ok(Bytes::new());
             }
             Command::Stamp(in_force) => {
-                news.push(TrailInput::InForceStamp(in_force));
+                consequences.news.push(TrailInput::InForceStamp(in_force));
                 return Ok(Bytes::new());
             }
         };
         if let Some(outcome) = audited(&outcome) {
-            news.push(
+            consequences.news.push(
                 Event { position, unix_ms, in_force, outcome, kind, edition, api_token }.into(),
             );
         }
@@ -99,25 +96,24 @@ impl State {
         (position, unix_ms): (Position, u64),
         edition: Edition,
         credential: Credential,
-        (request, refuse): &(Request<'_>, Vec<Safeguard>),
-        delta: &mut Delta,
+        encoded: &Bytes,
+        Consequences { delta, receipts, .. }: &mut Consequences,
     ) -> io::Result<Result<Outcome, Refusal>> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
-        let context = Context { edition, now_ms: unix_ms, locked_out };
-        let admitted = self.administrators.admit_write(credential, request, &self.ledger, context);
-        if let Err(refusal) = admitted.and(self.mode.admit_change()) {
-            self.ledger.pass(position);
-            // The right may have been lost since an attempt that applied, even by that attempt.
-            let first = self.ledger.applied_at(request);
-            return Ok(first.map(|first| Outcome::Repeated { first }).ok_or(refusal));
+        let write = &Request::decode_guarded(encoded).map_err(|it| unreadable(position, it))?;
+        let (request, _) = write;
+        match self.screen(unix_ms, edition, credential, write) {
+            Err(refusal) => {
+                self.ledger.pass(position);
+                return Ok(self.unless_applied(request, refusal));
+            }
+            Ok(Some(objection)) => {
+                return Ok(Ok(self.ledger.refuse(position, unix_ms, request, objection)));
+            }
+            Ok(None) => {}
         }
-        let is_user = |name: &str| self.directory.has_user(name);
-        let is_administrator = |name: &str| self.administrators.contains(name);
-        if edition >= Edition::Second
-            && let Some(objection) =
-                self.ledger.objection(&request.changes, refuse, is_user, is_administrator)
-        {
-            return Ok(Ok(self.ledger.refuse(position, unix_ms, request, objection)));
+        if let Some(receipts) = receipts {
+            let baseline = || self.ledger.baseline(&request.changes);
+            receipts.begin((position, unix_ms), encoded.clone(), baseline);
         }
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
@@ -126,6 +122,44 @@ impl State {
         }
         delta.merge(effect);
         Ok(Ok(outcome))
+    }
+
+    /// The outcome that a write would have at the next position.
+    pub(crate) fn dry_run(
+        &self,
+        unix_ms: u64,
+        credential: Credential,
+        write: &(Request<'_>, Vec<Safeguard>),
+    ) -> Result<Outcome, Refusal> {
+        match self.screen(unix_ms, Edition::CURRENT, credential, write) {
+            Ok(objection) => Ok(self.ledger.dry_run(&write.0, objection)),
+            Err(refusal) => self.unless_applied(&write.0, refusal),
+        }
+    }
+
+    /// Judges the sender's rights, and then the safeguards.
+    fn screen(
+        &self,
+        now_ms: u64,
+        edition: Edition,
+        credential: Credential,
+        (request, refuse): &(Request<'_>, Vec<Safeguard>),
+    ) -> Result<Option<Objection>, Refusal> {
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let context = Context { edition, now_ms, locked_out };
+        self.administrators.admit_write(credential, request, &self.ledger, context)?;
+        self.mode.admit_change()?;
+        if edition < Edition::Second {
+            return Ok(None);
+        }
+        let is_user = |name: &str| self.directory.has_user(name);
+        let is_administrator = |name: &str| self.administrators.contains(name);
+        Ok(self.ledger.objection(&request.changes, refuse, is_user, is_administrator))
+    }
+
+    /// The right may have been lost since an attempt that applied, even by that attempt.
+    fn unless_applied(&self, request: &Request<'_>, refusal: Refusal) -> Result<Outcome, Refusal> {
+        self.ledger.applied_at(request).map(|first| Outcome::Repeated { first }).ok_or(refusal)
     }
 }
 

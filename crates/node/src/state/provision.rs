@@ -25,7 +25,7 @@ impl State {
         edition: Edition,
         Provision { actor, id, in_force, arrived }: &Provision,
         operation: &Operation,
-        Consequences { delta, news }: &mut Consequences,
+        Consequences { delta, news, .. }: &mut Consequences,
     ) -> io::Result<Bytes> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { edition, now_ms: unix_ms, locked_out };

@@ -93,7 +93,7 @@ fn done(entry: &AuditEntry) -> impl Iterator<Item = String> {
 }
 
 /// A change as the command that would make it.
-fn change(change: &Change) -> String {
+pub(crate) fn change(change: &Change) -> String {
     match change {
         Change::Grant { subject, action, resource, expires_at } => {
             let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();

@@ -1,0 +1,79 @@
+//! The receipt of a write: what its changes did, and what they left as it was.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Because, Grant, WriteReply};
+
+/// The reply of `POST /v1/changes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangesReply {
+    /// Where the changes are in force. In a dry run, the position that they were tried on.
+    #[serde(flatten)]
+    pub write: WriteReply,
+    /// Nothing was applied, and the receipt says what would have happened.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
+    /// What happened.
+    #[serde(flatten)]
+    pub receipt: Option<Receipt>,
+    /// The changes are in force, but this node cannot tell what they did, and the receipt's fields
+    /// are absent. The node lags, or has forgotten. Another may answer a retry under the same id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub receipt_unavailable: bool,
+}
+
+/// What a request did, at its own position. Changes are named by their index in the request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// How many changes altered something when their turn came.
+    pub changed: u32,
+    /// The others, such as the revocation of a grant that did not exist.
+    pub unchanged: Vec<u32>,
+    /// Each `revoke`, `leave` or `revoke_all` after which its subject has the access another way.
+    pub still_allowed: Vec<Finding>,
+    /// Each `grant`, `join` or `resume` whose subject a suspension still locks out.
+    pub still_denied: Vec<Finding>,
+    /// How many people the request's suspensions lock out, if it has any. Each person counts once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub people_reached: Option<u32>,
+    /// Each `suspend` of a name that has no grant, group or member, as after a rename.
+    pub reached_nobody: Vec<u32>,
+    /// The changes whose consequences were not followed to the end, because the work is bounded.
+    /// They may belong in the lists above. If a `suspend` is here, `people_reached` is a minimum.
+    pub unchecked: Vec<u32>,
+    /// The caller lacks the right `read`, so paths and all that concerns suspensions are left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub redacted: bool,
+}
+
+/// A change that did not have the effect that it suggests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    /// The change's index.
+    pub change: u32,
+    /// A check that is still allowed. For `leave` and `revoke_all` it is one example.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<Grant>,
+    /// The path, as `/v1/explain` gives it. One receipt has room for about 1,000 paths.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub because: Option<Because>,
+}
+
+impl Finding {
+    /// A finding without its path.
+    pub fn bare(change: u32) -> Self {
+        Self { change, check: None, because: None }
+    }
+}
+
+impl Receipt {
+    /// What a caller without the right `read` is told: whether their own changes took effect. It
+    /// names nothing, and says nothing of who is locked out.
+    #[must_use]
+    pub fn redact(self) -> Self {
+        let Self { changed, unchanged, still_allowed, unchecked, .. } = self;
+        let still_allowed = still_allowed.iter().map(|it| Finding::bare(it.change)).collect();
+        Self { changed, unchanged, still_allowed, unchecked, redacted: true, ..Self::default() }
+    }
+}

@@ -1,0 +1,74 @@
+//! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
+
+use inforce_api::{Because, Change, ChangesReply, Finding, Receipt};
+
+use crate::commands::audit::show;
+use crate::commands::query::{chains, spell};
+use crate::output::{count, harmless};
+
+/// The warnings of one kind that are spelled out. `--json` has them all.
+const SHOWN: usize = 10;
+
+/// The line that says what changed, unless "in force" says it all.
+pub(super) fn summary(reply: &ChangesReply, changes: &[Change]) -> Option<String> {
+    let Receipt { changed, unchanged, people_reached, unchecked, .. } = reply.receipt.as_ref()?;
+    let is_plain = *changed == 1 && changes.len() == 1 && !reply.dry_run;
+    let counts = (!is_plain).then(|| format!("{changed} changed, {} unchanged", unchanged.len()));
+    let suspends =
+        |&index: &u32| matches!(changes.get(index as usize), Some(Change::Suspend { .. }));
+    let at_least = if unchecked.iter().any(suspends) { "at least " } else { "" };
+    let people = people_reached.map(|people| {
+        format!("locks out {at_least}{people} {}", if people == 1 { "person" } else { "people" })
+    });
+    let parts: Vec<_> = counts.into_iter().chain(people).collect();
+    (!parts.is_empty()).then(|| parts.join("; "))
+}
+
+/// All that the administrator may not have expected.
+pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
+    let Some(receipt) = &reply.receipt else {
+        return vec!["this node cannot tell what changed; check with `inforce explain`".to_owned()];
+    };
+    let removes = |&&index: &&u32| {
+        use Change::{Leave, Revoke, RevokeAll, UnsetParent};
+        let change = changes.get(index as usize);
+        matches!(change, Some(Revoke { .. } | RevokeAll { .. } | Leave { .. } | UnsetParent { .. }))
+    };
+    let mut warnings = Warnings { changes, lines: Vec::new() };
+    let bare = |&index: &u32| Finding::bare(index);
+    warnings.add("removed nothing", receipt.unchanged.iter().filter(removes).map(bare));
+    warnings.add("the access remains another way", receipt.still_allowed.iter().cloned());
+    warnings.add("the subject stays locked out", receipt.still_denied.iter().cloned());
+    let nobody = "reached nobody: that name has no grant, group or member";
+    warnings.add(nobody, receipt.reached_nobody.iter().map(bare));
+    warnings.add("too large to follow to the end", receipt.unchecked.iter().map(bare));
+    warnings.lines
+}
+
+struct Warnings<'a> {
+    changes: &'a [Change],
+    lines: Vec<String>,
+}
+
+impl Warnings<'_> {
+    fn add(&mut self, what: &str, mut findings: impl Iterator<Item = Finding>) {
+        for finding in findings.by_ref().take(SHOWN) {
+            let change = self.changes.get(finding.change as usize).map(show::change);
+            self.lines.push(format!("{}: {what}{}", change.unwrap_or_default(), path(&finding)));
+        }
+        let more = findings.count();
+        self.lines.extend((more > 0).then(|| format!("{}: {what}", count(more, "more change"))));
+    }
+}
+
+fn path(Finding { check, because, .. }: &Finding) -> String {
+    match (check, because) {
+        (Some(check), Some(because @ Because::Granted { grant, .. })) => {
+            format!(", by the grant {}{}", spell(grant), chains(check, because))
+        }
+        (_, Some(Because::Suspended { suspended, .. })) => {
+            format!(", since {} is suspended", harmless(suspended))
+        }
+        _ => String::new(),
+    }
+}

@@ -1,0 +1,155 @@
+//! Receipts and dry runs: a write says what it did, and whether the person is really locked out.
+
+use inforce_api::{Change, WriteRequest};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Cluster, eventually, reader, reply};
+
+impl Cluster {
+    /// The status and body of the reply to a write, without what depends on when it was sent.
+    async fn receipt(&self, node: usize, request: &Value) -> (u16, Value) {
+        let (status, mut body) =
+            reply(self.http(node, Method::POST, "/v1/changes").json(request)).await;
+        let timing = ["position", "token", "waited_ms", "caches", "fenced", "dry_run"];
+        body.as_object_mut().unwrap().retain(|field, _| !timing.contains(&field.as_str()));
+        (status, body)
+    }
+}
+
+fn dry(request: &Value) -> Value {
+    let mut request = request.clone();
+    request["dry_run"] = true.into();
+    request
+}
+
+#[tokio::test]
+async fn the_command_line_says_when_the_person_keeps_the_chart() {
+    let cluster = Cluster::start(1).await;
+    let (mut worker, run) = (cluster.worker(0), async |line| cluster.inforce(line).run().await);
+    cluster
+        .run_all(&["grant ana read ward/4", "grant nurses read ward/4", "join ana nurses"])
+        .await;
+
+    run("revoke anna read ward/4")
+        .await
+        .ended(0, "warning: revoke anna read ward/4: removed nothing");
+
+    run("revoke ana read ward/4 --dry-run").await.ended(3, "nothing was applied");
+    assert!(cluster.export().await.contains(&"ana,read,ward/4".to_owned()));
+    let path = "by the grant nurses read ward/4\n  ana is in nurses";
+    run("revoke ana read ward/4").await.ended(3, path);
+    assert_eq!(worker.check(&reader("ana")).await, Allow);
+    let left = run("leave ana nurses").await;
+    assert_eq!((left.code, left.stderr.as_str()), (Some(0), ""));
+    assert_eq!(worker.check(&reader("ana")).await, Deny);
+
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "bo"})).await;
+    cluster.write([reader("bo").grant()]).await;
+    let rename = cluster.http(0, Method::PUT, &format!("/scim/v2/{user}"));
+    assert_eq!(reply(rename.json(&json!({"userName": "bob"}))).await.0, 200);
+    let missed = run("suspend bo --allow-unknown").await;
+    missed.ended(0, "locks out 0 people");
+    missed.ended(0, "reached nobody");
+    assert_eq!(worker.check(&reader("bob")).await, Allow);
+
+    cluster
+        .run_all(&["join bob nurses", "join cy days", "join days nurses", "join bob days"])
+        .await;
+    run("suspend nurses").await.ended(0, "locks out 2 people");
+    run("grant cy read ward/5").await.ended(0, "stays locked out, since nurses is suspended");
+}
+
+#[tokio::test]
+async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.node_args) = (0, vec!["--snapshot-every=20".to_owned()]);
+    })
+    .await;
+    cluster
+        .run_all(&["grant ana read ward/4", "grant nurses read ward/4", "join ana nurses"])
+        .await;
+    let request = json!({"id": "one", "changes": [reader("ana").revoke(), reader("bo").revoke()]});
+    let because = json!({
+        "kind": "granted", "grant": reader("nurses"), "groups": ["nurses"], "roles": [], "parents": []
+    });
+    let expected = json!({
+        "changed": 1, "unchanged": [1], "still_denied": [], "reached_nobody": [], "unchecked": [],
+        "still_allowed": [{"change": 0, "check": reader("ana"), "because": because}],
+    });
+    // A dry run uses up no id, not even for other changes.
+    assert_eq!(cluster.receipt(0, &dry(&json!({"id": "one", "changes": []}))).await.0, 200);
+    for node in 0..3 {
+        assert_eq!(cluster.receipt(node, &dry(&request)).await, (200, expected.clone()));
+    }
+    assert_eq!(cluster.receipt(1, &request).await, (200, expected.clone()));
+    cluster.run_all(&["leave ana nurses"]).await;
+    for (node, retry) in (0..3).flat_map(|node| [(node, request.clone()), (node, dry(&request))]) {
+        assert_eq!(cluster.receipt(node, &retry).await, (200, expected.clone()));
+    }
+
+    // A node that starts from a later snapshot must not make a receipt up from today's state.
+    eventually("a node has forgotten the receipt", async || {
+        for number in 0..50 {
+            cluster.write([reader(number).grant()]).await;
+        }
+        cluster.nodes()[2].kill();
+        cluster.nodes()[2].start().unwrap();
+        cluster.client.only(2).write(&WriteRequest::new(Vec::new())).await.unwrap();
+        let (status, receipt) = cluster.receipt(2, &request).await;
+        assert!(
+            status == 200 && [&expected, &json!({"receipt_unavailable": true})].contains(&&receipt)
+        );
+        receipt != expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_dry_run_is_refused_as_the_write_is_and_misses_no_acknowledged_write() {
+    let cluster = Cluster::start(0).await;
+    for round in 0..30 {
+        let [grant, revoke] = [reader(round).grant(), reader(round).revoke()].map(|it| vec![it]);
+        cluster.client.only(round).write(&WriteRequest::new(grant)).await.unwrap();
+        let request = WriteRequest { dry_run: true, ..WriteRequest::new(revoke) };
+        let reply = cluster.client.only(round + 1).write_with_receipt(&request).await.unwrap();
+        assert!(reply.dry_run && reply.receipt.unwrap().changed == 1);
+    }
+    assert_eq!(cluster.export().await.len(), 30);
+
+    let absent = json!({"must": "exist", "subject": "ana", "action": "read", "resource": "ward/4"});
+    let suspend = json!({"op": "suspend", "subject": "nobody"});
+    let refused = [
+        (412, json!({"id": "1", "preconditions": [absent], "changes": []})),
+        (409, json!({"id": "2", "refuse": ["unknown_subject"], "changes": [suspend]})),
+        (409, json!({"id": "2", "changes": []})),
+    ];
+    for (status, request) in refused {
+        let tried = cluster.receipt(0, &dry(&request)).await;
+        assert_eq!((tried.0, cluster.receipt(1, &request).await), (status, tried));
+    }
+    let follow = cluster.http(0, Method::POST, "/v1/changes/follow");
+    assert_eq!(reply(follow.json(&dry(&json!({"id": "3", "changes": [suspend]})))).await.0, 400);
+}
+
+#[tokio::test]
+async fn a_receipt_names_nothing_to_an_administrator_who_may_not_read() {
+    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
+    let setup = ["grant oncology read ward/4", "join ana oncology", "join bo firm", "suspend firm"];
+    cluster.run_all(&setup).await;
+    let maria = cluster.client_with(&cluster.appoint("maria", "--change-under ward/4").await);
+    for dry_run in [true, false] {
+        let request = |changes| WriteRequest { dry_run, ..WriteRequest::new(changes) };
+        let changes = vec![reader("ana").revoke(), reader("bo").grant()];
+        let receipt = maria.write_with_receipt(&request(changes)).await.unwrap().receipt;
+        let expected = json!({
+            "changed": 1, "unchanged": [0], "still_allowed": [{"change": 0}], "still_denied": [],
+            "reached_nobody": [], "unchecked": [], "redacted": true,
+        });
+        assert_eq!(json!(receipt), expected);
+        let outside = vec![Change::Suspend { subject: reader("ana").subject }];
+        let refusal = maria.write(&request(outside)).await.unwrap_err().to_string();
+        assert!(refusal.contains("not within the resources"), "{refusal}");
+    }
+}

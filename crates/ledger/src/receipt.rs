@@ -1,0 +1,130 @@
+//! Works out a request's receipt from the state before the request.
+//!
+//! A write and its dry run therefore run the same code, and neither holds up the log. The bounds
+//! count steps and read no clock, so every node gives the same receipt.
+
+mod overlay;
+mod paths;
+
+use std::sync::mpsc::Receiver;
+
+use foldhash::HashSet;
+use inforce_api::{Finding, Receipt};
+use inforce_index::{Edge, Id, Pinned, Relation};
+
+use self::overlay::{Intent, Overlay};
+use self::paths::Paths;
+use crate::expiries::ExpiryByGrant;
+use crate::{Ledger, Op};
+
+/// The edges that each of a receipt's 3 searches may read: some tens of milliseconds.
+const STEPS: usize = 200_000;
+
+/// What each change adds to the search for other paths, whose work grows with the request.
+const STEPS_PER_CHANGE: usize = 64;
+
+/// As much of the state before a request as its receipt needs.
+pub struct Baseline {
+    index: Pinned,
+    expiries: ExpiryByGrant,
+    /// Only if the request suspends somebody.
+    reverse: Option<Receiver<Pinned>>,
+}
+
+impl Ledger {
+    /// Pins what the receipt of `changes` needs. It copies nothing, and waits for nothing.
+    pub fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
+        let suspends = changes.iter().any(|op| matches!(op, Op::Suspend { .. }));
+        let reverse = suspends.then(|| self.reverse.pin_later()).and_then(Result::ok);
+        Baseline { index: self.index.pin(), expiries: self.expiries.by_grant().clone(), reverse }
+    }
+}
+
+impl Baseline {
+    /// What `changes` do to this state, if the leader's clock reads `unix_ms`.
+    pub fn receipt(self, changes: &[Op<'_>], unix_ms: u64) -> Receipt {
+        let reverse = self.reverse.and_then(|pin| pin.recv().ok());
+        let mut state = Overlay::new(self.index.view(), &self.expiries);
+        let mut receipt = Receipt::default();
+        let mut intents = Vec::with_capacity(changes.len());
+        state.apply(changes, unix_ms, |intent, changed| {
+            receipt.changed += u32::from(changed);
+            receipt.unchanged.extend((!changed).then_some(intents.len() as u32));
+            intents.push(intent);
+        });
+        follow_paths(&state, &intents, &mut receipt);
+        count_people(&state, reverse.as_ref(), &intents, &mut receipt);
+        receipt.still_allowed.sort_unstable_by_key(|finding| finding.change);
+        receipt.unchecked.sort_unstable();
+        receipt
+    }
+}
+
+/// Finds the access that is still allowed, and the subjects that are still locked out.
+fn follow_paths(state: &Overlay<'_>, intents: &[Intent], receipt: &mut Receipt) {
+    let mut paths = Paths::new(state);
+    // A group can hold any number of grants, so leaving one must not use up the revocations' steps.
+    let is_open_ended = |intent| matches!(intent, Intent::Leave { .. } | Intent::Empty(_));
+    for (open_ended, steps) in [(false, STEPS + STEPS_PER_CHANGE * intents.len()), (true, STEPS)] {
+        state.allow_steps(steps);
+        for (change, intent) in state.prefetched(intents) {
+            if is_open_ended(intent) != open_ended {
+                continue;
+            }
+            let (found, list) = match intent {
+                Intent::Revoke(grant) => (paths.allowing(grant), &mut receipt.still_allowed),
+                Intent::Leave { subject, group } => {
+                    (paths.kept(subject, group), &mut receipt.still_allowed)
+                }
+                Intent::Empty(subject) => {
+                    (paths.kept(subject, subject), &mut receipt.still_allowed)
+                }
+                Intent::Admit(subject) => (paths.locking_out(subject), &mut receipt.still_denied),
+                Intent::Suspend(_) | Intent::Other => continue,
+            };
+            if state.is_exhausted() {
+                receipt.unchecked.push(change);
+            } else if let Some(path) = found {
+                list.push(paths.spell_out(change, path).unwrap_or(Finding::bare(change)));
+            }
+        }
+    }
+}
+
+/// Counts those who are under the request's suspensions, and have no members of their own.
+fn count_people(
+    state: &Overlay<'_>,
+    reverse: Option<&Pinned>,
+    intents: &[Intent],
+    receipt: &mut Receipt,
+) {
+    // Without the reverse index, for want of a thread, every suspension is left unchecked.
+    state.allow_steps(if reverse.is_some() { STEPS + 8 * intents.len() } else { 0 });
+    let mut seen = HashSet::<Id>::default();
+    let members =
+        |group| reverse.into_iter().flat_map(move |reverse| state.members(reverse.view(), group));
+    for (change, intent) in state.prefetched(intents) {
+        let Intent::Suspend(subject) = intent else { continue };
+        let people = receipt.people_reached.get_or_insert(0);
+        if !state.contains(Edge::suspension(subject)) {
+            continue;
+        }
+        let is_nobody = !state.holds_anything(subject) && members(subject).next().is_none();
+        let mut unvisited = Vec::from_iter((!is_nobody && seen.insert(subject)).then_some(subject));
+        while let Some(next) = unvisited.pop() {
+            let mut members = members(next).peekable();
+            *people += u32::from(members.peek().is_none() && !state.is_exhausted());
+            unvisited.extend(members.filter(|&member| seen.insert(member)));
+        }
+        if state.is_exhausted() {
+            receipt.unchecked.push(change);
+        } else if is_nobody {
+            receipt.reached_nobody.push(change);
+        }
+    }
+}
+
+/// The first edge that a set could hold.
+fn start_of(relation: Relation, from: Id) -> Edge {
+    Edge::link(relation, from, Id(0))
+}

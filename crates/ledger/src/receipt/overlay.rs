@@ -1,0 +1,299 @@
+//! A pinned state with a request's changes laid over it, and a budget for reading the result.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use inforce_api::DEACTIVATED;
+use inforce_index::{Edge, Id, Relation, Space, View};
+
+use super::start_of;
+use crate::expiries::ExpiryByGrant;
+use crate::pin::name_of;
+use crate::{Op, STRIDE, Triple};
+
+/// What a change is meant to achieve, in ids.
+#[derive(Clone, Copy)]
+pub(super) enum Intent {
+    Revoke(Edge),
+    Leave {
+        subject: Id,
+        group: Id,
+    },
+    Empty(Id),
+    /// Gives the subject access, which a suspension would override.
+    Admit(Id),
+    Suspend(Id),
+    Other,
+}
+
+/// When an edge expires, if it does.
+type Expiry = Option<u64>;
+
+pub(super) struct Overlay<'a> {
+    pub(super) before: View<'a>,
+    expiries: &'a ExpiryByGrant,
+    /// Names that the state does not have. Their ids follow those that it has used.
+    fresh_ids: HashMap<(Space, &'a str), Id>,
+    fresh_names: [Vec<&'a str>; Space::ALL.len()],
+    deactivated: Id,
+    /// Memberships and roles are here in both directions.
+    added: BTreeMap<Edge, Expiry>,
+    /// Edges of `before` that are gone, or that `added` replaces.
+    removed: HashSet<Edge>,
+    /// Subjects and roles that have lost all that they had in `before`.
+    emptied: HashSet<(Space, Id)>,
+    /// How many more edges may be read. At 0 every list ends early.
+    steps: Cell<usize>,
+}
+
+impl<'a> Overlay<'a> {
+    pub(super) fn new(before: View<'a>, expiries: &'a ExpiryByGrant) -> Self {
+        let (fresh_ids, fresh_names, added, removed, emptied) = Default::default();
+        let (deactivated, steps) = (Id(0), Cell::new(usize::MAX));
+        let mut overlay = Self {
+            before,
+            expiries,
+            fresh_ids,
+            fresh_names,
+            deactivated,
+            added,
+            removed,
+            emptied,
+            steps,
+        };
+        overlay.deactivated = overlay.id(Space::Subject, DEACTIVATED);
+        overlay
+    }
+
+    /// Applies `ops` in order, and tells `each` whether the change altered anything.
+    pub(super) fn apply(
+        &mut self,
+        ops: &[Op<'a>],
+        unix_ms: u64,
+        mut each: impl FnMut(Intent, bool),
+    ) {
+        for ops in ops.chunks(STRIDE) {
+            self.before.prefetch_names(ops.iter().flat_map(Op::costly_names));
+            for op in ops {
+                let (intent, changed) = self.push(op, unix_ms);
+                each(intent, changed);
+            }
+        }
+    }
+
+    fn push(&mut self, op: &Op<'a>, unix_ms: u64) -> (Intent, bool) {
+        let (edge, presence) = match *op {
+            Op::Grant { grant, expires_unix_ms: expiry } => {
+                (self.grant(grant), expiry.is_none_or(|time| time > unix_ms).then_some(expiry))
+            }
+            Op::Revoke { grant } => (self.grant(grant), None),
+            Op::Suspend { subject } => (self.suspension(subject), Some(None)),
+            Op::Resume { subject } => (self.suspension(subject), None),
+            Op::Join { subject, group } => {
+                (self.link(Relation::Groups, subject, group), Some(None))
+            }
+            Op::Leave { subject, group } => (self.link(Relation::Groups, subject, group), None),
+            Op::SetParent { resource, parent } => {
+                (self.link(Relation::Parents, resource, parent), Some(None))
+            }
+            Op::UnsetParent { resource, parent } => {
+                (self.link(Relation::Parents, resource, parent), None)
+            }
+            Op::RevokeAll { subject } => {
+                let subject = self.id(Space::Subject, subject);
+                return (Intent::Empty(subject), self.revoke_all(subject));
+            }
+            Op::DefineRole { role, ref actions } => {
+                return (Intent::Other, self.define_role(role, actions));
+            }
+        };
+        let intent = match (edge.relation, presence.is_some()) {
+            (Relation::Grants, false) => Intent::Revoke(edge),
+            (Relation::Groups, false) => Intent::Leave { subject: edge.from, group: edge.to },
+            (Relation::Suspended, true) => Intent::Suspend(edge.from),
+            (Relation::Parents, _) => Intent::Other,
+            _ => Intent::Admit(edge.from),
+        };
+        (intent, self.set(edge, presence))
+    }
+
+    /// Spares a deactivation, which is a lock like a suspension.
+    fn revoke_all(&mut self, subject: Id) -> bool {
+        let changed = self.holds_anything(subject);
+        let lock = Edge::link(Relation::Groups, subject, self.deactivated);
+        let locked = self.presence(lock);
+        self.empty(subject, &[Relation::Grants, Relation::Groups]);
+        self.set(lock, locked);
+        changed
+    }
+
+    fn define_role(&mut self, role: &'a str, actions: &[&'a str]) -> bool {
+        let role = self.id(Space::Action, role);
+        let actions: HashSet<Id> = actions.iter().map(|it| self.id(Space::Action, it)).collect();
+        let old = self.edges(Relation::Actions, role).take(actions.len() + 1);
+        let changed = actions != old.map(|edge| edge.to).collect();
+        self.empty(role, &[Relation::Actions]);
+        for action in actions {
+            self.set(Edge::link(Relation::Roles, action, role), Some(None));
+        }
+        changed
+    }
+
+    fn empty(&mut self, owner: Id, relations: &[Relation]) {
+        for &relation in relations {
+            self.emptied.insert((relation.space(), owner));
+            for edge in Vec::from_iter(self.added_from(start_of(relation, owner))) {
+                both_ways(edge).for_each(|edge| _ = self.added.remove(&edge));
+            }
+        }
+    }
+
+    /// Adds or removes a forward edge, and says whether that alters anything.
+    fn set(&mut self, edge: Edge, presence: Option<Expiry>) -> bool {
+        if self.presence(edge) == presence {
+            return false;
+        }
+        self.removed.insert(edge);
+        for edge in both_ways(edge) {
+            match presence {
+                Some(expiry) => self.added.insert(edge, expiry),
+                None => self.added.remove(&edge),
+            };
+        }
+        true
+    }
+
+    pub(super) fn presence(&self, edge: Edge) -> Option<Expiry> {
+        let old = || self.before.contains(edge) && self.survives(edge);
+        self.added.get(&edge).copied().or_else(|| old().then(|| self.expiries.get(&edge).copied()))
+    }
+
+    pub(super) fn contains(&self, edge: Edge) -> bool {
+        self.presence(edge).is_some()
+    }
+
+    /// Whether `subject` has a grant, or a group other than the deactivated.
+    pub(super) fn holds_anything(&self, subject: Id) -> bool {
+        self.edges(Relation::Groups, subject).any(|edge| edge.to != self.deactivated)
+            || self.edges(Relation::Grants, subject).next().is_some()
+    }
+
+    pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
+        self.edges_while(self.before, start_of(relation, from), |_| true)
+    }
+
+    pub(super) fn members(&self, reverse: View<'_>, group: Id) -> impl Iterator<Item = Id> {
+        self.edges_while(reverse, start_of(Relation::Members, group), |_| true).map(|edge| edge.to)
+    }
+
+    /// The edges of one set from `first` on, for as long as they are `wanted`: the old, then the new.
+    pub(super) fn edges_while(
+        &self,
+        old: View<'_>,
+        first: Edge,
+        wanted: impl Fn(&Edge) -> bool + Copy,
+    ) -> impl Iterator<Item = Edge> {
+        let is_emptied =
+            matches!(first.relation, Relation::Grants | Relation::Groups | Relation::Actions)
+                && self.emptied.contains(&(first.relation.space(), first.from));
+        let old = (self.step() && !is_emptied).then(|| old.edges_from(first)).into_iter().flatten();
+        let old = old.take_while(move |edge| wanted(edge) && self.step());
+        let new = self.added_from(first).take_while(move |edge| wanted(edge) && self.step());
+        old.filter(|&edge| self.survives(edge)).chain(new)
+    }
+
+    fn added_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
+        let onward = self.added.range(first..).map(|(&edge, _)| edge);
+        onward.take_while(move |edge| (edge.relation, edge.from) == (first.relation, first.from))
+    }
+
+    /// Whether an edge of the old state, in either direction, is still there.
+    fn survives(&self, edge: Edge) -> bool {
+        let edge = match edge.relation {
+            Relation::Members => Edge::link(Relation::Groups, edge.to, edge.from),
+            Relation::Actions => Edge::link(Relation::Roles, edge.to, edge.from),
+            _ => edge,
+        };
+        let owner = match edge.relation {
+            Relation::Grants | Relation::Groups => Some((Space::Subject, edge.from)),
+            Relation::Roles => Some((Space::Action, edge.to)),
+            _ => None,
+        };
+        !self.removed.contains(&edge) && owner.is_none_or(|owner| !self.emptied.contains(&owner))
+    }
+
+    pub(super) fn allow_steps(&self, steps: usize) {
+        self.steps.set(steps);
+    }
+
+    /// Takes one step, if any is left.
+    pub(super) fn step(&self) -> bool {
+        self.steps.set(self.steps.get().saturating_sub(1));
+        !self.is_exhausted()
+    }
+
+    /// Whether a list may have ended early, so that what was concluded from it does not count.
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.steps.get() == 0
+    }
+
+    /// Numbers `intents`, and fetches their records a stride at a time.
+    pub(super) fn prefetched(&self, intents: &[Intent]) -> impl Iterator<Item = (u32, Intent)> {
+        let records = |intent: &Intent| match *intent {
+            Intent::Revoke(grant) => {
+                [Some((Space::Subject, grant.from)), Some((Space::Resource, grant.to))]
+            }
+            Intent::Admit(subject) | Intent::Suspend(subject) => {
+                [Some((Space::Subject, subject)), None]
+            }
+            _ => [None, None],
+        };
+        let fetch = move |stride: &&[Intent]| {
+            self.before.prefetch_ids(stride.iter().flat_map(records).flatten());
+        };
+        (0..).zip(intents.chunks(STRIDE).inspect(fetch).flatten().copied())
+    }
+
+    pub(super) fn name(&self, space: Space, id: Id) -> String {
+        match id.0.checked_sub(self.before.id_limit(space)) {
+            Some(fresh) => self.fresh_names[space as usize][fresh as usize].to_owned(),
+            None => name_of(self.before, space, id),
+        }
+    }
+
+    fn grant(&mut self, Triple { subject, action, resource }: Triple<'a>) -> Edge {
+        let (subject, action) = (self.id(Space::Subject, subject), self.id(Space::Action, action));
+        Edge::grant(subject, action, self.id(Space::Resource, resource))
+    }
+
+    fn suspension(&mut self, subject: &'a str) -> Edge {
+        Edge::suspension(self.id(Space::Subject, subject))
+    }
+
+    fn link(&mut self, relation: Relation, from: &'a str, to: &'a str) -> Edge {
+        let [from, to] = [from, to].map(|name| self.id(relation.space(), name));
+        Edge::link(relation, from, to)
+    }
+
+    fn id(&mut self, space: Space, name: &'a str) -> Id {
+        self.before.id(space, name).unwrap_or_else(|| {
+            *self.fresh_ids.entry((space, name)).or_insert_with(|| {
+                let names = &mut self.fresh_names[space as usize];
+                names.push(name);
+                Id(self.before.id_limit(space) + names.len() as u32 - 1)
+            })
+        })
+    }
+}
+
+/// `edge`, and its reverse if anything walks that.
+fn both_ways(edge: Edge) -> impl Iterator<Item = Edge> {
+    let reverse = match edge.relation {
+        Relation::Groups => Some(Relation::Members),
+        Relation::Roles => Some(Relation::Actions),
+        Relation::Actions => Some(Relation::Roles),
+        _ => None,
+    };
+    std::iter::once(edge).chain(reverse.map(|relation| Edge::link(relation, edge.to, edge.from)))
+}

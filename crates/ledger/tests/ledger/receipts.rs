@@ -1,0 +1,143 @@
+//! Receipts: what the reference model expects of one, and how the bounds on the work show.
+
+use std::collections::BTreeSet;
+
+use inforce_api::{Change, DEACTIVATED, Finding, Grant, Name, Receipt, WriteRequest};
+use inforce_ledger::{Ledger, Request};
+
+use crate::histories::assert_reason;
+use crate::reference::{Model, above};
+
+/// Compares `receipt` with what `changes` do to the model `before`.
+pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, receipt: &Receipt) {
+    let facts = |it: &Model| {
+        (
+            it.grants.clone(),
+            it.suspended.clone(),
+            [&it.groups, &it.roles, &it.parents].map(Clone::clone),
+        )
+    };
+    let (mut after, mut unchanged) = (before.clone(), Vec::new());
+    for (index, change) in (0..).zip(changes) {
+        let earlier = facts(&after);
+        after.change(change.clone(), now);
+        unchanged.extend((facts(&after) == earlier).then_some(index));
+    }
+    assert_eq!(receipt.changed as usize, changes.len() - unchanged.len(), "{changes:?}");
+    assert_eq!((&receipt.unchanged, &receipt.unchecked), (&unchanged, &Vec::new()), "{changes:?}");
+
+    let (mut allowed, mut denied) = (receipt.still_allowed.iter(), receipt.still_denied.iter());
+    for (index, change) in (0..).zip(changes) {
+        let mut kept = withdrawn(before, &after, change, now);
+        kept.retain(|check| after.allows(check));
+        if !kept.is_empty() {
+            let Finding { change, check, because } = allowed.next().unwrap().clone();
+            assert!(change == index && kept.contains(check.as_ref().unwrap()), "{changes:?}");
+            assert_reason(&after, &check.unwrap(), because.unwrap());
+        } else if let Some(subject) = admitted(change, now)
+            && !above(&after.groups, subject).is_disjoint(&after.suspended)
+        {
+            let Finding { change, because, .. } = denied.next().unwrap().clone();
+            assert_eq!(change, index, "{changes:?}");
+            assert_reason(&after, &Grant::new(subject, "any", "any").unwrap(), because.unwrap());
+        }
+    }
+    assert_eq!((allowed.next(), denied.next()), (None, None), "{changes:?}");
+    assert_people(&after, changes, receipt);
+}
+
+/// The checks that `change` is meant to deny.
+fn withdrawn(before: &Model, after: &Model, change: &Change, now: i64) -> Vec<Grant> {
+    let (subject, holders) = match change {
+        Change::Grant { .. } if admitted(change, now).is_some() => return Vec::new(),
+        Change::Grant { subject, action, resource, .. }
+        | Change::Revoke { subject, action, resource } => {
+            return vec![Grant::new(subject, action, resource).unwrap()];
+        }
+        Change::RevokeAll { subject } => (subject, above(&before.groups, subject)),
+        Change::Leave { subject, group } => {
+            let mut lost = &above(&before.groups, group) - &above(&after.groups, subject);
+            lost.insert(group.clone());
+            (subject, if subject == group { above(&before.groups, group) } else { lost })
+        }
+        _ => return Vec::new(),
+    };
+    let grants = before.grants.keys().filter(|grant| holders.contains(&grant.subject));
+    grants.map(|grant| Grant { subject: subject.clone(), ..grant.clone() }).collect()
+}
+
+/// The subject to whom `change` is meant to give access.
+fn admitted(change: &Change, now: i64) -> Option<&Name> {
+    match change {
+        Change::Grant { expires_at: Some(time), .. } if time.as_millisecond() <= now => None,
+        Change::Grant { subject, .. }
+        | Change::Join { subject, .. }
+        | Change::Resume { subject } => Some(subject),
+        _ => None,
+    }
+}
+
+fn assert_people(after: &Model, changes: &[Change], receipt: &Receipt) {
+    let mut known: BTreeSet<_> = after.grants.keys().map(|grant| &grant.subject).collect();
+    known.extend(after.groups.iter().flat_map(|(member, group)| [member, group]));
+    let (mut suspended, mut nobody) = (None, Vec::new());
+    for (index, change) in (0..).zip(changes) {
+        let Change::Suspend { subject } = change else { continue };
+        suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
+        nobody.extend(
+            (after.suspended.contains(subject) && !known.contains(subject)).then_some(index),
+        );
+    }
+    let people = known.iter().filter(|&&name| after.groups.iter().all(|(_, group)| group != name));
+    let under =
+        |suspended| people.filter(|it| !above(&after.groups, it).is_disjoint(&suspended)).count();
+    assert_eq!(receipt.people_reached, suspended.map(under).map(|it| it as u32), "{changes:?}");
+    assert_eq!(receipt.reached_nobody, nobody, "{changes:?}");
+}
+
+fn write(ledger: &mut Ledger, changes: impl IntoIterator<Item = Change>) -> Receipt {
+    let request = WriteRequest::new(changes.into_iter().collect());
+    let request = Request::new(&request, "admin");
+    let baseline = ledger.baseline(&request.changes);
+    ledger.apply(ledger.position().next(), 0, &request).unwrap();
+    baseline.receipt(&request.changes, 0)
+}
+
+fn join(subject: &str, group: &str) -> Change {
+    Change::Join { subject: subject.parse().unwrap(), group: group.parse().unwrap() }
+}
+
+fn reader(subject: &str) -> Grant {
+    Grant::new(subject, "read", "ward/4").unwrap()
+}
+
+#[test]
+fn a_deactivation_outlasts_revoke_all_and_alone_is_nobody() {
+    let (mut ledger, subject) = (Ledger::new().unwrap(), reader("ana").subject);
+    let [suspend, deactivated] =
+        [subject.clone(), DEACTIVATED.parse().unwrap()].map(|subject| Change::Suspend { subject });
+    write(&mut ledger, [deactivated, join("ana", DEACTIVATED)]);
+    let receipt = write(&mut ledger, [Change::RevokeAll { subject }, reader("ana").grant()]);
+    assert_eq!((receipt.unchanged, receipt.still_denied.len()), (vec![0], 1));
+    let receipt = write(&mut ledger, [reader("ana").revoke(), suspend]);
+    assert_eq!((receipt.people_reached, receipt.reached_nobody), (Some(0), vec![1]));
+}
+
+#[test]
+fn a_receipt_says_where_its_bounds_cut_it_short() {
+    let mut ledger = Ledger::new().unwrap();
+    let people = || (0..120_000).map(|number| format!("person-{number}"));
+    write(&mut ledger, people().map(|it| join(&it, "firm")).chain([reader("firm").grant()]));
+
+    let burst = write(&mut ledger, people().take(20_000).map(|it| reader(&it).revoke()));
+    assert_eq!((burst.still_allowed.len(), burst.unchecked), (20_000, Vec::new()));
+    let paths = burst.still_allowed.iter().filter(|it| it.because.is_some()).count();
+    assert!((1_000..2_000).contains(&paths), "{paths}");
+
+    write(&mut ledger, people().map(|it| join("hub", &it)));
+    let receipt = write(&mut ledger, [reader("hub").revoke()]);
+    assert_eq!((receipt.still_allowed, receipt.unchecked), (Vec::new(), vec![0]));
+
+    let receipt = write(&mut ledger, [Change::Suspend { subject: reader("firm").subject }]);
+    assert_eq!((receipt.reached_nobody, receipt.unchecked), (Vec::new(), vec![0]));
+}

@@ -1,0 +1,126 @@
+//! Works out each write's receipt beside the log, and keeps the recent ones for retries.
+//!
+//! Every node does so for every write, since a retry may come to any node. Receipts are no part of
+//! the replicated state: a node that lacks one says so.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+
+use bytes::Bytes;
+use inforce_api::{Finding, MAX_REQUEST_BYTES, Receipt};
+use inforce_ledger::{Baseline, Request};
+use inforce_protocol::Position;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
+
+/// The requests that may wait for their receipts. The log never waits, so further ones get none.
+const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+
+/// Each waiting request pins the index, so at most 8,192 may wait however small they are.
+const LEAST_BYTES: usize = 32 << 10;
+
+/// The memory for finished receipts: about 260,000 plain ones, or 8 minutes at 500 writes/s.
+const KEPT_BYTES: usize = 64 << 20;
+
+/// The recent receipts, by position.
+pub(crate) struct Receipts {
+    slots: Mutex<Slots>,
+    backlog: Arc<Semaphore>,
+    /// Bounded by `backlog`.
+    queue: mpsc::Sender<Arc<Slot>>,
+}
+
+#[derive(Default)]
+struct Slots {
+    by_position: BTreeMap<Position, Arc<Slot>>,
+    finished_bytes: usize,
+}
+
+/// One receipt. Whoever wants it first works it out, so no reply queues behind a costly receipt.
+struct Slot {
+    job: Mutex<Option<Box<Job>>>,
+    receipt: OnceLock<Receipt>,
+}
+
+struct Job {
+    baseline: Baseline,
+    request: Bytes,
+    unix_ms: u64,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Receipts {
+    /// Starts a thread, which ends when the last clone is dropped.
+    pub(crate) fn start() -> io::Result<Arc<Self>> {
+        let (queue, waiting) = mpsc::channel::<Arc<Slot>>();
+        let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES));
+        let receipts = Arc::new(Self { slots: Mutex::default(), backlog, queue });
+        let weak = Arc::downgrade(&receipts);
+        std::thread::Builder::new().name("receipts".into()).spawn(move || {
+            for slot in waiting {
+                let bytes = footprint(slot.finish());
+                Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
+            }
+        })?;
+        Ok(receipts)
+    }
+
+    /// Begins the receipt of the encoded `request`, which is about to be applied at `position`.
+    pub(crate) fn begin(
+        &self,
+        (position, unix_ms): (Position, u64),
+        request: Bytes,
+        baseline: impl FnOnce() -> Baseline,
+    ) {
+        let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
+        let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
+        let job = Box::new(Job { baseline: baseline(), request, unix_ms, _permit });
+        let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
+        self.slots.lock().by_position.insert(position, slot.clone());
+        _ = self.queue.send(slot);
+    }
+
+    /// The receipt of a write that this node has applied, if the node still has it.
+    pub(crate) async fn get(&self, position: Position) -> Option<Receipt> {
+        let slot = self.slots.lock().by_position.get(&position)?.clone();
+        match slot.receipt.get() {
+            Some(receipt) => Some(receipt.clone()),
+            None => spawn_blocking(move || slot.finish().clone()).await.ok(),
+        }
+    }
+
+    /// Receipts are counted in the order of their positions, so the oldest has been counted.
+    fn make_room(&self, bytes: usize) {
+        let mut slots = self.slots.lock();
+        slots.finished_bytes += bytes;
+        while slots.finished_bytes > KEPT_BYTES
+            && let Some((_, oldest)) = slots.by_position.pop_first()
+        {
+            slots.finished_bytes -= oldest.receipt.get().map_or(0, footprint);
+        }
+    }
+}
+
+impl Slot {
+    fn finish(&self) -> &Receipt {
+        self.receipt.get_or_init(|| {
+            let job = self.job.lock().take().expect("only the first caller gets here");
+            let request = Request::decode(&job.request).expect("the state machine has read it");
+            job.baseline.receipt(&request.changes, job.unix_ms)
+        })
+    }
+}
+
+/// Roughly the memory that keeping `receipt` takes.
+fn footprint(receipt: &Receipt) -> usize {
+    let Receipt { unchanged, still_allowed, still_denied, reached_nobody, unchecked, .. } = receipt;
+    let indices = unchanged.len() + reached_nobody.len() + unchecked.len();
+    let path = |finding: &Finding| match finding.because {
+        Some(_) => serde_json::to_vec(finding).map_or(0, |json| 2 * json.len()),
+        None => 0,
+    };
+    let findings = still_allowed.iter().chain(still_denied);
+    256 + 4 * indices + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
+}
