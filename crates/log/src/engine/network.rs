@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures_util::{Stream, StreamExt};
+use futures_util::{FutureExt, Stream, StreamExt};
 use inforce_protocol::NodeName;
 use openraft::async_runtime::WatchReceiver;
 use openraft::base::{BoxFuture, BoxStream};
@@ -17,14 +17,19 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::Semaphore;
 
 use crate::disk::Snapshot;
 use crate::net::{CallError, Reply, Request, RpcClient};
 use crate::run::Run;
-use crate::types::{Types, Vote, node_address};
+use crate::types::{Types, Vote, node_address, weight};
 
-/// How many messages may be on their way to one follower. What is proposed meanwhile is batched.
-const WINDOW: usize = 64;
+/// The slots for messages that one follower has not acknowledged. A follower applies an entry
+/// before it syncs it, so a slow disk delays nothing for as long as the window outlasts a sync.
+const WINDOW: usize = 16 << 10;
+
+/// A message takes one slot for itself and one for each of these, so the window holds 64 MiB.
+const SLOT_BYTES: usize = 4 << 10;
 
 type Outcome<T> = Result<T, RPCError<Types>>;
 
@@ -86,7 +91,15 @@ impl RaftNetworkV2<Types> for Client {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let replies = requests.map(|request| self.append(request)).buffered(WINDOW);
+        let (window, client) = (Arc::new(Semaphore::new(WINDOW)), &*self);
+        let admitted = requests.then(move |request| {
+            let bytes: usize = request.entries.iter().map(weight).sum();
+            let slots = (1 + bytes / SLOT_BYTES).min(WINDOW) as u32;
+            window.clone().acquire_many_owned(slots).map(|slots| (request, slots))
+        });
+        let replies = admitted
+            .map(|(request, slots)| client.append(request).inspect(|_| drop(slots)))
+            .buffered(WINDOW);
         Box::pin(std::future::ready(Ok(replies.boxed())))
     }
 

@@ -71,3 +71,19 @@ async fn syncs_of_800_ms_are_no_stall() {
         assert!(!fs::read_to_string(node.log()).unwrap().contains("has stalled"));
     }
 }
+
+/// A replication window of 64 messages made one write in 32 wait for the follower's sync.
+#[tokio::test]
+async fn writes_through_a_follower_do_not_wait_for_its_slow_disk() {
+    let cluster = Cluster::start(0).await;
+    syncs::watch(&cluster).await;
+    let leader = cluster.leader().await.unwrap();
+    let index = cluster.nodes().iter().position(|node| node.name != leader.name).unwrap();
+    syncs::slow_down(&cluster.nodes()[index]);
+    let (follower, mut waited) = (cluster.client.only(index), 0);
+    for subject in 0..200 {
+        let reply = follower.write(&WriteRequest::new(vec![reader(subject).grant()])).await;
+        waited += usize::from(reply.unwrap().waited_ms > 300);
+    }
+    assert!(waited < 4, "{waited} writes waited");
+}
