@@ -24,7 +24,7 @@ const SLOT_BYTES: usize = 8 << 10;
 const _: () = assert!(MAX_COMMAND_BYTES / SLOT_BYTES < MAX_CALLS);
 
 impl Run {
-    /// Has the leader carry out `request`. Retries only an attempt that certainly had no effect.
+    /// Has the leader carry out `request`. Retries only where that cannot do anything twice.
     pub(crate) async fn route(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
         if request.weight() > MAX_COMMAND_BYTES {
             return Err(ChangeError::Refused("the command is too long".into()));
@@ -45,8 +45,11 @@ impl Run {
                 outcome = self.deliver(&leader.node, request.clone()) => outcome,
                 _ = timeout(BUSY_TIMEOUT, self.router.abandon(&leader)) => Err(Unknown.into()),
             };
-            if !matches!(outcome, Err(ChangeError::Unanswered(NotApplied))) {
-                return outcome;
+            match (&outcome, &request) {
+                (Err(ChangeError::Unanswered(NotApplied)), _) => {}
+                // A leader that has handed over is often abandoned before it can say so.
+                (Err(ChangeError::Unanswered(Unknown)), LeaderRequest::HandOver(_)) => {}
+                _ => return outcome,
             }
             _ = timeout(BACKOFF.delay(retries), self.router.find(|known| *known != leader)).await;
             retries += 1;
