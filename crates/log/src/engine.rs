@@ -2,7 +2,7 @@
 
 pub(crate) mod applier;
 mod compaction;
-mod failover;
+pub(crate) mod failover;
 mod network;
 mod storage;
 #[cfg(test)]
@@ -30,7 +30,7 @@ use crate::{Machine, Stopped};
 const HEARTBEAT_MS: u64 = 50;
 
 /// A follower campaigns after a silence of the longest timeout plus a random one: 550 to 700 ms.
-/// That outlasts the stalls of a busy machine, and replaces a lost leader within a second.
+/// That outlasts the stalls of a busy machine. [`failover`] is usually quicker.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..350;
 
 /// An isolated leader does not step down, so its claim to lead expires after this long.

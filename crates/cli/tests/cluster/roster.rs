@@ -136,6 +136,20 @@ async fn broken_connections_to_a_live_leader_cause_no_election() {
     assert_eq!(cluster.client.status().await.unwrap().term, term);
 }
 
+#[tokio::test]
+async fn followers_that_lose_the_leader_in_turn_cause_no_election() {
+    let cluster = Cluster::start_with(|config| config.proxied_nodes = true).await;
+    let leader = cluster.leader().await.unwrap();
+    let term = cluster.client.status().await.unwrap().term;
+    for follower in cluster.nodes().iter().filter(|node| node.name != leader.name) {
+        cluster.network.set(&leader.name, &follower.name, Flow::Cut);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.network.heal();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(cluster.client.status().await.unwrap().term, term);
+}
+
 /// Resets in quick succession also break the calls that ask whether the leader is still there.
 #[tokio::test]
 async fn a_leader_is_not_taken_for_dead_because_a_new_connection_breaks_too() {

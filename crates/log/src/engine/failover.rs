@@ -1,25 +1,47 @@
-//! Fast failover: replaces a crashed leader at once, instead of after an election timeout.
+//! Fast failover: replaces a lost leader sooner than Raft's election timeout would.
 //!
-//! A frozen or unreachable leader is known only by its silence, but a dead one closes its
-//! connections and refuses new ones. A follower that sees this drops the leader's Raft lease, and
-//! campaigns. A false alarm deposes nobody: the pre-vote fails unless a majority has come to the
-//! same view.
+//! A dead leader closes its connections and refuses new ones. A frozen or unreachable one is known
+//! by its silence, once a majority has noticed that and it accepts no new connection. Either way a
+//! follower drops the leader's Raft lease, and campaigns. A false alarm deposes nobody: the pre-vote
+//! fails unless a majority has come to the same view. Raft's own longer timeouts are the fallback.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inforce_link::{NodeAddress, Purpose};
+use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::raft::TransferLeaderRequest;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::applier::Raft;
-use crate::net::{CallError, Reply, Request, RpcClient};
+use super::{ELECTION_TIMEOUT_MS, HEARTBEAT_MS};
+use crate::net::{CallError, Reply, Request};
 use crate::run::Run;
-use crate::types::{Types, node_address};
+use crate::types::{Types, Vote, node_address};
 
-/// A refusal takes one round trip. Anything slower is left to the election timeout.
-const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_millis(15);
+
+/// A silence of this length means that a heartbeat is late.
+const LATE: Duration = Duration::from_millis(HEARTBEAT_MS * 3 / 2);
+
+/// The silence that ends a leader which has never stalled before.
+const MIN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// After a silence of this length, Raft campaigns by itself.
+const MAX_TIMEOUT: Duration =
+    Duration::from_millis(ELECTION_TIMEOUT_MS.start + ELECTION_TIMEOUT_MS.end);
+
+/// A leader that comes back from a silence makes the timeout this multiple of that silence. The
+/// timeout then shrinks by one part in `DECAY` each tick, which halves it in about 10 s.
+const BACKOFF_FACTOR: u32 = 2;
+const DECAY: u32 = 1000;
+
+/// A refusal takes one round trip. Anything slower counts as silence.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 const REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// Time for the other followers to notice too.
@@ -28,38 +50,150 @@ const CAMPAIGN_DELAY: Duration = Duration::from_millis(10);
 /// The followers campaign in the order of their names, this far apart, so as not to split the vote.
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
 
-pub(super) async fn watch(run: &Run, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
+/// The follower with the longest log may have had its turn before the others had noticed.
+const CAMPAIGN_ROUNDS: usize = 3;
+
+type Outcome<T> = Result<T, Fatal<Types>>;
+
+pub(super) async fn watch(run: &Run, raft: &Raft) -> Outcome<Infallible> {
+    let mut silence_timeout = MIN_TIMEOUT;
     loop {
-        run.leader_hung_up.notified().await;
-        let metrics = raft.metrics().borrow_watched().clone();
-        let members = &metrics.membership_config;
-        let leader = members.nodes().find(|(name, _)| Some(**name) == metrics.current_leader);
-        let Some(leader) = leader.map(node_address).filter(|it| it.name != run.name) else {
-            continue;
-        };
-        if timeout(REFUSAL_TIMEOUT, is_gone(run.client(leader.clone()))).await != Ok(true) {
+        let hung_up = timeout(TICK, run.leader_hung_up.notified()).await.is_ok();
+        silence_timeout = (silence_timeout - silence_timeout / DECAY).max(MIN_TIMEOUT);
+        if !hung_up && silence(raft) < LATE {
             continue;
         }
-        // openraft's word for "this leader has resigned". Transferring the leadership to the leader
-        // itself elects nobody.
-        let resignation = TransferLeaderRequest::new(metrics.vote, leader.name, None);
-        _ = raft.handle_transfer_leader(resignation).await?;
-
-        let ahead = members.voter_ids().filter(|it| *it < run.name && *it != leader.name);
-        sleep(CAMPAIGN_DELAY + CAMPAIGN_STAGGER * ahead.count() as u32).await;
-        if raft.metrics().borrow_watched().vote == metrics.vote {
-            raft.trigger().elect(true).await?;
+        let Some(suspect) = Suspect::new(run, raft) else { continue };
+        if hung_up {
+            if timeout(REFUSAL_TIMEOUT, suspect.is_gone()).await == Ok(true) {
+                suspect.replace().await?;
+            }
+        } else if let Some(stall) = suspect.wait_out(silence_timeout).await? {
+            silence_timeout = (stall * BACKOFF_FACTOR).clamp(silence_timeout, MAX_TIMEOUT);
         }
     }
 }
 
-/// A connection that breaks proves nothing: whatever broke the last one may have broken it too.
-async fn is_gone(leader: RpcClient) -> bool {
-    loop {
-        match leader.call(Request::Report).await {
-            Ok(Reply::Report(report)) => return !report.leads,
-            Ok(_) | Err(CallError::Refused) => return true,
-            Err(CallError::NotSent(_) | CallError::Lost) => sleep(REDIAL_BACKOFF).await,
+/// This node's answer to another follower that has stopped hearing from the leader.
+pub(crate) fn misses_leader(raft: &Raft) -> bool {
+    silence(raft) >= MIN_TIMEOUT
+}
+
+fn silence(raft: &Raft) -> Duration {
+    raft.metrics().borrow_watched().last_leader_contact.map_or(MAX_TIMEOUT, |at| at.elapsed())
+}
+
+/// A leader that has hung up or is late, as one of its followers sees it.
+struct Suspect<'a> {
+    run: &'a Run,
+    raft: &'a Raft,
+    leader: NodeAddress,
+    vote: Vote,
+    /// The voters besides this node and the leader.
+    peers: Vec<NodeAddress>,
+    majority: usize,
+}
+
+impl<'a> Suspect<'a> {
+    fn new(run: &'a Run, raft: &'a Raft) -> Option<Self> {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let members = &metrics.membership_config;
+        let address = |name| Some(node_address((&name, members.get_node(&name)?)));
+        let leader = metrics.current_leader.filter(|name| *name != run.name).and_then(address)?;
+        let peers = members.voter_ids().filter(|name| ![run.name, leader.name].contains(name));
+        let peers = peers.filter_map(address).collect();
+        let majority = members.voter_ids().count() / 2 + 1;
+        let is_voter = members.voter_ids().any(|name| name == run.name);
+        is_voter.then_some(Self { run, raft, leader, vote: metrics.vote, peers, majority })
+    }
+
+    /// A connection that breaks proves nothing: whatever broke the last one may have broken it too.
+    async fn is_gone(&self) -> bool {
+        let leader = self.run.client(self.leader.clone());
+        loop {
+            match leader.call(Request::Report).await {
+                Ok(Reply::Report(report)) => return !report.leads,
+                Ok(_) | Err(CallError::Refused) => return true,
+                Err(CallError::NotSent(_) | CallError::Lost) => sleep(REDIAL_BACKOFF).await,
+            }
         }
+    }
+
+    /// Replaces the leader if its silence lasts for `limit`. Returns the length of the silence if
+    /// that was only a stall, whether or not the leader kept its place.
+    async fn wait_out(&self, limit: Duration) -> Outcome<Option<Duration>> {
+        let began = Instant::now() - silence(self.raft).min(MAX_TIMEOUT);
+        // Counting ticks leaves out the time for which this node was stalled itself.
+        let ticks = (limit - LATE).div_duration_f32(TICK) as usize;
+        let lost = async { tokio::join!(self.tick(ticks), self.majority_misses_leader()).0 };
+        // Other threads than Raft's accept connections, so this tells a busy leader from a lost one.
+        let handshake = self.run.config.dialer.dial(&self.leader, Purpose::Raft);
+        tokio::select! {
+            biased;
+            ended = self.silence_ends() => ended?,
+            Ok(_) = handshake => self.silence_ends().await?,
+            ticked = lost => {
+                ticked?;
+                self.replace().await?;
+            }
+        }
+        if !self.is_unchanged().await? {
+            let deposed = self.run.client(self.leader.clone()).call(Request::Report);
+            let Ok(Ok(_)) = timeout_at(began + MAX_TIMEOUT, deposed).await else { return Ok(None) };
+        }
+        Ok(Some(began.elapsed()).filter(|stall| *stall < MAX_TIMEOUT))
+    }
+
+    async fn tick(&self, ticks: usize) -> Outcome<()> {
+        for _ in 0..ticks {
+            sleep(TICK).await;
+            self.is_unchanged().await?;
+        }
+        Ok(())
+    }
+
+    async fn silence_ends(&self) -> Outcome<()> {
+        while self.is_unchanged().await? && silence(self.raft) >= LATE {
+            sleep(TICK).await;
+        }
+        Ok(())
+    }
+
+    /// A dropped lease stays dropped for the whole term. So a follower asks first, or two that were
+    /// cut off at different times could later depose a healthy leader.
+    async fn majority_misses_leader(&self) {
+        let agrees = async |peer: &NodeAddress| {
+            let peer = self.run.client(peer.clone());
+            while !matches!(peer.call(Request::MissesLeader).await, Ok(Reply::MissesLeader(true))) {
+                sleep(TICK).await;
+            }
+        };
+        let peers: FuturesUnordered<_> = self.peers.iter().map(agrees).collect();
+        peers.chain(futures_util::stream::pending()).take(self.majority - 1).count().await;
+    }
+
+    async fn replace(&self) -> Outcome<()> {
+        // openraft's word for "this leader has resigned". Transferring the leadership to the leader
+        // itself elects nobody.
+        let resignation = TransferLeaderRequest::new(self.vote, self.leader.name, None);
+        _ = self.raft.handle_transfer_leader(resignation).await?;
+
+        let ahead = self.peers.iter().filter(|peer| peer.name < self.run.name).count();
+        let mut pause = CAMPAIGN_DELAY + CAMPAIGN_STAGGER * ahead as u32;
+        for _ in 0..CAMPAIGN_ROUNDS {
+            sleep(pause).await;
+            if !self.is_unchanged().await? {
+                break;
+            }
+            self.raft.trigger().elect(true).await?;
+            pause = CAMPAIGN_STAGGER * (self.peers.len() as u32 + 1);
+        }
+        Ok(())
+    }
+
+    /// Whether no election has begun. Asks Raft's task, whose metrics lag while it syncs a vote.
+    async fn is_unchanged(&self) -> Outcome<bool> {
+        Ok(self.raft.with_raft_state(|state| *state.vote_ref()).await? == self.vote)
     }
 }

@@ -33,6 +33,8 @@ pub(crate) enum Request {
     },
     /// For the leader, through any node.
     Leader(LeaderRequest),
+    /// Whether this node, too, has stopped hearing from the leader.
+    MissesLeader,
     /// D1.
     Report,
     /// D2.
@@ -72,6 +74,7 @@ pub(crate) enum Reply {
     TookOver(TransferLeaderResponse<Types>),
     Installed(SnapshotResponse<Types>),
     Executed(Result<Done, ChangeError>),
+    MissesLeader(bool),
     Report(Report),
     Entries(Piece),
     /// With the node's term, read after opening (D2).

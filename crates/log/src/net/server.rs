@@ -12,6 +12,7 @@ use super::transfer::{self, SnapshotSource};
 use super::wire::{self, Numbered, WireError};
 use super::{BATCH_BYTES, MAX_CALLS, Reply, Request};
 use crate::backup::Upload;
+use crate::engine::failover;
 use crate::leader::LeaderRequest;
 use crate::repair::Piece;
 use crate::run::Run;
@@ -128,6 +129,7 @@ impl Connection {
             }
             Request::Vote(request) => Reply::Voted(raft?.vote(request).await.ok()?),
             Request::PreVote(request) => Reply::Voted(raft?.pre_vote(request).await.ok()?),
+            Request::MissesLeader => Reply::MissesLeader(failover::misses_leader(raft?)),
             Request::TakeOver(request) => {
                 Reply::TookOver(Box::pin(raft?.handle_transfer_leader(request)).await.ok()?)
             }
