@@ -35,6 +35,11 @@ use crate::bench::traffic::Traffic;
 /// Changes flow for this long before anything is measured.
 const WARM_UP: Duration = Duration::from_secs(2);
 const BETWEEN_LEASE_SAMPLES: Duration = Duration::from_secs(1);
+
+/// The first write after a pause lets every worker judge its waiting answers at once, and on a new
+/// fleet map the history too. That takes every core, so it is given this long before the warm-up.
+const JUDGING: Duration = Duration::from_secs(1);
+
 const BETWEEN_BURSTS: Duration = Duration::from_secs(4);
 const BETWEEN_BASELINE_ROUNDS: Duration = Duration::from_millis(20);
 
@@ -129,6 +134,8 @@ impl Load {
 
     fn changes(&self, scenario: Scenario, picker: &mut Picker) -> Result<Writes> {
         let bursts = scenario.burst().map(|burst| self.draft_bursts(burst, picker));
+        self.send(Draft::new(&self.data, Vec::new()))?;
+        thread::sleep(JUDGING);
         let begin = Instant::now() + WARM_UP;
         thread::scope(|scope| {
             let waits = scope.spawn(|| self.singles(scenario, picker, begin));

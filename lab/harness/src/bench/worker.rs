@@ -70,6 +70,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
 fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
     let board = Board::open(&args.board)?;
+    board.ring(args.tally).prefault();
     let mut probe = Probe::new(Data::new(args.seed, args.grants), &board, args.tally);
 
     let phase = args.tick.mul_f64((args.tally as f64 * SPREAD).fract());

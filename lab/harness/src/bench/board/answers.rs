@@ -33,6 +33,11 @@ pub(crate) struct Ring<'a> {
 }
 
 impl Ring<'_> {
+    /// Takes the ring's page faults now, rather than during the first minute's scenarios.
+    pub(crate) fn prefault(&self) {
+        (0..self.capacity).for_each(|number| _ = self.word(number).fetch_or(0, Relaxed));
+    }
+
     pub(crate) fn put(&self, number: u64, answer: Answer) {
         let (Key(key), beside) = match answer.question {
             Question::About(key) => (key, 0),
