@@ -44,6 +44,7 @@ and trials that preceded the project, and is not in this repository.
 | testing and measuring | asks |
 | --- | --- |
 | [Bugs found](bugs-found.md) | What did the fault tests catch? |
+| [Slow writes](slow-writes.md) | What did a frozen leader and a slow disk cost a write, and why? |
 | [Runs of the fault tests](fault-test-runs.md) | Which runs passed, and which failed? |
 | [Runs of the benchmark](benchmark-runs.md) | What did earlier commits and other setups measure? |
 | [The simulation](simulation.md) | How does one seed run the production protocol? |

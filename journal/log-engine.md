@@ -91,7 +91,8 @@ once, and the pre-vote keeps one mistaken follower from deposing anybody (2719cf
 
 A machine that loses power is a silent leader, not a dead one. The figures for SIGSTOP include 100 ms
 that a replaced leader was given to answer what it had taken; that is now 50 ms. A split vote costs
-another 200 to 350 ms, so two in a row would miss the second that we aim for.
+another 200 to 350 ms, so two in a row would miss the second that we aim for. [Slow writes](slow-writes.md) has
+the quicker way that came later.
 
 ## What we got wrong
 

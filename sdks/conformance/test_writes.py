@@ -2,6 +2,7 @@
 
 import ssl
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import eventually, grant, revoke
@@ -51,7 +52,9 @@ def test_a_write_is_refused_for_the_mistakes_that_it_names(sdk, cluster, ana):
 
 def test_it_passes_over_a_dead_node_and_a_frozen_one(sdk, cluster, ana):
     with cluster.frozen(cluster.nodes[0]):
+        began = time.monotonic()
         assert sdk.write([NOBODY, *cluster.urls], cluster.token, ana, grant(ana))[0] == "in_force"
+        assert time.monotonic() - began < 3, "it waited for the attempt's timeout"
         assert sdk.answer(ana)[0] == "allow"
 
 

@@ -26,6 +26,12 @@ const (
 	// because an attempt that times out leaves the write's outcome unknown.
 	attemptTimeout = 3 * time.Second
 	maxBackoff     = 250 * time.Millisecond
+
+	// A small write that has no reply after this long probes its node. If that node is silent and the
+	// next is not, the write moves on at once. A slow fleet answers probes, and so gets nothing twice.
+	probeAfter     = 100 * time.Millisecond
+	probeTimeout   = 150 * time.Millisecond
+	maxHedgedBytes = 64 << 10
 )
 
 var (
@@ -94,7 +100,7 @@ func NewAdmin(config AdminConfig) (*Admin, error) {
 		if err != nil || !isSecure(node) {
 			return nil, badConfig(text + " must be an https URL, or http on loopback")
 		}
-		admin.nodes = append(admin.nodes, node.Scheme+"://"+node.Host+"/v1/changes")
+		admin.nodes = append(admin.nodes, node.Scheme+"://"+node.Host)
 	}
 	if len(admin.nodes) == 0 {
 		return nil, badConfig("give the URL of at least one node")
@@ -131,7 +137,8 @@ func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
 	for attempt := 0; ; attempt++ {
 		node := (first + attempt) % count
 		timeout := min(attemptTimeout*time.Duration(attempt/count+1), max(time.Until(deadline), attemptTimeout))
-		receipt, failure := a.send(ctx, a.nodes[node], body, timeout)
+		hedges := attempt < count && count > 1 && len(body) <= maxHedgedBytes
+		receipt, failure := a.send(ctx, node, body, timeout, hedges)
 		if failure == nil {
 			return receipt, nil
 		}
@@ -150,10 +157,18 @@ func (a *Admin) retry(ctx context.Context, body []byte) (Receipt, *Error) {
 	}
 }
 
-func (a *Admin) send(ctx context.Context, node string, body []byte, timeout time.Duration) (Receipt, *Error) {
+func (a *Admin) send(ctx context.Context, index int, body []byte, timeout time.Duration, hedges bool) (Receipt, *Error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node, bytes.NewReader(body))
+	node := a.nodes[index]
+	if hedges {
+		defer time.AfterFunc(probeAfter, func() {
+			if !a.isAlive(ctx, node) && a.isAlive(ctx, a.nodes[(index+1)%len(a.nodes)]) {
+				cancel()
+			}
+		}).Stop()
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node+"/v1/changes", bytes.NewReader(body))
 	if err != nil {
 		return Receipt{}, noReply(err)
 	}
@@ -178,6 +193,17 @@ func (a *Admin) send(ctx context.Context, node string, body []byte, timeout time
 	}
 	// A reply in any other shape comes from a proxy, which cannot know the outcome.
 	return Receipt{}, noReply(fmt.Errorf("%s gave no whole reply: %s", node, response.Status))
+}
+
+func (a *Admin) isAlive(ctx context.Context, node string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, node+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := a.transport.RoundTrip(request)
+	return err == nil && response.Body.Close() == nil
 }
 
 func noReply(err error) *Error {

@@ -2,11 +2,13 @@
 //!
 //! All requests to a node share one HTTP/2 connection, so tens of thousands can be in flight. A
 //! write may rightly wait for a whole lease, so a late reply says nothing about its node. An
-//! unanswered HTTP/2 ping does: that is how the client leaves a frozen node within 1 s.
+//! unanswered HTTP/2 ping does: that is how the client leaves a frozen node within 1 s. A small
+//! write leaves sooner, by [`hedging`].
 
 mod archive;
 mod audit;
 mod error;
+mod hedging;
 mod queries;
 mod reads;
 mod rights;
@@ -28,6 +30,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::audit::Watch;
 pub use self::error::{BadConfig, Error};
+use self::hedging::{Hedging, MAX_HEDGED_BYTES};
 pub use self::reads::Export;
 use self::transport::to_nodes;
 pub use self::transport::{secure_url, trusting};
@@ -46,6 +49,7 @@ pub struct Client {
     /// The last value of `preferred` whose node timed out. Requests queued for that node watch
     /// this, or each would find out on a connection of its own, 100 at a time.
     silent: watch::Sender<Option<usize>>,
+    hedging: Arc<Hedging>,
     timeout: Duration,
 }
 
@@ -66,9 +70,10 @@ impl Client {
         if nodes.is_empty() {
             return Err(BadConfig::NoNodes);
         }
-        let http = to_nodes(trusting(&nodes, pem)?, token)?;
+        let http = to_nodes(trusting(&nodes, pem)?, token)?.build()?;
+        let hedging = Arc::new(Hedging::new(trusting(&nodes, pem)?.no_proxy().build()?));
         let (preferred, silent) = Default::default();
-        Ok(Self { http: http.build()?, nodes, preferred, silent, timeout: DEFAULT_TIMEOUT })
+        Ok(Self { http, nodes, preferred, silent, hedging, timeout: DEFAULT_TIMEOUT })
     }
 
     /// Gives up on a call after `timeout`, retries included, instead of after 30 s.
@@ -91,7 +96,22 @@ impl Client {
 
     /// Makes the changes, and returns once they are in force.
     pub async fn write(&self, request: &WriteRequest) -> Result<WriteReply, Error> {
-        self.post("/v1/changes", request).await
+        let body = json(request);
+        let hedges = body.len() <= MAX_HEDGED_BYTES && self.nodes.len() > 1;
+        self.retry(|node| {
+            let attempt = self.post_to(node, "/v1/changes", body.clone());
+            async move {
+                if !hedges {
+                    return attempt.await;
+                }
+                tokio::select! {
+                    biased;
+                    reply = attempt => reply.inspect(|_| self.hedging.note_reply()),
+                    () = self.hedging.until_silent(&self.nodes, node) => Err(Error::TimedOut),
+                }
+            }
+        })
+        .await
     }
 
     /// The same, with the receipt that says what the changes did.

@@ -10,6 +10,11 @@ const { BadArgument, WriteError } = require("./errors.js");
 // because an attempt that times out leaves the write's outcome unknown.
 const ATTEMPT_TIMEOUT_MS = 3000;
 const MAX_BACKOFF_MS = 250;
+// A small write that has no reply after this long probes its node. If that node is silent and the
+// next is not, the write moves on at once. A slow fleet answers probes, and so gets nothing twice.
+const PROBE_AFTER_MS = 100;
+const PROBE_TIMEOUT_MS = 150;
+const MAX_HEDGED_LENGTH = 64 << 10;
 const RETRYABLE = new Set(["no_reply", "too_slow", "overloaded", "unavailable"]);
 const LOOPBACK = /^(localhost|\[::1\]|127(\.\d+){3})$/;
 
@@ -38,7 +43,8 @@ class Admin {
       const left = Math.max(deadline - performance.now(), ATTEMPT_TIMEOUT_MS);
       try {
         const attemptMs = Math.min(ATTEMPT_TIMEOUT_MS * (rounds + 1), left);
-        return await this.#send(node, body, attemptMs, signal);
+        const hedges = rounds === 0 && count > 1 && body.length <= MAX_HEDGED_LENGTH;
+        return await this.#send(node, body, attemptMs, signal, hedges);
       } catch (error) {
         inDoubt ||= error.outcome === "unknown";
         const mayRetry = performance.now() < deadline && !signal?.aborted;
@@ -52,9 +58,13 @@ class Admin {
     }
   }
 
-  async #send(node, body, timeoutMs, cancelled) {
+  async #send(node, body, timeoutMs, cancelled, hedges) {
     const attempt = new AbortController();
     const timer = setTimeout(() => attempt.abort(), timeoutMs);
+    const hedge = async () => {
+      if (!(await this.#isAlive(node)) && (await this.#isAlive(node + 1))) attempt.abort();
+    };
+    const probe = hedges ? setTimeout(hedge, PROBE_AFTER_MS) : undefined;
     const signal = cancelled ? AbortSignal.any([attempt.signal, cancelled]) : attempt.signal;
     const request = { method: "POST", headers: this.#headers, body, redirect: "error", signal };
     try {
@@ -67,7 +77,14 @@ class Admin {
       throw new WriteError(message, "no_reply", unsent ? "not_applied" : "unknown", { cause });
     } finally {
       clearTimeout(timer);
+      clearTimeout(probe);
     }
+  }
+
+  async #isAlive(node) {
+    const url = new URL("/healthz", this.#nodes[node % this.#nodes.length]);
+    const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+    return fetch(url, { method: "HEAD", redirect: "error", signal }).then(Boolean, () => false);
   }
 }
 

@@ -6,9 +6,11 @@ import json
 import random
 import re
 import ssl
+import threading
 import time
 import uuid
 from collections.abc import Iterable
+from concurrent.futures import Future, wait
 from contextlib import closing
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -24,6 +26,13 @@ from inforce.change import Change
 # because an attempt that times out leaves the write's outcome unknown.
 ATTEMPT_TIMEOUT = 3.0
 MAX_BACKOFF = 0.25
+
+# A small write that has no reply after this long probes its node. If that node is silent and the
+# next is not, the write moves on at once. A slow fleet answers probes, and so gets nothing twice.
+PROBE_AFTER = 0.1
+PROBE_TIMEOUT = 0.15
+MAX_HEDGED_BYTES = 64 << 10
+
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
 
 # Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
@@ -106,6 +115,8 @@ class Admin:
             left = max(deadline - time.monotonic(), ATTEMPT_TIMEOUT)
             timeout = min(ATTEMPT_TIMEOUT * (rounds + 1), left)
             try:
+                if rounds == 0 and count > 1 and len(body) <= MAX_HEDGED_BYTES:
+                    return self._send_unless_silent(node, body, timeout)
                 return self._send(self._nodes[node], body, timeout)
             except WriteError as error:
                 in_doubt |= error.outcome == "unknown"
@@ -116,6 +127,31 @@ class Admin:
                 if in_doubt and error.reason != "id_reused":
                     error.outcome = "unknown"
                 raise
+
+    def _send_unless_silent(self, index: int, body: bytes, timeout: float) -> Receipt:
+        node, following = self._nodes[index], self._nodes[(index + 1) % len(self._nodes)]
+        reply: Future[Receipt] = Future()
+
+        def send() -> None:
+            try:
+                reply.set_result(self._send(node, body, timeout))
+            except Exception as error:
+                reply.set_exception(error)
+
+        threading.Thread(target=send, daemon=True).start()
+        late = wait([reply], PROBE_AFTER).not_done
+        if late and not self._is_alive(node) and self._is_alive(following) and not reply.done():
+            raise WriteError(f"{node.netloc} is silent")
+        return reply.result()
+
+    def _is_alive(self, node: SplitResult) -> bool:
+        try:
+            with closing(self._connect(node, PROBE_TIMEOUT)) as connection:
+                connection.request("GET", "/healthz")
+                connection.getresponse().close()
+        except (OSError, HTTPException, WriteError):
+            return False
+        return True
 
     def _send(self, node: SplitResult, body: bytes, timeout: float) -> Receipt:
         headers = {"Authorization": self._bearer, "Content-Type": "application/json"}

@@ -11,6 +11,7 @@ import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -35,6 +36,14 @@ public final class Admin {
    */
   private static final long ATTEMPT_TIMEOUT_MS = 3000;
 
+  /**
+   * A small write that has no reply after this long probes its node. If that node is silent and the
+   * next is not, the write moves on at once. A slow fleet answers probes, and so gets nothing twice.
+   */
+  private static final long PROBE_AFTER_MS = 100;
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
+  private static final int MAX_HEDGED_LENGTH = 64 << 10;
   private static final long MAX_BACKOFF_MS = 250;
   private static final Set<String> RETRYABLE =
       Set.of("no_reply", "too_slow", "overloaded", "unavailable");
@@ -107,7 +116,8 @@ public final class Admin {
       Thread.sleep(rounds == 0 ? 0 : ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MS));
       long leftMs = Math.max(deadline - nowMs(), ATTEMPT_TIMEOUT_MS);
       long attemptMs = Math.min(ATTEMPT_TIMEOUT_MS * (rounds + 1), leftMs);
-      Reply reply = send(nodes.get(node), body, attemptMs);
+      boolean hedges = rounds == 0 && nodes.size() > 1 && body.length() <= MAX_HEDGED_LENGTH;
+      Reply reply = send(node, body, attemptMs, hedges);
       if (reply.outcome() == null) {
         return new Receipt(reply.position(), reply.token(), reply.waitedMs());
       }
@@ -121,7 +131,9 @@ public final class Admin {
     }
   }
 
-  private Reply send(URI node, String body, long timeoutMs) throws InterruptedException {
+  private Reply send(int index, String body, long timeoutMs, boolean hedges)
+      throws InterruptedException {
+    URI node = nodes.get(index);
     var request =
         HttpRequest.newBuilder(node)
             .headers("Authorization", bearer, "Content-Type", "application/json")
@@ -129,12 +141,29 @@ public final class Admin {
     // A request's own timeout would not cover the body of the reply.
     var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
+      if (hedges
+          && pending.copy().completeOnTimeout(null, PROBE_AFTER_MS, MILLISECONDS).get() == null
+          && !isAlive(node)
+          && isAlive(nodes.get((index + 1) % nodes.size()))
+          && !pending.isDone()) {
+        throw new TimeoutException("the node is silent");
+      }
       return read(pending.get(timeoutMs, MILLISECONDS));
     } catch (ExecutionException | TimeoutException | JsonParseException error) {
       String outcome = error.getCause() instanceof ConnectException ? "not_applied" : "unknown";
       return new Reply(0, null, 0, "no_reply", node + " did not answer: " + error, outcome);
     } finally {
       pending.cancel(true);
+    }
+  }
+
+  private boolean isAlive(URI node) throws InterruptedException {
+    var probe = HttpRequest.newBuilder(node.resolve("/healthz")).timeout(PROBE_TIMEOUT).build();
+    try {
+      http.send(probe, HttpResponse.BodyHandlers.discarding());
+      return true;
+    } catch (IOException error) {
+      return false;
     }
   }
 
