@@ -90,7 +90,7 @@ refused "permission denied" as stranger $check
 admin revoke ana read ward/4
 refused "^deny" as nurse $check
 
-step "the doctor, the probe, retention and a backup"
+step "the doctor, the probe, retention, a backup and the archive"
 admin admin appoint upkeep --read --operate
 admin admin issue-token upkeep --out /etc/inforce/upkeep.token
 admin admin appoint probe --change-under inforce-probe
@@ -106,6 +106,9 @@ admin import enough-to-seal-a-volume.csv
 admin audit verify
 run_unit backup
 ls /var/backups/inforce/{*.backup,audit-volumes/*.volume} >backups.log
+run_unit archive &
+has_archived() { ls /var/backups/inforce/archive/*.log; }
+eventually has_archived
 
 step "Prometheus, over https"
 cp "$deploy"/monitoring/*.yml . && cp /etc/inforce/https/ca.pem https-ca.pem

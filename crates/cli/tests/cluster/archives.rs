@@ -30,12 +30,12 @@ impl Cluster {
 
     /// Waits until a node's metrics say that the archive has all that was acknowledged by now.
     async fn wait_for_archive(&self) {
-        self.write([reader("marker").grant()]).await;
+        self.write([reader("nobody").revoke()]).await;
         let acknowledged = tokio::time::Instant::now();
         // Entries are stamped to the millisecond.
         let has_caught_up = async || {
             let waited = acknowledged.elapsed().as_secs_f64() - 0.002;
-            self.write([reader("marker").grant()]).await;
+            self.write([reader("nobody").revoke()]).await;
             self.metric("inforce_archive_lag_seconds").await.iter().any(|lag| *lag < waited)
                 && !self.archive_files().is_empty()
         };
@@ -267,7 +267,7 @@ async fn a_replay_to_a_chosen_time_holds_and_gives_what_it_left_out_in_a_form_th
         let ran = cluster.restore_from(0, &flags).await;
         ran.ended(0, "--until leaves out the rest");
         ran.ended(0, "appoint eve");
-        let rows = ["bo,read,ward/4", "cy,read,ward/4", "marker,read,ward/4"];
+        let rows = ["bo,read,ward/4", "cy,read,ward/4"];
         assert_eq!(cluster.export().await, rows);
         cluster.wait_until_held().await;
         let later = fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
@@ -288,7 +288,7 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
     archiver.kill();
     cluster.write([reader("ana").revoke()]).await;
     for _ in 0..250 {
-        cluster.write([reader("marker").grant()]).await;
+        cluster.write([reader("nobody").revoke()]).await;
     }
     archiver.start().unwrap();
     cluster.wait_for_archive().await;
@@ -305,8 +305,7 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
             restored["held"] == true && restored["gap"].as_str().unwrap().contains(why),
             "{restored}"
         );
-        let people = cluster.export().await.into_iter().filter(|row| !row.starts_with("marker"));
-        assert_eq!(people.collect::<Vec<_>>(), rows);
+        assert_eq!(cluster.export().await, rows);
     };
     restores(0, "has a gap", &["ana,read,ward/4", "bo,read,ward/4"]).await;
     restores(newest, "no seal", &[]).await;

@@ -1,0 +1,62 @@
+# The archive, and a restore that lets nobody back in
+
+A restore brought back whoever had lost access since the backup, and servers answered before `restore` had even returned. The runbook said to
+keep the output of `watch` and repeat it by hand. `apply` could not read that output, and it lacked tokens, SCIM's records and idempotency keys.
+
+## What to archive, and who does it
+
+| option | verdict |
+| --- | --- |
+| The audit trail's entries, sent again as requests | They would be judged again, at other positions and times. Tokens are named by position, and the trail's hashes would differ. |
+| **The log's committed entries** | The state machine is deterministic, so a replay gives the same state and the same trail. A new kind of command needs no new code. |
+| Each node pushes to a remote directory | A hanging mount would become a node's problem, and there would be 5 copies to reconcile. |
+| A Raft learner as the archive | Raft sends a learner that is behind a snapshot, which hides a gap. It also receives entries that never commit. |
+| **A process that pulls over HTTP** | It reuses tokens and TLS, and a node keeps no state for it. |
+
+The log is held in memory, so compaction cannot wait for a dead archiver. The archiver closes a gap with a new backup instead.
+The newest backup and the archive are then whole again, with no operator.
+
+The replay runs inside `restore`, and yields another backup. Replaying on the new nodes would have put the older state where a cache could load it,
+and needed a rule for a crash half way. The price is that the operator's machine loads the state.
+
+## What proves that nothing is missing
+
+| evidence | what it shows |
+| --- | --- |
+| The archive's last entry, stamped at time T | Every write that was acknowledged before T is there. Nothing about later ones. This is the gap that `restore` prints. |
+| The highest position that caches report | It can show that something is missing, never that nothing is. A write is acknowledged without fenced caches, and those may be the survivors. |
+| A majority of the old disks | Proof only if none was rolled back, which no disk can tell of itself. With a majority intact, nobody needs a restore. |
+| An archiver that holds leases, like a cache | Writes wait for it while its leases last. Afterwards it cannot tell a dead cluster from its own isolation. |
+| Every write waits for the archive | A revocation then fails whenever 1 machine is down. And a stale copy of the archive still looks whole. |
+| **A seal in the log** | No later change can be acknowledged in that history, and the archive itself holds the evidence. |
+
+So only a planned move is ever proved complete, and after a disaster `--replay` always holds. Even a seal says nothing about a cluster that was restored
+from it and then ran for a week. So `restore` marks a seal as used, and any later history in the archive counts as a gap. An older copy of the
+directory defeats both, and the documents say so.
+
+## The hold
+
+Our first plan was for nodes to withhold leases. But the grantor is the proved part, and caches would have come back all at once at the release.
+The hold is a flag in the state instead, and travels with the membership. A cache at a held position publishes no deadline, which is 1 line.
+Caches load, follow and renew as usual, so the release is an ordinary write: each cache answers as soon as it has applied it.
+Only root can release, because the gap may hold the dismissal of any other administrator.
+
+## Figures
+
+Measured once, on a debug build with optimisation, 3 nodes and 1 machine at a load average above 100 on 32 cores. They are rough.
+
+| | lag, median | lag, worst | archive | archiver's CPU |
+| --- | --- | --- | --- | --- |
+| 500 single changes a second, for 20 s | 47 ms | 96 ms | 113 bytes a change, so 4.9 GB a day | 3% of a core |
+| an import of 3 million grants, in 10.6 s | 181 ms | 2.0 s | 27 bytes a grant | 3% of a core |
+
+The lag was read from the metric every 100 ms. On an idle log it rises to 2 s, which is the heartbeat, and the import's worst figure may be just that.
+Restoring an empty backup with all of that archive took 8.6 s and 526 MB, and the export was the same as before. We have not measured 60 million grants.
+
+## Wrong guesses, and what is left
+
+- We meant to place a backup within a batch by the batch's two ends. But after every disk is rolled back, two logs can part inside a batch, and a
+  backup on the other branch would agree with its start. A batch now ends with its era.
+- An idle archive looked the same as one whose node was cut off. A barrier every 2 s makes the age of the last entry the lag.
+- A surviving disk may hold entries that the archive lacks. `restore` cannot read them yet, so the operator repeats those changes by hand.
+- Damage costs the rest of its file, up to 1 hour of entries, unless a later backup passes it. Nothing scrubs the archive before a restore reads it.
