@@ -96,6 +96,26 @@ impl Client {
 
     /// Makes the changes, and returns once they are in force.
     pub async fn write(&self, request: &WriteRequest) -> Result<WriteReply, Error> {
+        self.post_changes(request).await
+    }
+
+    /// The same, with the receipt that says what the changes did.
+    pub async fn write_with_receipt(&self, request: &WriteRequest) -> Result<ChangesReply, Error> {
+        self.post_changes(request).await
+    }
+
+    /// Sends the request exactly once, to [`only(node)`](Self::only), for callers that record
+    /// every attempt.
+    pub async fn write_once(
+        &self,
+        node: usize,
+        request: &WriteRequest,
+    ) -> Result<WriteReply, Error> {
+        let deadline = Instant::now() + self.timeout;
+        within(deadline, self.post_to(node, "/v1/changes", json(request))).await
+    }
+
+    async fn post_changes<T: DeserializeOwned>(&self, request: &WriteRequest) -> Result<T, Error> {
         let body = json(request);
         let hedges = body.len() <= MAX_HEDGED_BYTES && self.nodes.len() > 1;
         self.retry(|node| {
@@ -112,22 +132,6 @@ impl Client {
             }
         })
         .await
-    }
-
-    /// The same, with the receipt that says what the changes did.
-    pub async fn write_with_receipt(&self, request: &WriteRequest) -> Result<ChangesReply, Error> {
-        self.post("/v1/changes", request).await
-    }
-
-    /// Sends the request exactly once, to [`only(node)`](Self::only), for callers that record
-    /// every attempt.
-    pub async fn write_once(
-        &self,
-        node: usize,
-        request: &WriteRequest,
-    ) -> Result<WriteReply, Error> {
-        let deadline = Instant::now() + self.timeout;
-        within(deadline, self.post_to(node, "/v1/changes", json(request))).await
     }
 
     async fn post<T: DeserializeOwned>(
