@@ -71,6 +71,28 @@ A node resends a request whose leader was lost, on purpose, so **we corrected th
 - Before 7925cac, three runs **failed** promise 16, and one of them 17 too. Two did so at the moment when a benchmark took their cores for up to 0.66 s.
   The other was on an overloaded machine, behind a proxy that lagged; that it was the cause is not proven. At 7925cac two runs passed, with 3,692,979 answers.
 
+### With adaptive leases
+
+`verify --servers 4 --checks 8000 --writes 100`, with no `--lease`, on debug builds. The machine's load average was 90 to 180 on 32 cores, so stalls
+excused most of each run from `Available`: **these runs are weak evidence for promise 16**. All passed.
+
+| commit | nodes, caches, time | seed | answers judged | checks owed an answer | refusals excused by a stall | writes | faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before e6eb03c | 3, shared, 220 s | 3705300869 | 1,414,684 | 63,286 | 0 | 21,131 | 214 |
+| before e6eb03c | 5, private, 220 s | 2609209425 | 1,490,303 | 195,912 | 0 | 20,378 | 123 |
+| before e6eb03c | 5, shared, 220 s | 3720811814 | 1,404,344 | 23,541 | 0 | 20,938 | 218 |
+| before e6eb03c | 3, private, 220 s | 2513637879 | 1,511,125 | 21,728 | 1,504 | 20,779 | 113 |
+| e6eb03c | 3, shared, 220 s | 1095503750 | 1,330,677 | 1,202 | 0 | 20,751 | 232 |
+| e6eb03c | 5, private, 220 s | 1093382001 | 1,479,976 | 1,216 | 9,000 | 21,327 | 113 |
+| e6eb03c | 3, 40 shared, 220 s | 318009606 | 1,974,477 | 10,622 | 0 | 20,944 | 216 |
+| e6eb03c | 5, private, 100 s, `--only "deafen nodes"` | 2011551464 | 979,918 | 263,328 | 0 | 10,580 | 22 |
+| e6eb03c | 5, private, 100 s, `--only nodes` | 334071532 | 849,884 | 136,600 | 0 | 10,123 | 69 |
+| e6eb03c | 3, shared, 100 s, `--only leader` | 582677367 | 979,253 | 211,028 | 0 | 10,160 | 21 |
+
+- The 9,000 were one outage of 2.6 s on all 3 healthy servers, which began while a node was deaf. Single cores lost up to 0.9 s in those 3 s, and the leader
+  lost its office twice, so we suspect the proxies that carry every link. That is not proven. The run with only that fault did not bring the outage back. The 1,504 were not examined.
+- A build in which the feeder gave its own answer in every node's name broke `Refuse` 10,543 times and `Fresh` 24,927 times, with 3 faults that cut a server's only feeder from the nodes.
+
 ## On separate machines
 
 Twenty virtual machines in two sites: five nodes, twelve servers with an agent, two with a private cache, and the administrator, who sent 500 requests
