@@ -22,6 +22,10 @@ A follower counts its own ticks rather than the clock, so a stall of the whole m
 that comes back from a silence of under 550 ms makes the timeout twice that silence, which then halves every 10 s.
 A longer silence was a real failure, and teaches nothing. openraft's own timeouts stay as the fallback.
 
+With 12 agents on adaptive leases, at a load of 145 to 183, we froze the leader 40 times and sent 400 writes each time, to the leader or to a follower.
+The slowest write took 296 to 500 ms in 32 freezes. **The other 8 missed 500 ms:** 6 took up to 639 ms, and 2 took 1,148 and 1,619 ms. We did not find out
+why; the backoff on so starved a machine is one candidate. Each freeze cost exactly one term, and 6 bursts of 200,000 changes cost none.
+
 ### Leaving a frozen node
 
 | option | verdict |
@@ -44,6 +48,7 @@ The window existed to bound memory, so it now counts bytes: 64 MiB, or 16,384 sm
 | 2,000 writes at 500 a second, ms | p50 | p99 | slowest |
 | --- | --- | --- | --- |
 | no slow disk (every sync 5 ms) | 21 | 55 | 64 |
+| a follower's disk, through that follower, with a window of 64 | 589 | 1,567 | 1,587 |
 | a follower's disk, through that follower | 21 | 44 | 60 |
 | a follower's disk, through the leader | 19 | 36 | 47 |
 | the leader's disk, through the leader | 19 | 38 | 48 |
