@@ -78,6 +78,9 @@ pub struct Effect {
 pub struct AuditQuery {
     /// A change or an effect names this subject or group, or the entry is about this administrator.
     pub subject: Option<Name>,
+    /// Also matches the grants, memberships and suspensions of the groups that `subject` is in now.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub with_groups: bool,
     /// That same change or effect names this resource or parent.
     pub resource: Option<Name>,
     /// This administrator asked for it.

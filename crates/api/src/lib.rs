@@ -15,6 +15,7 @@ mod explanation;
 mod grants_file;
 mod name;
 mod page;
+mod paths;
 mod problem;
 mod profile;
 mod query;
@@ -39,8 +40,12 @@ pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize};
+pub use paths::{Link, MAX_PATHS, Paths, Provenance};
 pub use problem::{Outcome, Problem, ProblemKind};
-pub use profile::{Impact, ImpactRequest, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample};
+pub use profile::{
+    Impact, ImpactRequest, MAX_REACH_COUNTED, Profile, ProfileKind, ProfileQuery, Reach,
+    SAMPLE_SIZE, Sample,
+};
 pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };

@@ -9,6 +9,9 @@ use crate::{HeldGrant, MAX_CHANGES, Name, bounded};
 /// The most items that a [`Sample`] shows.
 pub const SAMPLE_SIZE: usize = 100;
 
+/// Where the counts of a [`Reach`] stop.
+pub const MAX_REACH_COUNTED: usize = 10_000;
+
 /// Part of a list that may be too long to send.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Sample<T> {
@@ -44,6 +47,8 @@ pub enum ProfileKind {
     Subject,
     /// A thing acted on.
     Resource,
+    /// An action or a role. Its profile lists no grants.
+    Action,
 }
 
 /// The facts around one subject or resource, with no group, role or parent spelled out.
@@ -55,12 +60,29 @@ pub struct Profile {
     /// The subject itself, or else the nearest group of it, that is suspended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspended: Option<Name>,
-    /// Its own groups, or parents.
+    /// Its own groups, parents, or the roles that list it.
     pub above: Sample<Name>,
-    /// Its own members, or children.
+    /// Its own members, children, or actions.
     pub below: Sample<Name>,
     /// The grants that name it, and then those that name anything above it, however far.
     pub grants: Sample<HeldGrant>,
+    /// The same grants, grouped. Suspensions are not taken into account.
+    pub reach: Sample<Reach>,
+}
+
+/// The grants of one action that one subject holds, or that are on one resource.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reach {
+    /// The profile's own name, or the group or parent of it that the grants name.
+    pub through: Name,
+    /// The action or role granted.
+    pub action: Name,
+    /// The actions that this role includes, at any depth. The count stops at 10,000.
+    pub includes: Sample<Name>,
+    /// The grants' other ends: resources in a subject's profile, and subjects in a resource's.
+    pub granted: Sample<Name>,
+    /// How many more resources lie under those, or members in those. The count stops at 10,000.
+    pub inherited: usize,
 }
 
 /// `POST /v1/impact`: what would suspending these subjects do? It changes nothing.

@@ -91,7 +91,7 @@ pub struct HeldGrant {
     pub expires_at: Option<Timestamp>,
 }
 
-/// `GET /v1/names`: which names start like this?
+/// `GET /v1/names`: which names start like this, and hold this text?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -102,6 +102,9 @@ pub struct NamesQuery {
     /// Compared byte for byte. An empty one matches every name.
     #[serde(default)]
     pub prefix: String,
+    /// Found anywhere in the name, in upper or lower case. An empty one matches every name.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub contains: String,
     /// The `next` of the page before.
     pub after: Option<Name>,
     /// The most names on the page: 1 to 10,000.

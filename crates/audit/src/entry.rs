@@ -1,5 +1,7 @@
 //! Converts a stored record to the API's `AuditEntry`, keeping only what a query asks about.
 
+use std::collections::HashSet;
+
 use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, time};
 use inforce_ledger::{Fact, Op};
 
@@ -17,11 +19,18 @@ const EFFECTS_BYTES: usize = 128 << 20;
 /// What a name takes in a reply besides its text.
 const NAME_OVERHEAD: usize = 32;
 
+/// The groups whose own facts match as the subject's do. Their other members' do not.
+pub(crate) type Groups<'a> = HashSet<&'a str>;
+
 /// The entry and its [`weight`], if it has the query's actor, subject and resource.
-pub(crate) fn matching(linked: &ChainedRecord, query: &AuditQuery) -> Option<(AuditEntry, usize)> {
+pub(crate) fn matching(
+    linked: &ChainedRecord,
+    query: &AuditQuery,
+    groups: &Groups<'_>,
+) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
-    let changes = || record.request.changes.iter().filter(|op| change_matches(op, query));
-    let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query));
+    let changes = || record.request.changes.iter().filter(|op| change_matches(op, query, groups));
+    let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query, groups));
     let matches = is_among(&query.actor, &[record.request.actor])
         && (names_match(query, administrator(&record).as_slice(), &[])
             || changes().next().is_some()
@@ -73,18 +82,20 @@ fn weight_of_change(op: &Op<'_>) -> usize {
     }
 }
 
-fn change_matches(op: &Op<'_>, query: &AuditQuery) -> bool {
+fn change_matches(op: &Op<'_>, query: &AuditQuery, groups: &Groups<'_>) -> bool {
     match (op, op.fact()) {
-        (_, Some((fact, _))) => fact_matches(&fact, query),
+        (_, Some((fact, _))) => fact_matches(&fact, query, groups),
         (Op::RevokeAll { subject }, None) => names_match(query, &[subject], &[]),
         (_, None) => names_match(query, &[], &[]),
     }
 }
 
-fn fact_matches(&Fact { kind, from, to, .. }: &Fact<&str>, query: &AuditQuery) -> bool {
+fn fact_matches(fact: &Fact<&str>, query: &AuditQuery, groups: &Groups<'_>) -> bool {
+    let &Fact { kind, from, to, .. } = fact;
+    let holder = query.subject.as_deref().filter(|_| groups.contains(from)).unwrap_or(from);
     match kind {
-        FactKind::Grant => names_match(query, &[from], &[to]),
-        FactKind::Membership | FactKind::Suspension => names_match(query, &[from, to], &[]),
+        FactKind::Grant => names_match(query, &[holder], &[to]),
+        FactKind::Membership | FactKind::Suspension => names_match(query, &[holder, to], &[]),
         FactKind::Parent => names_match(query, &[], &[from, to]),
         FactKind::Role => names_match(query, &[], &[]),
     }
@@ -135,6 +146,6 @@ fn change(op: &Op<'_>) -> Change {
     }
 }
 
-fn name(text: &str) -> Name {
+pub(crate) fn name(text: &str) -> Name {
     Name::new(text).expect("names are validated before the log")
 }

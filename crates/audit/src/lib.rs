@@ -9,6 +9,7 @@
 mod bloom;
 mod entry;
 mod past;
+mod provenance;
 mod reader;
 mod record;
 mod search;

@@ -1,11 +1,15 @@
 //! Searching and tailing the audit trail, a page at a time.
 
+use std::cell::LazyCell;
 use std::time::Instant;
 
-use inforce_api::{AuditEntry, AuditOutcome, AuditPage, AuditQuery, PageSize, Timestamp, unix_ms};
+use inforce_api::{
+    AuditEntry, AuditOutcome, AuditPage, AuditQuery, Name, PageSize, Timestamp, unix_ms,
+};
 use inforce_protocol::Position;
 
 use crate::bloom::Probe;
+use crate::entry::Groups;
 use crate::reader::TIME_PER_REPLY;
 use crate::segment::{Segment, SegmentMeta};
 use crate::{ReadError, Reader, entry};
@@ -17,15 +21,25 @@ const PAGE_BYTES: usize = 6 << 20;
 impl Reader {
     /// One page of the entries that match `query`.
     pub fn search(&self, query: &AuditQuery) -> Result<AuditPage, ReadError> {
+        self.search_with_groups(query, &[])
+    }
+
+    /// The same, where what happened to one of `groups` counts as having happened to the subject.
+    pub fn search_with_groups(
+        &self,
+        query: &AuditQuery,
+        groups: &[Name],
+    ) -> Result<AuditPage, ReadError> {
         let (after, through) = match query.after {
             Some(cursor) if query.oldest_first => (cursor, self.position()),
             Some(cursor) => (Position::ZERO, cursor.previous()),
             None => (Position::ZERO, self.position()),
         };
         let started = Instant::now();
-        let mut page = Page { query, entries: Vec::new(), bytes: 0 };
+        let groups = groups.iter().map(|group| &**group).collect();
+        let mut page = Page { query, groups, entries: Vec::new(), bytes: 0 };
         for meta in in_order(self.metas(after, through), query) {
-            if !self.may_match(meta, query) {
+            if !self.may_match(meta, &page) {
                 continue;
             }
             let mut next = self.fill(&mut page, &self.segment(meta)?, after, through);
@@ -54,10 +68,15 @@ impl Reader {
         Ok((entries, next.unwrap_or(self.position()).max(after)))
     }
 
-    fn may_match(&self, meta: &SegmentMeta, query: &AuditQuery) -> bool {
-        let names = [&query.subject, &query.resource, &query.actor];
-        overlaps(query, meta.earliest_ms, meta.latest_ms)
-            && names.into_iter().flatten().all(|name| self.filter(meta)(Probe::of(name)))
+    fn may_match(&self, meta: &SegmentMeta, Page { query, groups, .. }: &Page<'_>) -> bool {
+        if !overlaps(query, meta.earliest_ms, meta.latest_ms) {
+            return false;
+        }
+        let filter = LazyCell::new(|| self.filter(meta));
+        let may_mention = |name: &str| filter(Probe::of(name));
+        (query.subject.as_deref().is_none_or(may_mention)
+            || groups.iter().any(|it| may_mention(it)))
+            && [&query.resource, &query.actor].into_iter().flatten().all(|it| may_mention(it))
     }
 
     /// Adds a segment's matches. If the page fills, returns the position of its last entry.
@@ -74,7 +93,9 @@ impl Reader {
             if !overlaps(query, time, time) {
                 continue;
             }
-            let Some((mut entry, bytes)) = entry::matching(linked, query) else { continue };
+            let Some((mut entry, bytes)) = entry::matching(linked, query, &page.groups) else {
+                continue;
+            };
             entry.in_force_by = segment.in_force_ms(position).map(inforce_api::time);
             page.bytes += bytes;
             page.entries.push(entry);
@@ -88,6 +109,7 @@ impl Reader {
 
 struct Page<'a> {
     query: &'a AuditQuery,
+    groups: Groups<'a>,
     entries: Vec<AuditEntry>,
     bytes: usize,
 }

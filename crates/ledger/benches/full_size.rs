@@ -67,9 +67,12 @@ impl Bench {
             let query = HoldersQuery { resource, action: None, after: None, limit };
             repeat(&format!("holders of {}", query.resource), || pin.holders(&query));
         }
-        let prefix = "account:00012".into();
-        let query = NamesQuery { kind: NameKind::Subject, prefix, after: None, limit };
-        repeat("subjects by prefix", || pin.names(&query));
+        // The first of all these searches also builds the cache.
+        for (prefix, contains) in [("account:00012", ""), ("", "123456"), ("", "COUNT")] {
+            let (kind, prefix, contains) = (NameKind::Subject, prefix.into(), contains.into());
+            let query = NamesQuery { kind, prefix, contains, after: None, limit };
+            repeat(&format!("subjects {}*{}", query.prefix, query.contains), || pin.names(&query));
+        }
     }
 
     fn new_names(&mut self) {

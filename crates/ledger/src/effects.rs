@@ -10,7 +10,7 @@ use crate::pin::name_of;
 use crate::{Op, Pin, Triple};
 
 /// An edge of the state, by its names. The names that its kind does not have are empty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fact<S> {
     /// The kind of edge.
     pub kind: FactKind,

@@ -16,6 +16,7 @@ use crate::names::Names;
 use crate::region::new_region;
 use crate::request::{Condition, Request, Triple};
 use crate::reverse::Reverse;
+use crate::search_cache::SearchCache;
 use crate::{Edition, Effects, Objection, Pin, snapshot};
 
 /// The grants that expire at one position. Their names then fit in a request however long they are,
@@ -28,6 +29,7 @@ pub struct Ledger {
     pub(crate) index: Writer,
     pub(crate) reverse: Reverse,
     names: Names,
+    search_cache: SearchCache,
     pub(crate) expiries: Expiries,
     clock: LogClock,
     idempotency: IdempotencyTable,
@@ -74,6 +76,7 @@ impl Ledger {
             index: new_region()?,
             reverse: Reverse::new()?,
             names: Names::default(),
+            search_cache: SearchCache::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
             idempotency: IdempotencyTable::new(),
@@ -89,6 +92,7 @@ impl Ledger {
         snapshot::read_attempts(&mut from, &mut ledger.idempotency)?;
         ledger.index.load(&mut from, ledger.position)?;
         let view = ledger.index.view();
+        ledger.search_cache.follow(view, &Delta::default());
         thread::scope(|scope| {
             let counting = scope.spawn(move || Names::of(view));
             let reverse = Reverse::load(from);
@@ -187,6 +191,7 @@ impl Ledger {
             position: self.position,
             index: self.index.pin(),
             reverse: self.reverse.pin(),
+            search_cache: self.search_cache.clone(),
             expiries: self.expiries.by_grant().clone(),
             clock: self.clock,
             attempts: self.idempotency.attempts().clone(),
@@ -218,6 +223,7 @@ impl Ledger {
         if !delta.is_empty() {
             self.index.apply(&delta.encode(), self.position)?;
             self.reverse.follow(&delta)?;
+            self.search_cache.follow(self.index.view(), &delta);
         }
         let states = before.map(|before| [before, self.index.pin()]);
         self.effects = Effects { states, ..effects };

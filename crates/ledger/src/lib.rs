@@ -21,6 +21,7 @@ mod receipt;
 mod region;
 mod request;
 mod reverse;
+mod search_cache;
 mod snapshot;
 mod subjects;
 mod subtree;

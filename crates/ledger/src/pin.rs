@@ -8,6 +8,7 @@ use inforce_protocol::Position;
 use crate::clock::LogClock;
 use crate::expiries::ExpiryByGrant;
 use crate::idempotency::Attempts;
+use crate::search_cache::SearchCache;
 use crate::{STRIDE, snapshot};
 
 /// The state at one position. While it lives, the ledger cannot reuse the memory that it frees.
@@ -16,6 +17,7 @@ pub struct Pin {
     pub(crate) position: Position,
     pub(crate) index: Pinned,
     pub(crate) reverse: Pinned,
+    pub(crate) search_cache: SearchCache,
     pub(crate) expiries: ExpiryByGrant,
     pub(crate) clock: LogClock,
     pub(crate) attempts: Attempts,

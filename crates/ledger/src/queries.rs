@@ -5,8 +5,12 @@
 
 mod explain;
 mod lists;
+mod names;
+mod paths;
 mod profile;
+mod reach;
 mod searches;
+mod smallest;
 
 use inforce_api::{HeldGrant, Name, Timestamp};
 use inforce_index::{Edge, Id, Relation, Space, Verdict, View};
@@ -36,6 +40,11 @@ impl Pin {
     /// `id` itself, and then every group, role or parent that is above it.
     fn above(&self, space: Space, id: Id) -> Vec<Id> {
         self.view().reach(upward(space), id)
+    }
+
+    /// The groups that `subject` is in, at any depth.
+    pub fn groups(&self, subject: &str) -> Vec<Name> {
+        self.names_above(Space::Subject, subject)
     }
 
     /// The subject, or the nearest group of it, that is suspended.

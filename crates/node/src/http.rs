@@ -123,6 +123,7 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(questions::impact))
         .routes(routes!(watch::watch))
         .routes(routes!(audit::search))
+        .routes(routes!(audit::paths))
         .routes(routes!(audit::explain_past))
         .routes(routes!(audit::verify))
         .routes(routes!(audit::volumes))

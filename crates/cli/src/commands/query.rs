@@ -37,14 +37,19 @@ pub(crate) enum Command {
         #[command(flatten)]
         connection: Connection,
     },
-    /// List the names in use that start with a prefix
-    #[command(after_help = "Example:\n  inforce names resource ward/ --cluster demo")]
+    /// List the names in use that start with a prefix, or hold some text
+    #[command(
+        after_help = "Example:\n  inforce names resource ward/ --cluster demo\n  inforce names subject --contains patel"
+    )]
     Names {
         /// One of subject, group, action, role and resource.
         #[arg(value_parser = kind)]
         kind: NameKind,
         /// Without one, every name is listed.
         prefix: Option<String>,
+        /// List only the names that hold this text, in upper or lower case.
+        #[arg(long, value_name = "TEXT")]
+        contains: Option<String>,
         #[command(flatten)]
         connection: Connection,
     },
@@ -84,8 +89,9 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             let explanation = connection.client()?.explain(&check).await?;
             output.show(&explanation, explain(&check, &explanation))
         }
-        Command::Names { kind, prefix, connection } => {
-            let query = NamesQuery { kind, prefix: prefix.unwrap_or_default(), after: None, limit };
+        Command::Names { kind, prefix, contains, connection } => {
+            let (prefix, contains) = (prefix.unwrap_or_default(), contains.unwrap_or_default());
+            let query = NamesQuery { kind, prefix, contains, after: None, limit };
             show_names(query, &connection, output).await
         }
     }

@@ -51,7 +51,7 @@ impl Pin {
         self.names_after_first(space, &path.expect("the evaluator came this way"))
     }
 
-    fn names_above(&self, space: Space, name: &str) -> Vec<Name> {
+    pub(super) fn names_above(&self, space: Space, name: &str) -> Vec<Name> {
         let Some(id) = self.view().id(space, name) else { return Vec::new() };
         self.names_after_first(space, &self.above(space, id))
     }

@@ -1,17 +1,13 @@
-//! The paginated queries: what can this subject do, who can reach this resource, which names exist.
+//! The paginated queries: what can this subject do, and who can reach this resource.
 //!
 //! Pages are in the order of names, which the index does not keep. So each page looks once at
 //! every name of the whole list, and keeps the first few after the cursor.
 
-use std::collections::BinaryHeap;
-
 use foldhash::HashSet;
-use inforce_api::{
-    Access, AccessPage, Cursor, HoldersQuery, Name, NameKind, NamesPage, NamesQuery, PageSize,
-    PermissionsQuery,
-};
+use inforce_api::{Access, AccessPage, Cursor, HoldersQuery, Name, PageSize, PermissionsQuery};
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+use super::smallest::Smallest;
 use crate::Pin;
 use crate::pin::prefetched;
 
@@ -63,35 +59,11 @@ impl Pin {
         self.page(About::Resource(resource), first, window)
     }
 
-    /// The names of one kind that start with a prefix.
-    pub fn names(&self, query: &NamesQuery) -> NamesPage {
-        let NamesQuery { kind, prefix, after, limit } = query;
-        let (space, must_have) = match kind {
-            NameKind::Subject => (Space::Subject, None),
-            NameKind::Group => (Space::Subject, Some(Relation::Members)),
-            NameKind::Action => (Space::Action, None),
-            NameKind::Role => (Space::Action, Some(Relation::Actions)),
-            NameKind::Resource => (Space::Resource, None),
-        };
-        // Few subjects are groups, and it is far cheaper to learn that than to read a name.
-        let must_have = must_have.map(|relation| (self.region(relation), relation));
-        let of_kind =
-            |&id: &Id| must_have.is_none_or(|(view, has)| view.edges(has, id).next().is_some());
-        let ids = (0..self.view().id_limit(space)).map(Id).filter(of_kind);
-        let first = self.first_names(space, ids, limit.get() + 1, |_, name| {
-            let is_new = after.as_deref().is_none_or(|after| name > after.as_bytes());
-            is_new && name.starts_with(prefix.as_bytes())
-        });
-        let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
-        let next = cut(&mut names, *limit).cloned();
-        NamesPage { position: self.position, names, next }
-    }
-
     pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
         self.region(relation).edges(relation, from)
     }
 
-    fn region(&self, relation: Relation) -> View<'_> {
+    pub(super) fn region(&self, relation: Relation) -> View<'_> {
         if relation.is_forward() { self.index.view() } else { self.reverse.view() }
     }
 
@@ -147,19 +119,14 @@ impl Pin {
         wanted: impl Fn(Id, &[u8]) -> bool,
     ) -> Vec<Id> {
         let (view, mut buffer) = (self.view(), Vec::new());
-        let mut first = BinaryHeap::<(Vec<u8>, Id)>::with_capacity(count + 1);
+        let mut first = Smallest::new(count);
         for id in prefetched(view, ids.into_iter(), |&id| (space, id)) {
             let Some(name) = view.name_in(space, id, &mut buffer) else { continue };
-            let fits =
-                first.len() < count || first.peek().is_some_and(|(last, _)| name < &last[..]);
-            if fits && wanted(id, name) {
-                first.push((name.to_vec(), id));
-                if first.len() > count {
-                    first.pop();
-                }
+            if first.admits(name) && wanted(id, name) {
+                first.insert(name, id);
             }
         }
-        first.into_sorted_vec().into_iter().map(|(_, id)| id).collect()
+        first.into_ids()
     }
 
     fn page(&self, about: About, ends: Vec<Id>, window: Window) -> AccessPage {
@@ -237,7 +204,7 @@ impl Window<'_> {
 }
 
 /// Cuts `rows` down to a page, and returns its last row if that left any out.
-fn cut<T>(rows: &mut Vec<T>, limit: PageSize) -> Option<&T> {
+pub(super) fn cut<T>(rows: &mut Vec<T>, limit: PageSize) -> Option<&T> {
     let more = rows.len() > limit.get();
     rows.truncate(limit.get());
     rows.last().filter(|_| more)

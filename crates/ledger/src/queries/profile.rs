@@ -4,43 +4,52 @@ use foldhash::HashSet;
 use inforce_api::{
     Impact, ImpactRequest, Name, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample,
 };
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::Relation::{Actions, Children, Grants, Groups, Holders, Members};
+use inforce_index::{Edge, Id, Space};
 
 use super::upward;
 use crate::Pin;
 
 impl Pin {
-    /// The facts around one subject or resource.
+    /// The facts around one subject, resource or action.
     pub fn profile(&self, query: &ProfileQuery) -> Profile {
+        // Last, the grants that leave it, and the way down from their other ends.
         let (space, downward, granted) = match query.kind {
-            ProfileKind::Subject => (Space::Subject, Relation::Members, Relation::Grants),
-            ProfileKind::Resource => (Space::Resource, Relation::Children, Relation::Holders),
+            ProfileKind::Subject => (Space::Subject, Members, Some((Grants, Children))),
+            ProfileKind::Resource => (Space::Resource, Children, Some((Holders, Members))),
+            ProfileKind::Action => (Space::Action, Actions, None),
         };
         let Some(id) = self.view().id(space, &query.name) else {
             return Profile { position: self.position, ..Profile::default() };
         };
         let suspended = if space == Space::Subject { self.suspension(id) } else { None };
         let neighbours = |relation| self.edges(relation, id).map(|edge| edge.to).collect();
-        let grants = self.above(space, id).into_iter().flat_map(|id| self.edges(granted, id));
+        let sources = self.above(space, id);
+        let grants = granted.map(|(granted, _)| {
+            let edges = sources.iter().flat_map(|&id| self.edges(granted, id));
+            sample(edges, |edge| self.held(as_grant(edge)))
+        });
+        let reach = granted.map(|(granted, onward)| self.reach(&sources, granted, onward));
         Profile {
             position: self.position,
             suspended: suspended.map(|id| self.name(space, id)),
             above: self.sample_names(space, neighbours(upward(space))),
             below: self.sample_names(space, neighbours(downward)),
-            grants: sample(grants, |edge| self.held(as_grant(edge))),
+            grants: grants.unwrap_or_default(),
+            reach: reach.unwrap_or_default(),
         }
     }
 
     /// Who would be locked out if some subjects were suspended, and out of what.
     pub fn impact(&self, ImpactRequest { subjects }: &ImpactRequest) -> Impact {
         let id = |name: &Name| self.view().id(Space::Subject, name);
-        let locked_out = self.closure(Relation::Members, subjects.iter().filter_map(id).collect());
-        let has_members = |id: &Id| self.edges(Relation::Members, *id).next().is_some();
+        let locked_out = self.closure(Members, subjects.iter().filter_map(id).collect());
+        let has_members = |id: &Id| self.edges(Members, *id).next().is_some();
         let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(has_members);
         let is_suspended = |id: &&Id| self.suspension(**id).is_some();
 
-        let holders = self.closure(Relation::Groups, locked_out);
-        let grants = || holders.iter().flat_map(|&id| self.edges(Relation::Grants, id));
+        let holders = self.closure(Groups, locked_out);
+        let grants = || holders.iter().flat_map(|&id| self.edges(Grants, id));
         let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
         Impact {
             position: self.position,
@@ -53,14 +62,17 @@ impl Pin {
         }
     }
 
-    fn sample_names(&self, space: Space, ids: Vec<Id>) -> Sample<Name> {
+    pub(super) fn sample_names(&self, space: Space, ids: Vec<Id>) -> Sample<Name> {
         let total = ids.len();
         let first = self.first_names(space, ids, SAMPLE_SIZE, |_, _| true);
         Sample { total, some: first.into_iter().map(|id| self.name(space, id)).collect() }
     }
 }
 
-fn sample<T, U>(mut all: impl Iterator<Item = T>, show: impl FnMut(T) -> U) -> Sample<U> {
+pub(super) fn sample<T, U>(
+    mut all: impl Iterator<Item = T>,
+    show: impl FnMut(T) -> U,
+) -> Sample<U> {
     let some: Vec<_> = all.by_ref().take(SAMPLE_SIZE).map(show).collect();
     Sample { total: some.len() + all.count(), some }
 }

@@ -204,6 +204,9 @@ fn assert_checks(History { model, cache, .. }: &History, pin: &Pin) {
         let explanation = pin.explain(&check);
         assert_eq!(explanation.decision, Verdict::of(allowed), "{check:?}");
         assert_eq!(matches!(explanation.because, Because::Granted { .. }), allowed);
+        if let Because::Granted { .. } | Because::NotGranted { .. } = explanation.because {
+            assert_eq!(pin.paths(&check).paths.is_empty(), !allowed, "{check:?}");
+        }
         assert_reason(model, &check, explanation.because);
     }
 }
@@ -274,13 +277,25 @@ fn all_pages(page: impl Fn(Option<Cursor>) -> AccessPage) -> Vec<Grant> {
 fn assert_names_and_export(model: &Model, pin: &Pin) {
     use NameKind::{Action, Group, Resource, Role, Subject};
     let kinds = [Subject, Group, Action, Role, Resource];
-    for (kind, prefix) in kinds.into_iter().flat_map(|kind| [(kind, ""), (kind, "a")]) {
+    let searches = |kind| [(kind, "", ""), (kind, "a", ""), (kind, "", "B"), (kind, "", "1")];
+    for (kind, prefix, contains) in kinds.into_iter().flat_map(searches) {
         let limit = 2.try_into().unwrap();
-        let page = |after| pin.names(&NamesQuery { kind, prefix: prefix.into(), after, limit });
+        let page = |after| {
+            pin.names(&NamesQuery {
+                kind,
+                prefix: prefix.into(),
+                contains: contains.into(),
+                after,
+                limit,
+            })
+        };
         let pages =
             std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
         let listed: Vec<_> = pages.flat_map(|page| page.names).collect();
-        let expected = model.names(kind).into_iter().filter(|name| name.starts_with(prefix));
+        let expected = model
+            .names(kind)
+            .into_iter()
+            .filter(|name| name.starts_with(prefix) && name.to_uppercase().contains(contains));
         assert!(listed.iter().eq(expected), "{kind:?} {prefix:?}: {listed:?}");
     }
     let mut exported = Vec::new();

@@ -7,3 +7,4 @@ mod receipts;
 mod reference;
 mod replica;
 mod scopes;
+mod search;

@@ -5,8 +5,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use inforce_api::{
-    Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Problem,
-    SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery, WriteReply,
+    Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Paths,
+    Problem, SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery, WriteReply,
 };
 use inforce_audit::{ReadError, Reader, SegmentMeta};
 use inforce_http::{Failures, Query};
@@ -15,6 +15,7 @@ use inforce_rights::Act;
 
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
+use super::questions::answer;
 use super::{Api, Shared};
 
 /// Search the audit trail
@@ -29,8 +30,31 @@ pub(super) async fn search(
     caller: Caller,
     Query(query): Query<AuditQuery>,
 ) -> Result<Json<AuditPage>, Problem> {
-    let position = api.read(&caller).await?.position();
-    api.consult(position, move |trail| trail.search(&query)).await.map(Json)
+    let present = api.read(&caller).await?;
+    let position = present.position();
+    let search = move |trail: &Reader| {
+        let member = query.subject.as_ref().filter(|_| query.with_groups);
+        let groups = member.map(|member| present.groups(member)).unwrap_or_default();
+        drop(present);
+        trail.search_with_groups(&query, &groups)
+    };
+    api.consult(position, search).await.map(Json)
+}
+
+/// List every path by which a grant reaches a check, with who added each link and when
+#[utoipa::path(
+    get,
+    path = "/v1/paths",
+    params(Grant),
+    responses((status = OK, description = "The decision, and the paths.", body = Paths), Failures)
+)]
+pub(super) async fn paths(
+    State(api): Shared,
+    caller: Caller,
+    Query(check): Query<Grant>,
+) -> Result<Json<Paths>, Problem> {
+    let Json(paths) = answer(&api, &caller, move |pin| pin.paths(&check)).await?;
+    api.consult(paths.explanation.position, move |trail| trail.attribute(paths)).await.map(Json)
 }
 
 /// Ask what a check would have answered at a time gone by, and why

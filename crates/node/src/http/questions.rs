@@ -59,7 +59,7 @@ pub(super) async fn explain(
     answer(&api, &caller, move |pin| pin.explain(&check)).await
 }
 
-/// List the names that start with a prefix
+/// List the names that start with a prefix, or hold some text
 #[utoipa::path(
     get,
     path = "/v1/names",

@@ -147,7 +147,13 @@ impl<'a> Phases<'a> {
     pub(super) async fn search(&self) -> Result<()> {
         let prefix = self.data.names(Key(0)).subject;
         let limit = PageSize::default();
-        let query = NamesQuery { kind: NameKind::Subject, prefix, after: None, limit };
+        let query = NamesQuery {
+            kind: NameKind::Subject,
+            prefix,
+            contains: String::new(),
+            after: None,
+            limit,
+        };
         ensure!(self.client.names(&query).await?.names.len() == 1, "the search went wrong");
         Ok(())
     }

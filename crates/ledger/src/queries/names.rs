@@ -1,0 +1,65 @@
+//! Lists the names of one kind, by how they start and by what they contain.
+
+use inforce_api::{NameKind, NamesPage, NamesQuery};
+use inforce_index::{Id, Relation, Space};
+use memchr::memmem::Finder;
+
+use super::lists::cut;
+use super::smallest::Smallest;
+use crate::Pin;
+use crate::search_cache::fold;
+
+impl Pin {
+    /// One page of the names that match `query`.
+    pub fn names(&self, query: &NamesQuery) -> NamesPage {
+        let (space, first) = match query.kind {
+            NameKind::Subject => (Space::Subject, self.among_all(Space::Subject, query)),
+            NameKind::Action => (Space::Action, self.among_all(Space::Action, query)),
+            NameKind::Resource => (Space::Resource, self.among_all(Space::Resource, query)),
+            NameKind::Group => (Space::Subject, self.among_those_with(Relation::Members, query)),
+            NameKind::Role => (Space::Action, self.among_those_with(Relation::Actions, query)),
+        };
+        let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
+        let next = cut(&mut names, query.limit).cloned();
+        NamesPage { position: self.position, names, next }
+    }
+
+    /// Blocks are sorted, so a text that millions of names hold costs no more than a rare one.
+    fn among_all(&self, space: Space, query: &NamesQuery) -> Vec<Id> {
+        let (view, wanted, mut buffer) = (self.view(), fold(&query.contains), Vec::new());
+        let (finder, mut first) = (Finder::new(&wanted), Smallest::new(query.limit.get() + 1));
+        for block in self.search_cache.blocks(view, space) {
+            let mut is_early =
+                |id| view.name_in(space, id, &mut buffer).is_some_and(|it| is_early(it, query));
+            let starts_early = block.ids.first().is_some_and(|&id| is_early(id));
+            let early =
+                if starts_early { block.ids.partition_point(|&id| is_early(id)) } else { 0 };
+            for id in block.matches(early, &finder) {
+                let name = view.name_in(space, id, &mut buffer).expect("stale blocks are dropped");
+                if !name.starts_with(query.prefix.as_bytes()) || !first.admits(name) {
+                    break;
+                }
+                first.insert(name, id);
+            }
+        }
+        first.into_ids()
+    }
+
+    /// Few subjects are groups, and it is far cheaper to learn that than to read a name.
+    fn among_those_with(&self, relation: Relation, query: &NamesQuery) -> Vec<Id> {
+        let (space, region, wanted) =
+            (relation.space(), self.region(relation), fold(&query.contains));
+        let ids = (0..self.view().id_limit(space)).map(Id);
+        let ids = ids.filter(|&id| region.edges(relation, id).next().is_some());
+        self.first_names(space, ids, query.limit.get() + 1, |_, name| {
+            !is_early(name, query)
+                && name.starts_with(query.prefix.as_bytes())
+                && str::from_utf8(name).is_ok_and(|name| fold(name).contains(&wanted))
+        })
+    }
+}
+
+/// Whether `name` sorts before all that the page can hold.
+fn is_early(name: &[u8], NamesQuery { prefix, after, .. }: &NamesQuery) -> bool {
+    name < prefix.as_bytes() || after.as_ref().is_some_and(|after| name <= after.as_bytes())
+}
