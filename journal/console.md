@@ -33,22 +33,43 @@ We broke the page on purpose in six ways: done at the commit, a new id for each 
 retrying for five hours, invisible characters left in, and a faint colour. A test failed for each. The first made a frozen
 server answer `allow` while the screen said done.
 
-## Finding a name among three million
+## Finding "patel" among three million names
 
-The nodes keep no names in order, because that would slow every import ([ledger.md](ledger.md)), so a search reads them all.
-With 3 million subjects and 3 million resources, in ms (medians of five, with and without a prefix; two runs before, one after):
+At first a search read every name from the index: 250 ms for 3 million subjects, and only by prefix. We had guessed that
+allocating each name was most of that. It was two fifths at most.
 
-| | subjects | groups | resources | from a key to the results (range) |
-| --- | --- | --- | --- | --- |
-| at first | 301 to 339 | 308 to 727 | 252 to 347 | 702 to 1,189 |
-| now | 248 to 262 | 32 to 33 | 166 to 185 | 332 to 400 |
+- *A trigram index* would answer in microseconds, but a new name would update about 15 lists on the thread that applies writes.
+- *Scanning on every core* would take the cores that feed the caches.
+- *A packed, lower-case copy of the names, built by searches*, which we chose. It comes in blocks of 1,024 ids. A write only drops
+  the blocks in which it named or freed an id, and a grant between known names drops none. A pin shares the blocks, so a search is
+  as linearizable as any other read. Each block is sorted, so a search for "a" leaves a block at the first name that is too late for the page.
 
-We guessed that allocating each name was most of the cost. Removing it gave a fifth to two fifths at most: the
-machine was also quieter for that run. The clear gain came from
-groups: few subjects have members, and that is known without reading a name. The page makes three searches and a node runs two
-at once, so making one of them short removed a whole round. A shorter pause after typing gave 50 ms more.
+Over HTTP, with 3 million subjects and 1 million resources, barrier included (21 requests each, load 130):
 
-A third of a second is usable, but it is not instant, and it grows with the number of names. Only an index would cure that.
+| search | median, ms | slowest, ms |
+| --- | --- | --- |
+| subjects, "patel" (3,000 match) | 27 | 38 |
+| subjects, "a" | 16 | 22 |
+| subjects, "zzzz" (none) | 33 | 43 |
+| resources, "patel" | 8 | 18 |
+| groups, "patel" (asks each id whether it has members) | 63 | 91 |
+| the first search on each of 3 nodes, which builds the copy | 867, 1,081 and 1,086 | |
+
+The first search misses the target of 100 ms. The search page makes it on opening, before anybody types. Building the copy at a node's start would
+cost every node 9 bytes a name plus the text, whether or not anybody searches there.
+
+## Every path, and who added it
+
+Listing each grant that reaches a check is not enough: somebody who is in a group both directly and through a team keeps the access after
+leaving once. So a path is a chain of groups, a grant, a chain of roles and a chain of parents. Their number is exponential in the
+nesting, so the search is bounded and says when it stopped. The state does not know who added a fact, and 60 million positions would cost
+480 MB. The audit trail does, and its Bloom filters find the entry.
+
+## Signing in
+
+The browser redeems the code at the provider itself. A relay on the nodes would spare the provider's CORS setting, but would be an
+endpoint that anybody can make call the provider. Idle log-off at first just reloaded the page. The test of a laptop that
+wakes an hour later then failed, and rightly: the reload wiped "Outcome unknown" before anybody had seen it. That one dialog now stays.
 
 ## 1,200 servers
 
@@ -72,3 +93,6 @@ empty on the others. Every node applies every position, so each now times those 
 "Committed, not yet in force" was first in the product's teal, which at a glance was the green of success. It is blue now. The
 preview first showed 17 of the people about to be locked out, to look tidy, which defeats a preview. And a server was first shown as the
 worst of its caches, so one that had been rebooted would have looked broken for the ten minutes that its dead cache is remembered.
+
+A person's page offered "Add a member", which would have given the member all of that person's access. A green "Live" sat under the red
+outage banner. And "Done" was green above a receipt that said the access remains: the headline is now amber.

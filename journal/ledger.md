@@ -78,7 +78,7 @@ few after the cursor. A cursor is then just a name: it works on any node, and su
 
 An ordinary subject or resource takes 0.03 to 0.1 ms. A page of a million holders takes 0.3 s (0.66 before prefetching), and a
 prefix search of 3 million names 0.34 s (1.1). That is poor for listing a million rows, at 100 pages of 10,000. A sorted index of
-names would cure the search, but would slow every import for the sake of a console. [console.md](console.md) has what
+names would have cured the search, but would slow every import for the sake of a console. [console.md](console.md) has what
 was done instead.
 
 The reverse index only proposes candidates. Each row is decided by the workers' own evaluator, so a list cannot disagree with

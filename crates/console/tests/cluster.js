@@ -20,8 +20,8 @@ export class Cluster {
   #dir = mkdtempSync(join(tmpdir(), "inforce-console-"));
   #children = [];
 
-  async start(flags) {
-    const up = this.#spawn([BINARY, "up", "--dir", this.#dir, ...flags], "pipe");
+  async start(flags, variables) {
+    const up = this.#spawn([BINARY, "up", "--dir", this.#dir, ...flags], "pipe", variables);
     await new Promise((resolve, reject) => {
       const hear = (text) => {
         this.said += text;
@@ -93,8 +93,8 @@ export class Cluster {
     );
   }
 
-  #spawn([program, ...args], stdio) {
-    this.#children.push(spawn(program, args, { stdio }));
+  #spawn([program, ...args], stdio, variables) {
+    this.#children.push(spawn(program, args, { stdio, env: { ...process.env, ...variables } }));
     return this.#children.at(-1);
   }
 }

@@ -1,7 +1,7 @@
 // The live view of nodes and servers.
 
 import { whileFrozen } from "./cluster.js";
-import { expect, expectAccessible, section, test } from "./harness.js";
+import { expect, expectAccessible, section, test, visit } from "./harness.js";
 
 const wall = (page) => section(page, "Servers").getByRole("img");
 
@@ -21,22 +21,41 @@ test("a frozen server is shown refusing, and its wait is charted", async ({ page
 });
 
 test("a lost majority is an outage, with no server current", async ({ page, cluster }) => {
-  const alarm = page.locator(".notice.bad");
+  const alarm = page.getByLabel("Outage").locator(".bad");
   await whileFrozen(cluster.nodes[1], () =>
     whileFrozen(cluster.nodes[2], async () => {
       await expect(alarm).toContainText("no majority of nodes serves");
       await expect(wall(page)).toHaveAccessibleName("0 current, 3 refusing, 0 lagging");
       await expectAccessible(page);
+      await visit(page, "check");
+      await expect(alarm).toContainText(/every server is refusing checks.*What to do: .*downtime/);
+      await visit(page, "fleet");
     }),
   );
   await expect(alarm).toHaveCount(0);
   await expect(page.getByText("Every server is current.")).toBeVisible();
 });
 
+test("an outage is shown even to somebody whom the node cannot sign in", async ({
+  page,
+  cluster,
+}) => {
+  await page.goto(await cluster.appoint("night-shift", {}));
+  await expect(page.getByText("night-shift")).toBeVisible();
+  await whileFrozen(cluster.nodes[1], () =>
+    whileFrozen(cluster.nodes[2], async () => {
+      await page.reload();
+      await expect(page.getByLabel("Outage")).toContainText("every server is refusing checks");
+      await expect(page.getByRole("navigation")).toBeHidden();
+    }),
+  );
+});
+
 test("it says when what it shows is out of date", async ({ page }) => {
   await expect(page.getByRole("status")).toHaveText("Live");
   await page.context().setOffline(true);
   await expect(page.getByRole("status")).toHaveText("Out of date");
+  await expect(page.getByLabel("Outage")).toContainText("This console has lost its node");
   await page.context().setOffline(false);
   await expect(page.getByRole("status")).toHaveText("Live");
 });

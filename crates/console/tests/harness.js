@@ -1,5 +1,6 @@
 // What every test is given: a healthy cluster, and a page that the link of `up` has signed in.
-// A test also fails if the page throws, breaks its security policy or calls anybody but its node.
+// A test also fails if the page throws, breaks its security policy or calls anybody but its node
+// and its identity provider.
 
 import AxeBuilder from "@axe-core/playwright";
 import { test as base, expect } from "@playwright/test";
@@ -10,21 +11,27 @@ export { expect };
 export const test = base.extend({
   flags: ["--servers 3 --lease 2s", { scope: "worker", option: true }],
 
+  /** The identity provider that the nodes trust, if any. */
+  provider: [undefined, { scope: "worker" }],
+
   cluster: [
-    async ({ flags }, use) => {
+    async ({ flags, provider }, use) => {
       const cluster = new Cluster();
-      await cluster.start(flags.split(" "));
+      await cluster.start(flags.split(" "), provider?.variables);
+      provider?.register(cluster.console);
       await use(cluster);
       await cluster.stop();
     },
     { scope: "worker", timeout: 180_000 },
   ],
 
-  page: async ({ page, cluster }, use) => {
+  page: async ({ page, cluster, provider }, use) => {
+    const isExpected = (url) =>
+      [cluster.nodes[0].url, provider?.issuer].some((it) => it && url.includes(it));
     const faults = [];
     page.on("pageerror", (error) => faults.push(error.stack));
     page.on("console", (line) => /Security Policy/.test(line.text()) && faults.push(line.text()));
-    page.on("request", (it) => it.url().includes(cluster.nodes[0].url) || faults.push(it.url()));
+    page.on("request", (it) => isExpected(it.url()) || faults.push(it.url()));
     await expect.poll(() => cluster.isWell()).toBe(true);
     await page.goto(cluster.link);
     await expect(page.getByRole("navigation")).toBeVisible();
@@ -52,6 +59,19 @@ export const section = (page, name) =>
 export const headline = (page) => page.getByRole("dialog").getByRole("status");
 
 export const DONE = "Done: in force everywhere";
+
+export const FELL_SHORT = "In force, but read the receipt";
+
+export const preview = (page) => page.getByRole("dialog").getByLabel("Preview");
+
+/** Fills in the dialog that is open, confirms it, and closes its receipt. */
+export async function confirm(page, verb, values) {
+  const dialog = page.getByRole("dialog");
+  await enter(dialog, { Reason: "Asked for by the ward", ...values });
+  await press(dialog, verb);
+  await expect(headline(page)).toContainText(DONE);
+  await press(page, "Close");
+}
 
 /** No finding at all, serious or not, in light or in dark. */
 export async function expectAccessible(page) {

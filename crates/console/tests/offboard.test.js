@@ -1,7 +1,17 @@
 // Offboarding, and the promise of every write's dialog: never a false success or a false failure.
 
 import { grant, member, whileFrozen } from "./cluster.js";
-import { DONE, enter, expect, expectAccessible, headline, press, test, visit } from "./harness.js";
+import {
+  DONE,
+  enter,
+  expect,
+  expectAccessible,
+  FELL_SHORT,
+  headline,
+  press,
+  test,
+  visit,
+} from "./harness.js";
 
 const FOLLOW = "**/v1/changes/follow";
 
@@ -79,7 +89,10 @@ test("an uploaded list is refused for a misspelling, until that is confirmed", a
   const first = (name) => cluster.answers(name, "read", "lab")[0];
   expect(first("list-ana")).toBe("allow");
   await press(page, "Go ahead anyway");
-  await expect(headline(page)).toContainText(DONE);
+  await expect(headline(page)).toContainText(FELL_SHORT);
+  await expect(page.getByRole("dialog")).toContainText(
+    /Reached nobody.*list-cy.*2 people locked out/,
+  );
   expect(["list-ana", "Bo, Jr", "list-cy"].map(first)).toEqual(["deny", "deny", "allow"]);
 });
 
@@ -193,4 +206,7 @@ test("it stops retrying before the nodes can have forgotten the id", async ({ pa
   await expect(headline(page)).toContainText("Trying again");
   await page.clock.setFixedTime(Date.now() + 59 * 60_000);
   await expect(headline(page)).toContainText("It may have applied");
+  // By now the session has ended too.
+  await expect(page.locator("main")).toHaveCount(0);
+  expect(await page.evaluate(() => sessionStorage.getItem("token"))).toBeNull();
 });

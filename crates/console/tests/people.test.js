@@ -2,25 +2,15 @@
 
 import { grant, member } from "./cluster.js";
 import {
-  DONE,
+  confirm,
   enter,
   expect,
   expectAccessible,
-  headline,
   press,
   section,
   test,
   visit,
 } from "./harness.js";
-
-/** Fills in the dialog that is open, confirms it, and closes its receipt. */
-async function confirm(page, verb, values) {
-  const dialog = page.getByRole("dialog");
-  await enter(dialog, { Reason: "Asked for by the ward", ...values });
-  await press(dialog, verb);
-  await expect(headline(page)).toContainText(DONE);
-  await press(page, "Close");
-}
 
 test("a person is found, and each thing that they may do is explained", async ({
   page,
@@ -30,22 +20,29 @@ test("a person is found, and each thing that they may do is explained", async ({
     { op: "define_role", role: "nurse", actions: ["read"] },
     { op: "set_parent", resource: "chart/7", parent: "ward/7" },
     member("mira", "midwives"),
+    member("grace.Patel", "wards"),
     grant("midwives", "nurse", "ward/7"),
   ]);
   await page.getByRole("link", { name: "People and resources" }).click();
+  await enter(page, { Name: "pATel" });
+  await expect(section(page, "People").getByRole("link")).toHaveText(["grace.Patel"]);
   await enter(page, { Name: "mi" });
-  await expect(section(page, "Resources")).toContainText("No name starts like that");
+  await expect(section(page, "Resources")).toContainText("No match");
   await expect(section(page, "People").getByRole("link")).toHaveText(["mira"]);
   await expect(section(page, "Groups").getByRole("link")).toHaveText(["midwives"]);
   await expectAccessible(page);
 
   await page.getByRole("link", { name: "mira" }).click();
   await expect(section(page, "Grants held")).toContainText("midwivesnurseward/7NeverInherited");
+  await expect(section(page, "Can reach").locator("tbody tr")).toHaveText([
+    "nurseIncludes readward/7and 1 resource belowmidwives",
+  ]);
+  await page.getByText("List every allowed check").click();
   await expectAccessible(page);
   await page.getByRole("row", { name: "chart/7 read" }).getByText("Explain").click();
   await expect(page.getByRole("status")).toHaveText("Allowedmira may read chart/7.");
   const why = /mira is in midwives.*read is part of nurse.*chart\/7 is under ward\/7/;
-  await expect(section(page, "Why")).toContainText(why);
+  await expect(section(page, "Path 1")).toContainText(why);
   await expectAccessible(page);
 
   await enter(page, { Action: "prescribe" });
@@ -53,7 +50,7 @@ test("a person is found, and each thing that they may do is explained", async ({
   await expect(page.getByRole("status")).toContainText("Denied");
   await visit(page, "resource", { name: "chart/7" });
   await expect(section(page, "Grants that reach it")).toContainText("midwivesnurseward/7");
-  await expect(section(page, "Everyone who can reach it")).toContainText("mira");
+  await expect(section(page, "Who can reach it")).toContainText("midwivesand 1 group memberward/7");
 });
 
 test("a grant, a suspension and a revocation are each in force when done", async ({
@@ -96,7 +93,9 @@ test("a long list comes a page at a time", async ({ page, cluster }) => {
     Array.from({ length: 30 }, (_, bed) => grant("porter", "move", `bed/${bed}`)),
   );
   await visit(page, "subject", { name: "porter" });
-  const rows = section(page, "Everything that this allows").locator("tbody tr");
+  await expect(section(page, "Can reach").locator("tbody tr")).toHaveText([/move.*and 22 more/]);
+  await page.getByText("List every allowed check").click();
+  const rows = page.locator("details tbody tr");
   await expect(rows).toHaveCount(25);
   await press(page, "Show more");
   await expect(rows).toHaveCount(30);
@@ -116,10 +115,54 @@ test("somebody can be found and suspended with the keyboard alone", async ({ pag
   await reach("link", "People and resources");
   await expect(page.getByRole("searchbox")).toBeFocused();
   await page.keyboard.type("keys");
-  await expect(section(page, "Resources")).toContainText("No name starts like that");
+  await expect(section(page, "Resources")).toContainText("No match");
   await reach("link", "keys");
   await reach("button", "Suspend");
   await page.keyboard.type("No mouse\n");
   await expect(page.getByRole("button", { name: "Close" })).toBeFocused();
   expect(cluster.answers("keys", "read", "lab")).not.toContain("allow");
+});
+
+test("every path is shown, with who added each link and why", async ({ page, cluster }) => {
+  await cluster.write(
+    [member("pia", "days"), member("days", "staff"), grant("staff", "read", "lab/5")],
+    "Rota",
+  );
+  await page.goto(await cluster.appoint("maria", { read: true, change: true }));
+  await expect(page.getByText("maria")).toBeVisible();
+  await visit(page, "subject", { name: "pia" });
+  await press(page, "Add to a group");
+  await confirm(page, "Add", { Group: "staff" });
+  await visit(page, "check", { subject: "pia", action: "read", resource: "lab/5" });
+  await expect(section(page, "Why")).toContainText("2 paths found");
+  const links = (title) => section(page, title).locator("tbody tr");
+  const held = /^staff holds read on lab\/5root.*20\d\d.*Rota$/;
+  await expect(links("Path 1")).toHaveText([/^pia is in staffmaria.*by the ward$/, held]);
+  await expect(links("Path 2")).toHaveText([/^pia is in daysroot/, /^days is in staffroot/, held]);
+  await expect(page.getByText("There may be more paths")).toBeHidden();
+
+  const teams = Array.from({ length: 60 }, (_, index) => `team-${index}`);
+  await cluster.write(teams.flatMap((team) => [member("pia", team), member(team, "staff")]));
+  await press(page, "Check");
+  await expect(page.getByText("There may be more paths")).toBeVisible();
+  await expect(section(page, "Why")).toContainText("50 paths found");
+});
+
+test("a history has what happened to the person's groups", async ({ page, cluster }) => {
+  await cluster.write([member("hal", "icu"), member("icu", "acute")]);
+  await cluster.write([grant("acute", "read", "lab/6"), grant("others", "read", "lab/6")]);
+  await cluster.write([member("a colleague", "icu")]);
+  await cluster.write([{ op: "suspend", subject: "icu" }]);
+  await visit(page, "subject", { name: "hal" });
+  await page.getByRole("link", { name: "History" }).click();
+  const lines = page.locator("tbody li");
+  await expect(lines).toHaveText([
+    "Suspend icu",
+    "Grant read on lab/6 to acute",
+    "Add hal to icu",
+    "Add icu to acute",
+  ]);
+  await page.getByRole("checkbox").uncheck();
+  await press(page, "Filter");
+  await expect(lines).toHaveText(["Add hal to icu"]);
 });

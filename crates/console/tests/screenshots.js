@@ -1,7 +1,7 @@
 // Takes the pictures in docs/console from the demo, all but that of 1,200 servers: `npm run screenshots`.
 
 import { whileFrozen } from "./cluster.js";
-import { DONE, enter, expect, headline, press, test, visit } from "./harness.js";
+import { confirm, DONE, enter, expect, headline, press, test, visit } from "./harness.js";
 
 /** The chart is two minutes wide. */
 const CHART_MS = 120_000;
@@ -26,10 +26,23 @@ test("the fleet", async ({ page }) => {
 test("a tour", async ({ page, cluster }) => {
   await page.goto(await cluster.appoint("maria.santos", { read: true, change: true }));
   await expect(page.getByText("maria.santos")).toBeVisible();
+  await visit(page, "directory", { text: "ar" });
+  await shoot(page, "search", "light");
   await visit(page, "subject", { name: "ana.ruiz" });
+  await press(page, "Grant");
+  await confirm(page, "Grant", {
+    Resource: "chart/1004",
+    "Action or role": "read",
+    Reason: "Second opinion, ticket 8812",
+  });
   await shoot(page, "person", "dark");
   await visit(page, "check", { subject: "ana.ruiz", action: "read", resource: "chart/1004" });
   await shoot(page, "check", "light");
+  await visit(page, "resource", { name: "chart/1004" });
+  await press(page, "Revoke read on chart/1004 from ana.ruiz");
+  await enter(page, { Reason: "No longer on the case" });
+  await shoot(page, "preview", "light");
+  await press(page, "Cancel");
 
   await visit(page, "offboard", { group: "northwind-staffing" });
   await enter(page, { Reason: "Contract ended, ticket HR-2291" });
@@ -44,4 +57,19 @@ test("a tour", async ({ page, cluster }) => {
   await press(page, "Close");
   await visit(page, "audit");
   await shoot(page, "audit", "light");
+});
+
+test("administrators, and an outage", async ({ page, cluster }) => {
+  await cluster.appoint("tom.okafor", { read: true, change_under: ["ward/4"] });
+  await cluster.appoint("okta", { provision: true });
+  await visit(page, "administrators");
+  await shoot(page, "administrators", "light");
+  await visit(page, "fleet");
+  await whileFrozen(cluster.nodes[1], () =>
+    whileFrozen(cluster.nodes[2], async () => {
+      await expect(page.getByText("every server is refusing checks")).toBeVisible();
+      await expect(page.getByText("0 of 12", { exact: true })).toBeVisible();
+      await shoot(page, "outage", "light");
+    }),
+  );
 });

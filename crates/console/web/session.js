@@ -2,6 +2,7 @@
 // site has no cookie to ride on.
 
 const TOKEN = "token";
+const LAST_ACTIVE = "last active";
 const LINK = "#token=";
 
 /** The administrator who is signed in, as `/v1/whoami` describes them. */
@@ -12,18 +13,37 @@ export function begin(administrator) {
 }
 
 export const token = () => sessionStorage.getItem(TOKEN);
-export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+export function keepToken(token) {
+  sessionStorage.setItem(TOKEN, token);
+  noteActivity();
+}
+
+export function forgetToken() {
+  sessionStorage.removeItem(TOKEN);
+  sessionStorage.removeItem(LAST_ACTIVE);
+}
+
+// Stored, and by the wall clock, so that neither a reload nor a laptop's sleep stops the count.
+export const noteActivity = () => sessionStorage.setItem(LAST_ACTIVE, Date.now());
+export const idleMs = () => Math.abs(Date.now() - sessionStorage.getItem(LAST_ACTIVE));
 
 /** Moves the token of a sign-in link out of the address bar, and says whether there was one. */
 export function takeTokenFromLink() {
   if (!location.hash.startsWith(LINK)) return false;
-  sessionStorage.setItem(TOKEN, location.hash.slice(LINK.length));
+  keepToken(location.hash.slice(LINK.length));
   history.replaceState(null, "", location.pathname);
   return true;
 }
 
 export function useToken(token) {
-  sessionStorage.setItem(TOKEN, token);
+  keepToken(token);
+  location.reload();
+}
+
+/** Unlike signing out, this keeps a write that is on its way, to be resumed afterwards. */
+export function signInAgain() {
+  forgetToken();
   location.reload();
 }
 
@@ -33,5 +53,5 @@ export function signOut() {
 }
 
 // These only spare people a button that cannot work. The nodes judge every request.
-export const maySuspend = () => me.rights.change;
+export const mayChangeAll = () => me.rights.change;
 export const mayGrant = (rights = me.rights) => rights.change || rights.change_under.length > 0;

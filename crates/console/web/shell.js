@@ -1,11 +1,12 @@
 // The frame around every page, and which page each address shows.
 
+import { administrators } from "./pages/administrators/page.js";
 import { audit } from "./pages/audit/page.js";
 import { check } from "./pages/check.js";
 import { directory } from "./pages/directory.js";
 import { fleet } from "./pages/fleet/page.js";
 import { offboard } from "./pages/offboard/page.js";
-import { resource, subject } from "./pages/profile/page.js";
+import { resource, role, subject } from "./pages/profile/page.js";
 import { current, link } from "./route.js";
 import { me, signOut } from "./session.js";
 import { h } from "./ui/dom.js";
@@ -17,17 +18,34 @@ import { toggleTheme } from "./ui/theme.js";
 
 /** Each page takes its query, and a signal that fires when it is left. */
 const PAGES = new Map(
-  Object.entries({ fleet, directory, subject, resource, check, offboard, audit }),
+  Object.entries({
+    fleet,
+    directory,
+    subject,
+    resource,
+    role,
+    check,
+    offboard,
+    audit,
+    administrators,
+  }),
 );
 
 /** An entry leads to the first of its pages. */
 const MENU = [
   { label: "Fleet", symbol: "fleet", pages: ["fleet"] },
-  { label: "People and resources", symbol: "search", pages: ["directory", "subject", "resource"] },
+  {
+    label: "People and resources",
+    symbol: "search",
+    pages: ["directory", "subject", "resource", "role"],
+  },
   { label: "Try a check", symbol: "shield", pages: ["check"] },
   { label: "Offboard a firm", symbol: "leave", pages: ["offboard"] },
   { label: "Audit trail", symbol: "trail", pages: ["audit"] },
+  { label: "Administrators", symbol: "key", pages: ["administrators"] },
 ];
+
+const isOffered = ({ pages }) => me.rights.operate || !pages.includes("administrators");
 
 export function shell() {
   const [menu, main] = [h("nav", { "aria-label": "Pages" }), h("main")];
@@ -49,7 +67,7 @@ function show(menu, main) {
     const here = pages.includes(page) && "page";
     return h("a", { href: link(pages[0]), "aria-current": here }, icon(symbol), label);
   };
-  menu.replaceChildren(...MENU.map(entry));
+  menu.replaceChildren(...MENU.filter(isOffered).map(entry));
   main.replaceChildren(...PAGES.get(page)(query, visit.signal));
   // A person's name would be kept in the browser's history of titles.
   document.title = `${MENU.find(({ pages }) => pages.includes(page)).label} · inforce`;

@@ -4,7 +4,7 @@
 // node turns down its first attempt for good: after that, an earlier attempt may have applied,
 // whatever a later one is told. Everything else is unknown, and is sent again under the same id.
 
-import { get, Problem, stream, Unreachable } from "./api.js";
+import { get, Problem, post, stream, Unreachable } from "./api.js";
 import { mayGrant, me } from "./session.js";
 
 const RETRY_PAUSE_MS = 1_000;
@@ -23,16 +23,24 @@ const TURNED_AWAY = ["unauthenticated", "forbidden"];
 /** Likely mistakes. The nodes refuse a write for each, until the reader says that it is meant. */
 const SAFEGUARDS = ["unknown_subject", "lifts_lockout"];
 
-export function newWrite(title, reason, changes, refuse = SAFEGUARDS) {
-  const request = { id: crypto.randomUUID(), reason: reason || undefined, refuse, changes };
-  return { title, request, startedAt: Date.now(), attempts: 0 };
+/** `asked` has a reason, and either `changes` to grants or a `change` of rights. */
+export function newWrite(title, asked) {
+  return { title, request: requestOf(asked), startedAt: Date.now(), attempts: 0 };
 }
+
+export const dryRun = (asked) => post("changes", { ...requestOf(asked), dry_run: true });
+
+const requestOf = (asked) => ({
+  refuse: asked.changes && SAFEGUARDS,
+  ...asked,
+  id: crypto.randomUUID(),
+});
 
 /** The same changes as a new write, if one of the safeguards is why they failed. */
 export function overruled({ title, request }, { stage, error }) {
   if (stage !== "failed" || !request.refuse?.includes(error.type)) return;
   const others = request.refuse.filter((safeguard) => safeguard !== error.type);
-  return newWrite(title, request.reason, request.changes, others);
+  return newWrite(title, { ...request, refuse: others });
 }
 
 /** The write of this administrator's that was on its way when the page was last left. */
@@ -45,7 +53,7 @@ export function interruptedWrite() {
  * or `unknown`. `signal` stops the waiting, though not the write.
  */
 export async function* carryOut(write, signal) {
-  let outcome = write.attempts === 0 && (await preflight());
+  let outcome = write.attempts === 0 && (await preflight(write.request));
   while (!outcome) {
     if (signal.aborted || Math.abs(Date.now() - write.startedAt) > RETRY_FOR_MS) {
       outcome = { stage: "unknown" };
@@ -60,10 +68,10 @@ export async function* carryOut(write, signal) {
 }
 
 /** Fails the write if its right is lost already, while it is still certain that nothing was sent. */
-async function preflight() {
+async function preflight(request) {
   try {
     const { rights } = await get("whoami", {}, AbortSignal.timeout(PREFLIGHT_TIMEOUT_MS));
-    if (mayGrant(rights)) return;
+    if (request.changes ? mayGrant(rights) : rights.operate) return;
     const detail = "you may no longer make changes";
     throw new Problem({ type: "forbidden", title: "Not permitted", detail });
   } catch (error) {
@@ -76,7 +84,7 @@ async function* attempt(write, signal) {
   const isFirst = write.attempts === 1;
   let wasRead = false;
   try {
-    for await (const line of stream("changes/follow", write.request, signal)) {
+    for await (const line of stages(write.request, signal)) {
       wasRead = true;
       if (line.stage === "failed") throw new Problem(line);
       // A node has timed only the last attempt.
@@ -93,6 +101,11 @@ async function* attempt(write, signal) {
     yield { stage: "retrying", error };
     await new Promise((resolve) => setTimeout(resolve, RETRY_PAUSE_MS));
   }
+}
+
+async function* stages(request, signal) {
+  if (request.changes) yield* stream("changes/follow", request, signal);
+  else yield { stage: "in_force", ...(await post("administrators", request)) };
 }
 
 function remember(write) {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use inforce_console::{OidcClient, Settings};
 use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Credentials, NodeAddress};
 use inforce_node::http::{self, Access, Provider, ProviderConfig};
@@ -79,12 +80,40 @@ struct Admission {
     /// The claim that names the administrator. Choose one that users cannot set for themselves.
     #[arg(long, value_name = "CLAIM", default_value = "sub")]
     oidc_name_claim: String,
+    /// Let the console sign people in at that provider, as the public client with this id.
+    #[arg(long, value_name = "ID", requires = "oidc_issuer")]
+    oidc_client_id: Option<String>,
+    /// What else the console must send to get a token for the audience: `scope`, `resource` or
+    /// `audience`, as the provider wants.
+    #[arg(long = "oidc-parameter", value_name = "NAME=VALUE", value_parser = parameter)]
+    oidc_parameters: Vec<(String, String)>,
+    /// Sign out of the console whoever does nothing there for this long.
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = humantime::parse_duration)]
+    console_idle_timeout: Duration,
     /// The requests that each administrator but root may send a second, with bursts of 10 times that.
     #[arg(long, value_name = "N", default_value = "5000")]
     requests_per_second: NonZeroU32,
 }
 
+fn parameter(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.into(), value.into()))
+}
+
 impl Admission {
+    fn console(&self) -> Settings {
+        let client = self.oidc_issuer.clone().zip(self.oidc_client_id.clone());
+        let parameters = self.oidc_parameters.clone();
+        Settings {
+            idle_timeout_ms: self.console_idle_timeout.as_millis() as u64,
+            provider: client.map(|(issuer, client_id)| OidcClient {
+                issuer,
+                client_id,
+                parameters,
+            }),
+        }
+    }
+
     fn load(self) -> Result<Access> {
         let Self { oidc_name_claim: name_claim, requests_per_second, .. } = self;
         let provider = self.oidc_issuer.zip(self.oidc_audience).map(|(issuer, audience)| {
@@ -128,6 +157,7 @@ async fn serve(args: Args) -> Result<()> {
     // Unless it is caught, this signal turns a limit on the size of files into a silent death.
     let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
+    let console = inforce_console::router(admission.console())?;
     let access = admission.load()?;
     wait_for_port(&http).await;
     wait_for_port(&Endpoint::Tcp(listen)).await;
@@ -145,9 +175,7 @@ async fn serve(args: Args) -> Result<()> {
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
-    tokio::spawn(
-        listener.serve(http::router(node.clone(), access).merge(inforce_console::router())),
-    );
+    tokio::spawn(listener.serve(http::router(node.clone(), access).merge(console)));
     tokio::select! {
         () = stop => {}
         error = node.stopped() => return Err(error.into()),

@@ -1,20 +1,22 @@
-// Finds people, groups and resources by how their names start.
+// Finds people, groups, resources and roles by any part of their names.
 
 import { get } from "../api.js";
 import { link } from "../route.js";
+import { mayChangeAll } from "../session.js";
 import { fill, h } from "../ui/dom.js";
-import { afterTyping, field } from "../ui/form.js";
+import { afterTyping, button, field } from "../ui/form.js";
 import { icon } from "../ui/icon.js";
 import { card, empty, heading } from "../ui/layout.js";
 import { loading } from "../ui/loading.js";
-import { resourceLink, subjectLink } from "../ui/name.js";
+import { resourceLink, roleLink, subjectLink } from "../ui/name.js";
+import { defineRole, join } from "./profile/changes.js";
 
 const SHOWN = 12;
 
 /** More than are shown, because the groups are taken out of the subjects. */
 const FETCHED = 100;
 
-export function directory({ prefix = "" }, left) {
+export function directory({ text = "" }, left) {
   const results = h("div");
   const show = (typed) =>
     new Promise((settled) =>
@@ -25,35 +27,40 @@ export function directory({ prefix = "" }, left) {
     );
   const oninput = afterTyping((typed) => {
     if (left.aborted) return;
-    history.replaceState(null, "", link("directory", { prefix: typed }));
+    history.replaceState(null, "", link("directory", { text: typed }));
     return show(typed);
   });
-  show(prefix);
-  const hint = "Type how the name starts. Capitals count.";
+  show(text);
+  const hint = "Type any part of a name, in upper or lower case.";
+  const actions = mayChangeAll() && [
+    button("New group", () => join({}), { symbol: "plus" }),
+    button("New role", () => defineRole(), { symbol: "plus" }),
+  ];
   return [
-    heading("People and resources", "See what anyone holds, and who can reach anything."),
-    h("search", field("Name", { type: "search", value: prefix, autofocus: true, hint, oninput })),
+    heading("People and resources", "See what anyone holds, and who can reach anything.", actions),
+    h("search", field("Name", { type: "search", value: text, autofocus: true, hint, oninput })),
     results,
   ];
 }
 
-async function search(prefix) {
-  const find = (kind) => get("names", { kind, prefix, limit: FETCHED });
-  const [subjects, groups, resources] = await Promise.all(
-    ["subject", "group", "resource"].map(find),
+async function search(contains) {
+  const find = (kind) => get("names", { kind, contains, limit: FETCHED });
+  const [subjects, groups, resources, roles] = await Promise.all(
+    ["subject", "group", "resource", "role"].map(find),
   );
   const people = { ...subjects, names: subjects.names.filter((it) => !groups.names.includes(it)) };
   return h(
-    "div.columns",
+    "div.columns.narrow",
     card("People", matches(people, "person", subjectLink)),
     card("Groups", matches(groups, "group", subjectLink)),
     card("Resources", matches(resources, "resource", resourceLink)),
+    card("Roles", matches(roles, "shield", roleLink)),
   );
 }
 
 function matches({ names, next }, symbol, show) {
-  if (names.length === 0 && !next) return empty("No name starts like that.");
+  if (names.length === 0 && !next) return empty("No match.");
   const items = names.slice(0, SHOWN).map((name) => h("li", icon(symbol), show(name)));
-  const more = (next || names.length > SHOWN) && h("li.muted", "Keep typing to find the others.");
+  const more = (next || names.length > SHOWN) && h("li.muted", "Keep typing for the others.");
   return h("ul.matches", items, more);
 }

@@ -8,12 +8,17 @@ export function openDialog(title, ...content) {
   const id = newId();
   const attributes = { "aria-labelledby": id, onclose: () => dialog.remove() };
   const dialog = h("dialog", attributes, h("h2", { id }, title), content);
+  // A link in a dialog leads to another page, which the dialog would hide.
+  dialog.addEventListener("click", ({ target }) => target.closest("a") && dialog.close());
   document.body.append(dialog);
   dialog.showModal();
   return dialog;
 }
 
-/** Asks for some fields, and gives their values to `confirmed` unless the reader cancels. */
+/**
+ * Asks for some fields, and gives their values to `confirmed` unless the reader cancels.
+ * Returns the form.
+ */
 export function ask({ title, about, fields, verb, kind }, confirmed) {
   const submit = (values) => {
     dialog.close();
@@ -21,5 +26,7 @@ export function ask({ title, about, fields, verb, kind }, confirmed) {
   };
   const cancel = button("Cancel", () => dialog.close());
   const actions = h("div.actions", cancel, button(verb, null, { kind }));
-  const dialog = openDialog(title, form("stack", submit, h("p.muted", about), fields, actions));
+  const element = form("stack", submit, h("p.muted", about), fields, actions);
+  const dialog = openDialog(title, element);
+  return element;
 }

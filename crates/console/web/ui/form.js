@@ -4,12 +4,12 @@ import { get } from "../api.js";
 import { fill, h, newId } from "./dom.js";
 import { icon } from "./icon.js";
 
-/** Each search reads every name of its kind, so one is not sent for every key. */
+/** Each question adds an entry to the log, so one is not sent for every key. */
 const TYPING_PAUSE_MS = 100;
 
 const SUGGESTIONS = 10;
 
-/** Without `onclick`, it submits its form. `kind` is `primary`, `danger`, `quiet` or `plain`. */
+/** Without `onclick`, it submits its form. `kind` is `primary`, `danger`, `plain` or another class of controls.css. */
 export function button(label, onclick, { kind = "plain", symbol, ...attributes } = {}) {
   const type = onclick ? "button" : "submit";
   return h(`button.${kind}`, { type, onclick, ...attributes }, symbol && icon(symbol), label);
@@ -19,34 +19,58 @@ export function button(label, onclick, { kind = "plain", symbol, ...attributes }
 export function form(layout, submit, ...children) {
   const onsubmit = (event) => {
     event.preventDefault();
-    submit(Object.fromEntries(new FormData(event.target)));
+    submit(valuesOf(event.target));
   };
   return h(`form.${layout}`, { onsubmit }, children);
 }
 
-export function field(label, { hint, ...attributes }, ...more) {
+export const valuesOf = (form) => Object.fromEntries(new FormData(form));
+
+export function field(label, { hint, tag = "input", ...attributes }, ...more) {
   const [id, hintId] = [newId(), hint && newId()];
   const plain = { autocomplete: "off", autocapitalize: "off", spellcheck: "false" };
   return h(
     "div.field",
     h("label", { for: id }, label),
-    h("input", { id, "aria-describedby": hintId, ...plain, ...attributes }),
+    h(tag, { id, "aria-describedby": hintId, ...plain, ...attributes }),
     hint && h("small", { id: hintId }, hint),
     more,
   );
 }
 
-/** A field that suggests the names of one `kind` that start with what has been typed, if it can. */
+/** A field that suggests the names of one `kind` that hold what has been typed, if it can. */
 export function nameField(label, kind, attributes) {
   const list = h("datalist", { id: newId() });
-  const suggest = afterTyping(async (prefix) => {
-    const { names } = await get("names", { kind, prefix, limit: SUGGESTIONS });
+  const suggest = afterTyping(async (contains) => {
+    const { names } = await get("names", { kind, contains, limit: SUGGESTIONS });
     fill(
       list,
       names.map((value) => h("option", { value })),
     );
   });
-  return field(label, { list: list.id, oninput: suggest, onfocus: suggest, ...attributes }, list);
+  return field(
+    label,
+    { list: list.id, "data-kind": kind, oninput: suggest, onfocus: suggest, ...attributes },
+    list,
+  );
+}
+
+export const checkbox = (label, attributes) => field(label, { type: "checkbox", ...attributes });
+
+/** A list of names, one to a line. `linesOf` reads it back. */
+export function linesField(label, attributes, lines = []) {
+  const element = field(label, { tag: "textarea", ...attributes });
+  element.querySelector("textarea").value = lines.join("\n");
+  return element;
+}
+
+export const linesOf = (text) => text.split(/\r?\n/).filter((line) => line !== "");
+
+/** The nodes take an expiry that has passed as a revocation, which nobody means by it. */
+export function expiryField(attributes) {
+  const oninput = ({ target }) =>
+    target.setCustomValidity(new Date(target.value) <= new Date() ? "That time has passed." : "");
+  return field("Expires", { name: "expiry", type: "datetime-local", oninput, ...attributes });
 }
 
 export function reasonField(attributes) {

@@ -19,6 +19,8 @@ const PATHS = {
   group: `${BUST}M17 5a3.5 3.5 0 0 1 0 6M19.5 15.5c1.5 1 2.5 2.5 2.5 4.5`,
   resource: "M3 6h6l2 2h10v11H3z",
   plus: "M12 5v14M5 12h14",
+  cross: "M7 7l10 10M17 7L7 17",
+  key: "M8 11a4.5 4.5 0 1 0 0 9 4.5 4.5 0 0 0 0-9zM11.5 12.5L20 4M16.5 7.5l3 3",
   download: "M12 4v11M7 11l5 5 5-5M5 20h14",
   theme: "M20 14A8 8 0 1 1 10 4a7 7 0 0 0 10 10z",
   exit: "M10 4H5v16h5M15 8l4 4-4 4M19 12H9",

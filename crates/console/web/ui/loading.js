@@ -1,6 +1,6 @@
 // What stands in a place while its content is on its way, or has failed to come.
 
-import { signOut } from "../session.js";
+import { signInAgain } from "../session.js";
 import { fill, h } from "./dom.js";
 import { button } from "./form.js";
 import { icon } from "./icon.js";
@@ -20,7 +20,7 @@ export function loading(produce) {
 export function failure(error, retry) {
   const remedy =
     error.type === "unauthenticated"
-      ? button("Sign in again", signOut)
+      ? button("Sign in again", signInAgain)
       : retry && error.type !== "forbidden" && button("Try again", retry);
   const title = error.title ?? "Something went wrong";
   return h("div.failure", { role: "alert" }, notice("bad", title, h("p", error.message), remedy));

@@ -20,6 +20,8 @@ export const resourceLink = (text) =>
 /** An action or a role. */
 export const action = (text) => h("span.action", name(text));
 
+export const roleLink = (text) => h("a", { href: link("role", { name: text }) }, name(text));
+
 function spelled(character) {
   const code = character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
   return h("span.unseen", `U+${code}`);

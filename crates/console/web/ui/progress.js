@@ -8,7 +8,7 @@ import { button } from "./form.js";
 import { details, headline } from "./stages.js";
 
 /** Makes the changes. Resolves to the last stage, once the reader has dismissed it. */
-export const change = (title, reason, changes) => follow(newWrite(title, reason, changes));
+export const change = (title, request) => follow(newWrite(title, request));
 
 export function resumeWrite() {
   const write = interruptedWrite();
@@ -29,6 +29,7 @@ async function follow(write) {
     if (stage.stage !== shown.stage) fill(status, headline(stage));
     if (stage.stage === "retrying" && !stop.isConnected) fill(actions, stop);
     fill(body, details(stage, write, spread));
+    dialog.classList.toggle("unknown", ["retrying", "unknown"].includes(stage.stage));
     shown = stage;
   };
   show({ stage: "committing" });

@@ -5,6 +5,7 @@ import { count, duration, number } from "./format.js";
 import { icon } from "./icon.js";
 import { figures, notice } from "./layout.js";
 import { name } from "./name.js";
+import { fellShort, receipt } from "./receipt.js";
 
 const HEADLINES = {
   committing: ["info", "Sending the change", "Waiting for the nodes to commit it."],
@@ -19,7 +20,18 @@ const HEADLINES = {
   failed: ["bad", "Not applied", "Nothing has changed."],
 };
 
-export const headline = ({ stage }) => notice(...HEADLINES[stage]);
+/** Green would tell somebody who meant to end an access that it has ended. */
+const INCOMPLETE = [
+  "warn",
+  "In force, but read the receipt",
+  "It may not have done what you meant.",
+];
+
+export function headline(stage) {
+  return notice(
+    ...(stage.stage === "in_force" && fellShort(stage) ? INCOMPLETE : HEADLINES[stage.stage]),
+  );
+}
 
 /** `lastWait` is the last news of this write that named a server to wait for, if there was any. */
 export function details(stage, write, lastWait) {
@@ -30,7 +42,7 @@ export function details(stage, write, lastWait) {
     case "committed":
       return [steps(committed(stage), confirming(stage), IN_FORCE_LATER), id];
     case "in_force":
-      return [receipt(stage, lastWait), id];
+      return [receipt(stage, write.request.changes), inForce(stage, lastWait), id];
     default:
       return [stage.error && h("p", `${stage.error.title}: ${stage.error.message}`), id];
   }
@@ -64,7 +76,7 @@ function confirming({ confirmed, fenced, waiting, waiting_for: named }) {
   ];
 }
 
-function receipt({ position, caches, fenced, waited_ms: waited }, lastWait) {
+function inForce({ position, caches, fenced, waited_ms: waited }, lastWait) {
   const slowest = lastWait?.waiting_for.map((delay) => name(delay.name));
   const fencing = h(
     "p.muted",

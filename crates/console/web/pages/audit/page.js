@@ -3,7 +3,7 @@
 import { get } from "../../api.js";
 import { go } from "../../route.js";
 import { fill, h } from "../../ui/dom.js";
-import { button, field, form, nameField } from "../../ui/form.js";
+import { button, checkbox, field, form, nameField } from "../../ui/form.js";
 import { count, instant, number, time } from "../../ui/format.js";
 import { badge, heading } from "../../ui/layout.js";
 import { loading } from "../../ui/loading.js";
@@ -34,14 +34,25 @@ const COLUMNS = {
   Outcome: (entry) => badge(...OUTCOMES[entry.outcome]),
 };
 
-export function audit({ subject, resource, actor, since, until }) {
-  const filter = { subject, resource, actor, since: instant(since), until: instant(until) };
+export function audit({ subject, resource, actor, since, until, with_groups: withGroups }) {
+  const filter = {
+    subject,
+    resource,
+    actor,
+    since: instant(since),
+    until: instant(until),
+    with_groups: withGroups && true,
+  };
   const fields = [
     nameField("Person or group", "subject", { name: "subject", value: subject }),
     nameField("Resource", "resource", { name: "resource", value: resource }),
     field("Administrator", { name: "actor", value: actor }),
     field("From", { name: "since", type: "datetime-local", value: since }),
     field("Until", { name: "until", type: "datetime-local", value: until }),
+    checkbox("Include what happened to the groups that they are in now", {
+      name: "with_groups",
+      checked: Boolean(withGroups),
+    }),
     button("Filter", null, { kind: "primary" }),
   ];
   const exported = h("div", { role: "status" });

@@ -4,7 +4,7 @@
 import { get } from "../../api.js";
 import { fill, h } from "../../ui/dom.js";
 import { count, duration, number } from "../../ui/format.js";
-import { badge, card, figures, heading, notice } from "../../ui/layout.js";
+import { badge, card, figures, heading } from "../../ui/layout.js";
 import { failure, loading } from "../../ui/loading.js";
 import { nodeList } from "./nodes.js";
 import { serversOf } from "./servers.js";
@@ -42,11 +42,10 @@ async function poll(view, left) {
 }
 
 function fleetView(liveness) {
-  const [trouble, doubt, summary, nodes] = [h("div"), h("div"), h("div.card"), h("div")];
+  const [trouble, summary, nodes] = [h("div"), h("div.card"), h("div")];
   const [wall, chart] = [serverWall(), waitChart()];
   const element = [
     trouble,
-    doubt,
     summary,
     h(
       "div.columns.wide-first",
@@ -59,13 +58,12 @@ function fleetView(liveness) {
   const setLive = (live, error) => {
     if (live === isLive) return;
     isLive = live;
-    fill(liveness, live ? badge("good", "Live") : badge("warn", "Out of date"));
+    fill(liveness, live ? badge("info", "Live") : badge("warn", "Out of date"));
     fill(trouble, !live && failure(error));
   };
   const show = ([status, { longest_ms: waits }]) => {
     const servers = serversOf(status.caches);
     setLive(true);
-    fill(doubt, status.outage ? alarm(status.outage) : !status.reaches_majority && cutOff(status));
     fill(summary, summarize(status, servers, waits));
     fill(nodes, nodeList(status));
     wall.show(servers, status.committed);
@@ -73,11 +71,6 @@ function fleetView(liveness) {
   };
   return { element, show, showStale: (error) => setLive(false, error) };
 }
-
-const alarm = ({ summary, advice }) => notice("bad", `Outage: ${summary}`, advice);
-
-const cutOff = ({ node }) =>
-  notice("warn", `${node} cannot reach a majority`, "This is its own view, and may be far behind.");
 
 function summarize({ node, leader, term, committed, in_force: inForce, leases }, servers, waits) {
   const current = servers.filter(({ state }) => state === "current").length;

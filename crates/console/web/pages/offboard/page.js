@@ -2,7 +2,7 @@
 
 import { post } from "../../api.js";
 import { go, link } from "../../route.js";
-import { maySuspend } from "../../session.js";
+import { mayChangeAll } from "../../session.js";
 import { fill, h } from "../../ui/dom.js";
 import { button, field, form, nameField, reasonField } from "../../ui/form.js";
 import { count } from "../../ui/format.js";
@@ -48,11 +48,11 @@ async function preview(source, subjects, place) {
   const who = count(impact.people.total, "person", "people");
   const confirm = async ({ reason }) => {
     const changes = subjects.map((subject) => ({ op: "suspend", subject }));
-    const outcome = await change(`Offboard ${who}`, reason, changes);
+    const outcome = await change(`Offboard ${who}`, { reason, changes });
     if (outcome === "in_force") fill(place, offboarded(source)).querySelector("a").focus();
   };
   const fields = [reasonField(), button(`Offboard ${who}`, null, { kind: "danger" })];
-  const confirmation = maySuspend()
+  const confirmation = mayChangeAll()
     ? form("row.confirm", confirm, fields)
     : empty("Offboarding needs the right to make any change.");
   return card(["Preview of ", name(source)], [impactOf(impact), confirmation]);

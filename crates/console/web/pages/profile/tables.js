@@ -9,7 +9,7 @@ import { number, time } from "../../ui/format.js";
 import { empty } from "../../ui/layout.js";
 import { action, resourceLink, subjectLink } from "../../ui/name.js";
 import { pagedTable, table } from "../../ui/table.js";
-import { revoke } from "./changes.js";
+import { changeExpiry, revoke } from "./changes.js";
 
 const ROWS = 25;
 
@@ -20,9 +20,9 @@ export function grants(kind, own, { some, total }) {
     "Action or role": (grant) => action(grant.action),
     On: (grant) => resourceLink(grant.resource),
     Expires: (grant) => (grant.expires_at ? time(grant.expires_at) : muted("Never")),
-    Change: (grant) => revokeButton(kind, own, grant),
+    Change: (grant) => buttons(kind, own, grant),
   };
-  const rest = `${number(some.length)} of ${number(total)} are shown. The list below is complete.`;
+  const rest = `${number(some.length)} of ${number(total)} are shown. "List every allowed check" has the rest.`;
   return [table(columns, some), total > some.length && empty(rest)];
 }
 
@@ -42,7 +42,7 @@ export function access(kind, own, { some, total }) {
     Details: ({ grant, ...check }) => h("a", { href: link("check", check) }, "Explain"),
   };
   // Otherwise a grant that the first table had no room for could not be revoked.
-  if (total > some.length) columns.Change = ({ grant }) => revokeButton(kind, own, grant);
+  if (total > some.length) columns.Change = ({ grant }) => buttons(kind, own, grant);
   const fetchPage = async (after) => {
     const page = await get(isSubject ? "permissions" : "holders", {
       [kind]: own,
@@ -54,12 +54,20 @@ export function access(kind, own, { some, total }) {
   return pagedTable(columns, fetchPage, "No check is allowed.");
 }
 
-/** An inherited grant serves others too, so it is revoked only on the page that it names. */
-function revokeButton(kind, own, grant) {
+/** An inherited grant serves others too, so it is changed only on the page that it names. */
+function buttons(kind, own, grant) {
   if (grant[kind] !== own) return muted("Inherited");
   if (!mayGrant()) return muted("Direct");
-  const label = `Revoke ${grant.action} on ${grant.resource} from ${grant.subject}`;
-  return button("Revoke", () => revoke(grant), { kind: "link", "aria-label": label });
+  const what = `${grant.action} on ${grant.resource}`;
+  const [expiry, revocation] = [
+    `Expiry of ${what} for ${grant.subject}`,
+    `Revoke ${what} from ${grant.subject}`,
+  ];
+  return h(
+    "div.verbs",
+    button("Expiry", () => changeExpiry(grant), { kind: "text", "aria-label": expiry }),
+    button("Revoke", () => revoke(grant), { kind: "link", "aria-label": revocation }),
+  );
 }
 
 const muted = (words) => h("span.muted", words);

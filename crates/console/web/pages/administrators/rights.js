@@ -1,0 +1,14 @@
+// An administrator's rights, in words.
+
+/** The label and the meaning of each right that is either held or not. */
+export const RIGHTS = {
+  read: ["Read", "See people, resources and the audit trail."],
+  change: ["Change", "Make any change to anybody's access."],
+  operate: ["Operate", "Appoint anyone to anything, and run the cluster."],
+  provision: ["Provision", "Keep users and groups through SCIM."],
+};
+
+export const describe = (rights) => [
+  ...Object.entries(RIGHTS).flatMap(([right, [label]]) => (rights[right] ? [label] : [])),
+  ...rights.change_under.map((scope) => `Change under ${scope}`),
+];

@@ -1,0 +1,87 @@
+// What a request did, or in a dry run would do, and above all what it leaves as it was.
+
+import { link } from "../route.js";
+import { h, joined } from "./dom.js";
+import { count, number } from "./format.js";
+import { notice } from "./layout.js";
+import { action, name, resourceLink, subjectLink } from "./name.js";
+
+/** Findings of one kind beyond these are only counted. */
+const LISTED = 5;
+
+/** Whether a change may have left somebody's access other than it suggests. */
+export const fellShort = (reply) =>
+  reply.changed === 0 ||
+  [reply.still_allowed, reply.still_denied, reply.reached_nobody, reply.unchecked].some(
+    (it) => it?.length > 0,
+  );
+
+/** Nothing, for a reply that has no receipt because it is not about grants. */
+export function receipt(reply, changes) {
+  if (reply.receipt_unavailable) {
+    return notice("warn", "No receipt", "This node cannot tell what changed. Try a check to see.");
+  }
+  if (reply.changed === undefined) return;
+  const { still_allowed: allowed, still_denied: denied, reached_nobody: nobody, unchecked } = reply;
+  const tense = (real, dry) => (reply.dry_run ? dry : real);
+  const warn = (title, items, line) => items.length > 0 && notice("warn", title, list(items, line));
+  const subject = (index) => name(changes[index].subject);
+  return [
+    warn(tense("Access remains", "Access would remain"), allowed, (it) => remains(it, subject)),
+    warn("Still locked out", denied, ({ change, because }) => [
+      subject(change),
+      because ? [": ", subjectLink(because.suspended), " is suspended."] : " is suspended.",
+    ]),
+    warn(tense("Reached nobody", "Would reach nobody"), nobody, (index) => [
+      subject(index),
+      " has no grant, group or member. Look for a misspelling, or a new name.",
+    ]),
+    unchecked.length > 0 &&
+      notice(
+        "warn",
+        `${count(unchecked.length, "change")} not followed to the end`,
+        "Access may remain, and more people may be reached, than is said here.",
+      ),
+    tally(reply, tense),
+  ];
+}
+
+function tally({ changed, unchanged, people_reached: reached }, tense) {
+  const people = reached !== undefined && [
+    h("strong", count(reached, "person", "people")),
+    tense(" locked out. ", " would be locked out. "),
+  ];
+  if (changed === 0) {
+    const title = tense("Nothing changed", "Nothing would change");
+    return notice("warn", title, people, "That was so already.");
+  }
+  return h(
+    "p",
+    people,
+    `${count(changed, "change")} ${tense("took", "would take")} effect.`,
+    unchanged.length > 0 &&
+      ` ${number(unchanged.length)} ${tense("changed", "would change")} nothing.`,
+  );
+}
+
+function remains({ change, check, because }, subject) {
+  if (!because) return [subject(change), " has the access another way."];
+  const { grant, groups } = because;
+  return [
+    [name(check.subject), " may still ", name(check.action), " ", name(check.resource), ": "],
+    groups.length > 0
+      ? ["is in ", joined(groups.map(subjectLink), ", which is in "), ", which "]
+      : "",
+    ["holds ", action(grant.action), " on ", resourceLink(grant.resource), ". "],
+    h("a", { href: link("check", check) }, "See every path"),
+  ];
+}
+
+function list(items, line) {
+  const shown = items.slice(0, LISTED).map((item) => h("li", line(item)));
+  return h(
+    "ul",
+    shown,
+    items.length > LISTED && h("li", `and ${number(items.length - LISTED)} more`),
+  );
+}
