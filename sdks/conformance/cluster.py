@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -11,6 +12,7 @@ import urllib.request
 import uuid
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -50,13 +52,27 @@ class Cluster:
             os.kill(member["pid"], signal.SIGCONT)
 
     @contextmanager
-    def agent_killed(self):
+    def agent_killed(self, *successors_flags):
         os.kill(self.agent["pid"], signal.SIGKILL)
         try:
             yield
         finally:
-            successor = started(self.agent["argv"], stderr=subprocess.DEVNULL)
+            successor = started([*self.agent["argv"], *successors_flags], stderr=subprocess.DEVNULL)
             self.agent["pid"] = self._stack.enter_context(successor).pid
+
+    @contextmanager
+    def agent_given(self, *flags):
+        def is_gone():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", urlsplit(self.agent["url"]).port))
+
+        with self.agent_killed(*flags):
+            eventually(is_gone)
+        try:
+            yield
+        finally:
+            with self.agent_killed():
+                eventually(is_gone)
 
     def _post(self, url, body):
         """The reply, or None if it is worth asking again."""

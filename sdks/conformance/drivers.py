@@ -1,6 +1,8 @@
 """Each language has a driver: a program that calls its SDK as lines on its input tell it to.
 
-A driver is given the path of a cache. It answers each line of words, between tabs, with one line.
+A driver is given the path of a cache, which may be empty, and reads its settings from the variables
+GRACE_MS, FALLBACK (URLs between commas), FALLBACK_TOKEN and FALLBACK_CA. It answers each line of
+words, between tabs, with one line. A WAIT_MS of 0 leaves waiting to the SDK.
 
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces

@@ -2,6 +2,7 @@
 
 import select
 import socket
+import subprocess
 import threading
 from contextlib import contextmanager, suppress
 from urllib.parse import urlsplit
@@ -33,6 +34,15 @@ def relay(url, *, lose_replies=False, tls=None):
         for each in sockets:
             with each, suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
+
+
+def certify(directory):
+    """Makes the files `cert`, which is self-signed for loopback, and `key`."""
+    script = """openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node
+        -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false -keyout key -out cert
+    """
+    subprocess.run(script.split(), cwd=directory, check=True, capture_output=True)
+    return directory / "cert", directory / "key"
 
 
 def in_background(work, *arguments):

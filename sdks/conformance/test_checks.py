@@ -44,7 +44,7 @@ def test_a_handle_outlives_its_agent_also_in_a_forked_child(sdk, cluster, ana):
     assert sdk.answer(ana)[0] == "allow"
     with cluster.agent_killed():
         cluster.write(revoke(ana))
-        assert sdk.check(ana)[0] == "not_current"
+        assert sdk.check(ana) == ["not_current", "agent_dead"]
     assert sdk.answer(ana)[0] == "deny"
     assert sdk.ask("exit") == "parent"
     assert sdk.answer(ana)[0] == "deny"

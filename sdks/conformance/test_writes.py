@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import eventually, grant, revoke
 from drivers import driving
-from relay import relay
+from relay import certify, relay
 
 NOBODY = "http://127.0.0.1:2"
 
@@ -92,14 +92,10 @@ def test_what_cannot_have_been_applied_says_so(sdk, cluster, ana):
 
 
 def test_it_speaks_tls_only_to_a_node_that_it_trusts(argv, sdk, cluster, ana, tmp_path):
-    script = """
-        openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node \
-            -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false \
-            -keyout key -out cert
-    """
+    certify(tmp_path)
     if argv[0] == "java":
-        script += "keytool -importcert -noprompt -file cert -keystore store -storepass secret"
-    subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True, capture_output=True)
+        script = "keytool -importcert -noprompt -file cert -keystore store -storepass secret"
+        subprocess.run(script.split(), cwd=tmp_path, check=True, capture_output=True)
     cert, store = str(tmp_path / "cert"), f"-Djavax.net.ssl.trustStore={tmp_path}/store"
     java = f"{store} -Djavax.net.ssl.trustStorePassword=secret"
     trust = {"SSL_CERT_FILE": cert, "NODE_EXTRA_CA_CERTS": cert, "JAVA_TOOL_OPTIONS": java}

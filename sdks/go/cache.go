@@ -15,7 +15,8 @@ static inforce_text text(_GoString_ string) {
 static inforce_status check(const inforce_cache *cache, _GoString_ subject, _GoString_ action,
 		_GoString_ resource, inforce_decision *decision, inforce_error *error) {
 	inforce_question question = {text(subject), text(action), text(resource)};
-	return inforce_check(cache, question, NULL, decision, error);
+	inforce_demand demand = {.wait_ms = INFORCE_NON_BLOCKING};
+	return inforce_check(cache, question, &demand, decision, error);
 }
 */
 import "C"
@@ -28,8 +29,15 @@ import (
 	"unsafe"
 )
 
-// A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
+// How often a check that waits on a context looks again.
 const pollInterval = 2 * time.Millisecond
+
+// As wait_ms, waits only for a lease that has just lapsed.
+const grace = 0
+
+// A call that blocks in C holds a thread, and Go ends a program that has too many. Waits for a
+// renewal all end together, so queueing for a place here makes none of them longer.
+var blocking = make(chan struct{}, 128)
 
 // Cache answers checks. It is safe for concurrent use, and the garbage collector frees it.
 type Cache struct {
@@ -52,29 +60,92 @@ type Decision struct {
 // token asks for nothing.
 type Token string
 
+// Options are a handle's settings. Zero stands for each one's default.
+type Options struct {
+	// Grace is how long after a lapse checks wait for the renewal: 300 ms, or never if negative.
+	Grace time.Duration
+	// Fallback lists agents to ask at once when the cache refuses: https, except on loopback.
+	Fallback []string
+	// Token is their bearer token, and CAFile holds authorities to trust instead of the system's.
+	Token, CAFile string
+	// Timeout is the longest that one of them may take: 250 ms.
+	Timeout time.Duration
+}
+
 // Open returns a handle on the cache that an agent keeps at path. Checks are refused until the
 // agent runs, and follow it through restarts.
 func Open(path string) *Cache {
 	terminated := append([]byte(path), 0)
-	cache := &Cache{C.inforce_open((*C.char)(unsafe.Pointer(&terminated[0])))}
-	runtime.AddCleanup(cache, func(handle *C.inforce_cache) { C.inforce_close(handle) }, cache.handle)
+	return own(C.inforce_open((*C.char)(unsafe.Pointer(&terminated[0]))))
+}
+
+// OpenWith is [Open] with settings. With an empty path, every check goes to the fallback agents.
+func OpenWith(path string, options Options) (*Cache, error) {
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	settings := C.inforce_options{
+		path:           pin(&pinner, path),
+		grace_ms:       milliseconds(options.Grace),
+		fallback_count: C.size_t(len(options.Fallback)),
+		token:          pin(&pinner, options.Token),
+		ca_file:        pin(&pinner, options.CAFile),
+		timeout_ms:     milliseconds(max(options.Timeout, 0)),
+	}
+	urls := make([]C.inforce_text, len(options.Fallback)+1)
+	for i, url := range options.Fallback {
+		urls[i] = pin(&pinner, url)
+	}
+	settings.fallback = &urls[0]
+	pinner.Pin(settings.fallback)
+	var failure C.inforce_error
+	if handle := C.inforce_open_with(&settings, &failure); handle != nil {
+		return own(handle), nil
+	}
+	return nil, checkError(C.INFORCE_BAD_ARGUMENT, failure)
+}
+
+func own(handle *C.inforce_cache) *Cache {
+	cache := &Cache{handle}
+	runtime.AddCleanup(cache, func(handle *C.inforce_cache) { C.inforce_close(handle) }, handle)
 	return cache
 }
 
-// Check says whether subject may do action on resource.
+func milliseconds(length time.Duration) C.uint32_t {
+	if length < 0 {
+		return C.INFORCE_NO_WAIT
+	}
+	return C.uint32_t(min(length+time.Millisecond-1, 24*time.Hour).Milliseconds())
+}
+
+// Check says whether subject may do action on resource. If the cache refuses, Check asks the
+// fallback agents, and then waits for a lease that has only just lapsed.
 func (c *Cache) Check(subject, action, resource string) (Decision, error) {
 	var decision C.inforce_decision
 	var failure C.inforce_error
 	status := C.check(c.handle, subject, action, resource, &decision, &failure)
 	runtime.KeepAlive(c)
 	if status != C.INFORCE_OK {
-		return Decision{}, checkError(status, failure)
+		return first(c.CheckMany("", Question{subject, action, resource}))
 	}
 	return Decision{bool(decision.allowed), uint64(decision.position)}, nil
 }
 
 // CheckMany answers all the questions at one position, no older than atLeast.
 func (c *Cache) CheckMany(atLeast Token, questions ...Question) ([]Decision, error) {
+	return c.ask(atLeast, questions, grace)
+}
+
+func (c *Cache) ask(atLeast Token, questions []Question, wait C.uint32_t) ([]Decision, error) {
+	decisions, err := c.call(atLeast, questions, C.INFORCE_NON_BLOCKING)
+	if !errors.Is(err, ErrNotCurrent) {
+		return decisions, err
+	}
+	blocking <- struct{}{}
+	defer func() { <-blocking }()
+	return c.call(atLeast, questions, wait)
+}
+
+func (c *Cache) call(atLeast Token, questions []Question, wait C.uint32_t) ([]Decision, error) {
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
 	asked := make([]C.inforce_question, len(questions))
@@ -83,7 +154,7 @@ func (c *Cache) CheckMany(atLeast Token, questions ...Question) ([]Decision, err
 		asked[i].action = pin(&pinner, q.Action)
 		asked[i].resource = pin(&pinner, q.Resource)
 	}
-	demand := C.inforce_demand{at_least: pin(&pinner, string(atLeast))}
+	demand := C.inforce_demand{at_least: pin(&pinner, string(atLeast)), wait_ms: wait}
 	allowed := make([]C.bool, len(questions))
 	var position C.uint64_t
 	var failure C.inforce_error
@@ -101,9 +172,12 @@ func (c *Cache) CheckMany(atLeast Token, questions ...Question) ([]Decision, err
 }
 
 // CheckWaiting answers one question no older than atLeast. Rather than refuse it keeps trying, and
-// returns the last refusal once ctx is done.
+// returns the last refusal once ctx is done. With a ctx that is done already, it does not wait.
 func (c *Cache) CheckWaiting(ctx context.Context, atLeast Token, question Question) (Decision, error) {
-	decisions, err := c.CheckManyWaiting(ctx, atLeast, question)
+	return first(c.CheckManyWaiting(ctx, atLeast, question))
+}
+
+func first(decisions []Decision, err error) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
@@ -113,7 +187,7 @@ func (c *Cache) CheckWaiting(ctx context.Context, atLeast Token, question Questi
 // CheckManyWaiting is [Cache.CheckMany], waiting as [Cache.CheckWaiting] does.
 func (c *Cache) CheckManyWaiting(ctx context.Context, atLeast Token, questions ...Question) ([]Decision, error) {
 	for {
-		decisions, err := c.CheckMany(atLeast, questions...)
+		decisions, err := c.ask(atLeast, questions, C.INFORCE_NO_WAIT)
 		if !errors.Is(err, ErrNotCurrent) || !sleep(ctx, pollInterval) {
 			return decisions, err
 		}

@@ -16,8 +16,8 @@ const MAY_BE_UNSAFE: [&str; 2] = ["crates/index/", "sdks/"];
 /// What the protocol must not touch, or it could not be simulated.
 const IMPURE: [&str; 6] = ["Instant", "SystemTime", "std::fs", "std::net", "std::thread", "rand::"];
 
-/// What a worker must not have to carry unless it switches the private cache on.
-const HEAVY: [&str; 4] = ["tokio", "openraft", "hyper", "rustls"];
+/// What a worker must not have to carry unless it switches a feature on.
+const HEAVY: [&str; 6] = ["tokio", "openraft", "hyper", "rustls", "ureq", "serde_json"];
 
 const NOT_OURS: [&str; 4] = ["target", "node_modules", "build", "demo"];
 

@@ -62,8 +62,10 @@ impl Api {
     }
 
     /// Why a worker would refuse: one with the region open, or one that has yet to open it.
+    /// A lapse that checks still wait out is none, or a load balancer would drop a healthy server.
     pub(crate) fn refusal(&self) -> Option<Refusal> {
-        self.cache.status().and_then(|_| Cache::open(&self.place).status()).err()
+        let of = |cache: &Cache| cache.status().err().filter(|&it| cache.grace_left(it).is_zero());
+        of(&self.cache).or_else(|| of(&Cache::open(&self.place)))
     }
 }
 

@@ -62,14 +62,15 @@ impl Api {
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
-        let Token { position, .. } = asked.map_err(|error| {
+        let token = asked.map_err(|error| {
             self.count(if error.is_retryable() { "refused" } else { "error" }, questions.len());
             problem(error)
         })?;
         let allows = allowed.iter().filter(|&&allowed| allowed).count();
         self.count("allow", allows);
         self.count("deny", allowed.len() - allows);
-        Ok(ChecksReply { decisions: allowed.into_iter().map(Verdict::of).collect(), position })
+        let decisions = allowed.into_iter().map(Verdict::of).collect();
+        Ok(ChecksReply { decisions, position: token.position, token })
     }
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.

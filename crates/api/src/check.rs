@@ -88,4 +88,7 @@ pub struct ChecksReply {
     /// The position that all of them were answered at.
     #[schema(value_type = u64)]
     pub position: Position,
+    /// The same as a token, so that a client of several agents can pass it on as `at_least`.
+    #[schema(value_type = String)]
+    pub token: Token,
 }

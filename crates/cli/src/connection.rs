@@ -82,6 +82,6 @@ impl Connection {
     }
 }
 
-fn read(path: &PathBuf) -> Result<String> {
+pub(crate) fn read(path: &PathBuf) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -43,7 +43,7 @@ pub use gate::Gate;
 pub use inforce_protocol::Reason;
 pub use reader::Reader;
 pub use region::clock::boottime;
-pub use region::place::close_abandoned;
+pub use region::place::{close_abandoned, is_abandoned};
 pub use snapshot::no_room_for;
 pub use view::{Pinned, View};
 pub use writer::Writer;

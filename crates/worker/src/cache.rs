@@ -1,35 +1,33 @@
 //! A worker's handle on its server's cache, which outlives any one agent.
 
+mod refused;
+
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use inforce_index::{Question, Reader};
-use inforce_protocol::{Backoff, Position, Token};
+use inforce_index::{Question, Reader, Reason, is_abandoned};
+use inforce_protocol::Token;
 
-use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via, Wait};
+use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via};
 use crate::error::{CheckError, Refusal, validate};
-
-/// A renewal wakes a waiting check. For anything else the check polls.
-const BACKOFF: Backoff = Backoff::new(Duration::from_micros(100), Duration::from_millis(2));
-
-/// How often a check that waits for a renewal looks for another way to an answer.
-const RENEWAL_POLL: Duration = Duration::from_millis(20);
+use crate::floors::{Floor, Floors};
+use crate::neighbours::{Neighbour, Neighbours};
 
 /// Answers checks. One handle serves every thread of a worker, and keeps working after a fork.
 pub struct Cache {
     path: Option<PathBuf>,
     source: ArcSwapOption<Source>,
+    floors: Floors,
     grace: Duration,
+    neighbours: Neighbours,
 }
 
 /// The region that a handle reads at present.
 struct Source {
     reader: Reader,
-    /// The highest position that the handle has answered from, in any region of this origin (K2).
-    answered: Arc<AtomicU64>,
+    floor: Arc<Floor>,
 }
 
 impl Cache {
@@ -47,9 +45,15 @@ impl Cache {
         cache
     }
 
-    /// A handle that refuses until it is given a region with [`attach`](Self::attach).
+    /// A handle with no local cache, unless it is given one with [`attach`](Self::attach).
     pub fn detached() -> Self {
-        Self { path: None, source: ArcSwapOption::empty(), grace: DEFAULT_GRACE }
+        Self {
+            path: None,
+            source: ArcSwapOption::empty(),
+            floors: Floors::default(),
+            grace: DEFAULT_GRACE,
+            neighbours: Neighbours::default(),
+        }
     }
 
     /// Sets how long after a lapse checks still wait for the renewal. With zero, they never do.
@@ -58,14 +62,20 @@ impl Cache {
         Self { grace, ..self }
     }
 
+    /// Sets whom to ask when the local cache refuses. `with_fallback` makes them from URLs.
+    #[must_use]
+    pub fn with_neighbours(self, neighbours: Vec<Box<dyn Neighbour>>) -> Self {
+        Self { neighbours: Neighbours::new(neighbours), ..self }
+    }
+
     /// Answers from `reader` from now on. This is how a private cache serves the handle.
     pub fn attach(&self, reader: Reader) {
-        self.source.rcu(|old| Some(Source::succeeding(old, reader.clone())));
+        self.source.store(Some(self.source_of(reader)));
     }
 
     /// May `subject` do `action` on `resource`?
     ///
-    /// If the lease has only just lapsed, this blocks until the renewal: see [`Wait::Grace`].
+    /// If the lease has only just lapsed, this blocks until the renewal: see [`Wait`](crate::Wait).
     #[inline]
     pub fn check(
         &self,
@@ -115,52 +125,6 @@ impl Cache {
         self.answer(&[], &mut [], None)
     }
 
-    /// How much longer a check that met `refusal` should wait for a renewal. This is for a caller
-    /// that checks with [`Wait::NonBlocking`], and sleeps in its own way.
-    pub fn grace_left(&self, refusal: Refusal) -> Duration {
-        let lapsed_for = self.lapsed(refusal).and_then(|source| source.reader.lapsed_for());
-        lapsed_for.map_or(Duration::ZERO, |lapsed_for| self.grace.saturating_sub(lapsed_for))
-    }
-
-    /// The region, if `refusal` is one that a renewal of its lease would end.
-    fn lapsed(&self, refusal: Refusal) -> Option<Arc<Source>> {
-        self.source.load_full().filter(|_| matches!(refusal, Refusal::Lapsed(_)))
-    }
-
-    /// Keeps trying after a first refusal, for as long as `demand` says.
-    #[cold]
-    fn persist(
-        &self,
-        questions: &[Question],
-        allowed: &mut [bool],
-        demand: Demand,
-        mut refusal: Refusal,
-    ) -> Result<Answered, Refusal> {
-        let (began, mut retries) = (Instant::now(), 0u32);
-        loop {
-            let left = match demand.wait {
-                Wait::NonBlocking => return Err(refusal),
-                Wait::For(wait) => wait.saturating_sub(began.elapsed()),
-                // The second bound ends a wait in which leases keep lapsing before they are seen.
-                Wait::Grace => {
-                    self.grace_left(refusal).min(self.grace.saturating_sub(began.elapsed()))
-                }
-            };
-            if left.is_zero() {
-                return Err(refusal);
-            }
-            match self.lapsed(refusal).filter(|source| source.reader.lapsed_for().is_some()) {
-                Some(source) => source.reader.await_renewal(RENEWAL_POLL.min(left)),
-                None => std::thread::sleep(BACKOFF.delay(retries).min(left)),
-            }
-            retries = retries.saturating_add(1);
-            refusal = match self.answer(questions, allowed, demand.at_least) {
-                Ok(token) => return Ok(Answered { token, via: Via::Waiting }),
-                Err(refusal) => refusal,
-            };
-        }
-    }
-
     /// Asks the current region, and looks for a successor only after a refusal.
     fn answer(
         &self,
@@ -174,8 +138,18 @@ impl Cache {
         let source = self.source.load();
         match ask(&source) {
             Err(_) if self.follow(&source)? => ask(&self.source.load()),
+            // A dead agent could not say why its lease would lapse.
+            Err(Refusal::Lapsed(reason))
+                if reason != Reason::Closed && self.path.as_deref().is_some_and(is_abandoned) =>
+            {
+                Err(Refusal::AgentDead)
+            }
             outcome => outcome,
         }
+    }
+
+    fn source_of(&self, reader: Reader) -> Arc<Source> {
+        Arc::new(Source { floor: self.floors.of(reader.origin()), reader })
     }
 
     /// Switches to the region that has replaced `old`, if any, and returns whether one has.
@@ -188,7 +162,7 @@ impl Cache {
         if old.as_ref().is_some_and(|old| old.reader.is_at(path)) {
             return Ok(false);
         }
-        let successor = Source::succeeding(old, Reader::open(path)?);
+        let successor = self.source_of(Reader::open(path)?);
         // If another thread got there first, its region is at least as good.
         self.source.compare_and_swap(old, Some(successor));
         Ok(true)
@@ -196,34 +170,13 @@ impl Cache {
 }
 
 impl Source {
-    /// Positions of another origin are not comparable, so K2 starts afresh (H1).
-    fn succeeding(old: &Option<Arc<Self>>, reader: Reader) -> Arc<Self> {
-        let same_origin = old.as_ref().filter(|old| old.reader.origin() == reader.origin());
-        let answered = same_origin.map(|old| Arc::clone(&old.answered)).unwrap_or_default();
-        Arc::new(Self { reader, answered })
-    }
-
     fn answer(
         &self,
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
     ) -> Result<Token, Refusal> {
-        // Loaded before the state, so that a faster thread's answer cannot make this one refuse.
-        let answered = Position(self.answered.load(Ordering::Acquire));
-        let position = self.reader.check(questions, allowed)?;
-        let origin = self.reader.origin();
-        if at_least.is_some_and(|token| token.origin != origin) {
-            return Err(Refusal::OtherOrigin);
-        }
-        let needed = at_least.map_or(answered, |token| token.position.max(answered));
-        if position < needed {
-            return Err(Refusal::Behind { position, needed });
-        }
-        // Most checks find the position unchanged, and leave the cache line shared.
-        if position > answered {
-            self.answered.fetch_max(position.0, Ordering::Release);
-        }
-        Ok(Token { origin, position })
+        let answered = self.floor.get();
+        self.floor.admit(self.reader.check(questions, allowed)?, answered, at_least)
     }
 }

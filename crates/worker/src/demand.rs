@@ -19,7 +19,8 @@ pub struct Demand {
     pub wait: Wait,
 }
 
-/// What a check does when the cache refuses. No waiting lets it answer without a lease.
+/// What a check does when the cache refuses, and no neighbour answers. It never answers without a
+/// lease.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Wait {
     /// If the lease has only just lapsed, waits for the renewal until the grace period ends.
@@ -27,7 +28,7 @@ pub enum Wait {
     Grace,
     /// Keeps trying for this long, whatever the refusal. Zero does not wait.
     For(Duration),
-    /// Reads the local cache once, and never blocks: for an event loop's own thread.
+    /// Reads the local cache once, asks no neighbour, and so never blocks: for an event loop's own thread.
     NonBlocking,
 }
 
@@ -59,4 +60,6 @@ pub enum Via {
     Cache,
     /// From the local cache, after waiting.
     Waiting,
+    /// From a neighbour, because the local cache refused.
+    Neighbour,
 }

@@ -44,6 +44,12 @@ pub enum Refusal {
     /// The cache holds no usable leases from a majority of nodes (K1).
     #[error("{0}")]
     Lapsed(Reason),
+    /// The cache's lease has lapsed, and nobody is left to renew it.
+    #[error("the agent has died: restart it")]
+    AgentDead,
+    /// The handle has no local cache, and no neighbour answered.
+    #[error("no neighbour answered")]
+    NoNeighbour,
     /// The cache has not reached the token, or a position that this handle answered from (K2).
     #[error("the cache is at position {position}, and this check needs {needed}")]
     Behind {
@@ -52,8 +58,8 @@ pub enum Refusal {
         /// The position that the check needs.
         needed: Position,
     },
-    /// The token comes from another log than the one that the cache follows (H1).
-    #[error("the token comes from another cluster, or from before a restore")]
+    /// The token, or a neighbour, belongs to another log than the one that the handle is in (H1).
+    #[error("the token or the neighbour comes from another cluster, or from before a restore")]
     OtherOrigin,
     /// The cache's deadline is on a clock that this process does not have (K3).
     #[error("the cache was written in another boot or time namespace")]
@@ -78,6 +84,8 @@ impl Refusal {
             Self::Lapsed(Reason::Suppressed) => "suppressed",
             Self::Lapsed(Reason::Closed) => "closed",
             Self::Lapsed(Reason::Held) => "held",
+            Self::AgentDead => "agent_dead",
+            Self::NoNeighbour => "no_neighbour",
             Self::Behind { .. } => "behind",
             Self::OtherOrigin => "other_origin",
             Self::ForeignClock => "foreign_clock",

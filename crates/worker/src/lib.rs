@@ -15,17 +15,25 @@
 //! A check that starts after a change was acknowledged reflects that change, or is refused. It
 //! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
 //! If the cache's lease has only just lapsed, the check waits for the renewal: see [`Wait`].
+//! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 
 mod cache;
 mod demand;
 mod error;
+#[cfg(feature = "fallback")]
+mod fallback;
+mod floors;
+mod neighbours;
 #[cfg(feature = "private")]
 mod private;
 
 pub use cache::Cache;
 pub use demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
+#[cfg(feature = "fallback")]
+pub use fallback::{BadFallback, Fallback};
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};
+pub use neighbours::Neighbour;
 #[cfg(feature = "private")]
 pub use private::{PrivateCache, PrivateConfig, PrivateError};

@@ -47,7 +47,12 @@ pub struct PrivateCache {
 impl PrivateCache {
     /// Starts the cache's thread. Checks are refused until it has loaded the state.
     pub fn start(config: PrivateConfig) -> Result<Self, PrivateError> {
-        let cache = Arc::new(Cache::detached());
+        Self::serve(Cache::detached(), config)
+    }
+
+    /// Like [`start`](Self::start), for a [detached](Cache::detached) handle with its own settings.
+    pub fn serve(cache: Cache, config: PrivateConfig) -> Result<Self, PrivateError> {
+        let cache = Arc::new(cache);
         let served = Arc::clone(&cache);
         let running = RunningCache::start(Config {
             dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),

@@ -10,10 +10,11 @@ import { BadArgument, Cache, NotCurrent } from "inforce";
 
 /** Lets a request through only if its user may do `action` on `resourceOf(request)`. */
 export function requires(cache, action, resourceOf) {
-  return (request, response, next) => {
+  return async (request, response, next) => {
     let allowed;
     try {
-      allowed = cache.check(user(request), action, resourceOf(request));
+      // Unlike `check`, this lets other requests run if it has to wait for a lease.
+      ({ allowed } = await cache.decideWaiting(user(request), action, resourceOf(request)));
     } catch (error) {
       // Not a denial: this server does not know, and another may.
       if (error instanceof NotCurrent) return response.writeHead(503, { "retry-after": "1" }).end();

@@ -54,7 +54,7 @@ typedef struct {
 
 /* For `wait_ms`: refuse rather than wait. */
 #define INFORCE_NO_WAIT UINT32_MAX
-/* For `wait_ms`: read the local cache once and never block, as an event loop's thread must. */
+/* For `wait_ms`: ask no neighbour either, and so never block, as an event loop's thread must. */
 #define INFORCE_NON_BLOCKING (UINT32_MAX - 1)
 
 /* What a check may ask for beyond being current. With NULL, or all zeroes, a check blocks only if
@@ -75,6 +75,20 @@ typedef struct inforce_cache inforce_cache;
 /* A handle on the cache that an agent keeps at `path`, or NULL if `path` is. The agent need not be
  * running: checks are refused until it is, and the handle follows it through restarts. */
 inforce_cache *inforce_open(const char *path);
+
+/* A handle's settings. Zero stands for each one's default. */
+typedef struct {
+    inforce_text path; /* The local cache. Without one, every check goes to `fallback`. */
+    uint32_t grace_ms; /* How long after a lapse checks wait for the renewal, or INFORCE_NO_WAIT. */
+    const inforce_text *fallback; /* Agents to ask when the cache refuses: https, or loopback. */
+    size_t fallback_count;
+    inforce_text token;   /* Their bearer token. */
+    inforce_text ca_file; /* The authorities to trust, instead of the system's. */
+    uint32_t timeout_ms;  /* The longest that one of them may take. 0: 250 ms. */
+} inforce_options;
+
+/* Like `inforce_open`. If a setting cannot be used, it fills in `error` and returns NULL. */
+inforce_cache *inforce_open_with(const inforce_options *options, inforce_error *error);
 
 /* Frees a handle that no thread is using any more. NULL is harmless. */
 void inforce_close(inforce_cache *cache);

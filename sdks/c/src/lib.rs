@@ -9,7 +9,7 @@ use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::{ptr, slice};
 
-use inforce_edge::{Cache, Failure, GRACE, Question, catch_panic};
+use inforce_edge::{Cache, Failure, GRACE, Options, Question, catch_panic};
 
 const OK: c_int = 0;
 
@@ -20,10 +20,18 @@ struct Text {
 }
 
 impl Text {
+    fn given(&self) -> Option<&Self> {
+        (!self.bytes.is_null()).then_some(self)
+    }
+
     /// The text, if it is UTF-8.
     fn get(&self) -> Option<&str> {
+        str::from_utf8(self.as_bytes()).ok()
+    }
+
+    fn as_bytes(&self) -> &[u8] {
         // SAFETY: only C makes these, and it promises `length` bytes for the length of the call.
-        str::from_utf8(unsafe { items(self.bytes, self.length) }).ok()
+        unsafe { items(self.bytes, self.length) }
     }
 }
 
@@ -31,6 +39,36 @@ impl Text {
 struct Demand {
     at_least: Text,
     wait_ms: u32,
+}
+
+#[repr(C)]
+struct Settings {
+    path: Text,
+    grace_ms: u32,
+    fallback: *const Text,
+    fallback_count: usize,
+    token: Text,
+    ca_file: Text,
+    timeout_ms: u32,
+}
+
+impl Settings {
+    fn options(&self) -> Result<Options, Failure> {
+        let string = |text: &Text| {
+            text.get().map(str::to_owned).ok_or_else(|| Failure::bad_setting("that is not UTF-8"))
+        };
+        let path = |text: &Text| text.given().map(|it| OsStr::from_bytes(it.as_bytes()).into());
+        // SAFETY: only C makes these, and it promises that many for the length of the call.
+        let urls = unsafe { items(self.fallback, self.fallback_count) };
+        Ok(Options {
+            path: path(&self.path),
+            grace_ms: self.grace_ms,
+            fallback: urls.iter().map(string).collect::<Result<_, _>>()?,
+            token: self.token.given().map(string).transpose()?,
+            ca_file: path(&self.ca_file),
+            timeout_ms: self.timeout_ms,
+        })
+    }
 }
 
 #[repr(C)]
@@ -51,6 +89,17 @@ unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
     let Some(path) = (unsafe { string(path) }) else { return ptr::null_mut() };
     let opened = catch_panic(|| Ok(Cache::open(OsStr::from_bytes(path.to_bytes()))));
     opened.map_or(ptr::null_mut(), |cache| Box::into_raw(Box::new(cache)))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_open_with(
+    settings: Option<&Settings>,
+    error: *mut Error,
+) -> Option<Box<Cache>> {
+    let opened = catch_panic(|| inforce_edge::open(settings.expect("not NULL").options()?));
+    // SAFETY: the caller gives room for an error, or null.
+    let report = |it: Failure| unsafe { put(error, Error::new(it.reason, &it.message)) };
+    opened.map(Box::new).map_err(report).ok()
 }
 
 #[unsafe(no_mangle)]
@@ -92,7 +141,7 @@ fn check(
     demand: Option<&Demand>,
     allowed: &mut [bool],
 ) -> Result<u64, Failure> {
-    let at_least = demand.map(|it| &it.at_least).filter(|it| !it.bytes.is_null());
+    let at_least = demand.and_then(|it| it.at_least.given());
     let at_least = at_least.map(|it| it.get().ok_or_else(Failure::bad_token)).transpose()?;
     let wait = demand.map_or(GRACE, |it| it.wait_ms);
     let mut ask = |them: &[Question]| inforce_edge::check(cache, them, allowed, at_least, wait);

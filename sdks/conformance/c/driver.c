@@ -142,10 +142,22 @@ static void split(char *line) {
     end = next;
 }
 
+static inforce_cache *open_cache(const char *path) {
+    inforce_text urls[8];
+    inforce_options options = {.path = inforce_text_of(*path ? path : NULL),
+                               .grace_ms = getenv("GRACE_MS") ? atoi(getenv("GRACE_MS")) : 0,
+                               .fallback = urls,
+                               .token = inforce_text_of(getenv("FALLBACK_TOKEN")),
+                               .ca_file = inforce_text_of(getenv("FALLBACK_CA"))};
+    for (char *rest = getenv("FALLBACK"); rest;)
+        urls[options.fallback_count++] = inforce_text_of(strsep(&rest, ","));
+    return inforce_open_with(&options, NULL);
+}
+
 int main(int argc, char **argv) {
     char *line = NULL;
     size_t room = 0;
-    cache = inforce_open(argv[argc - 1]);
+    cache = open_cache(argv[argc - 1]);
     while (getline(&line, &room, stdin) > 0 && strcmp(line, "exit\n") != 0) {
         split(line);
         if (is(words[0], "write"))

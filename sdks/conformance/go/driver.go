@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,18 @@ import (
 	"inforce"
 )
 
-var cache = inforce.Open(os.Args[1])
+var cache = func() *inforce.Cache {
+	cache, err := inforce.OpenWith(os.Args[1], inforce.Options{
+		Grace:    milliseconds(cmp.Or(os.Getenv("GRACE_MS"), "0")),
+		Fallback: strings.Fields(strings.ReplaceAll(os.Getenv("FALLBACK"), ",", " ")),
+		Token:    os.Getenv("FALLBACK_TOKEN"),
+		CAFile:   os.Getenv("FALLBACK_CA"),
+	})
+	if err != nil {
+		panic(err)
+	}
+	return cache
+}()
 
 var kinds = map[error]string{
 	inforce.ErrNotCurrent:  "not_current",

@@ -7,6 +7,7 @@ import inforce.Cache;
 import inforce.Change;
 import inforce.Decision;
 import inforce.NotCurrentException;
+import inforce.Options;
 import inforce.Question;
 import inforce.Receipt;
 import inforce.Safeguard;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +33,14 @@ import java.util.stream.Stream;
 /** The Java driver. ../drivers.py describes its commands. */
 record Driver(Cache cache, String path) {
   public static void main(String[] args) throws Exception {
-    var driver = new Driver(Cache.open(Path.of(args[0])), args[0]);
+    var options =
+        Options.DEFAULT
+            .withGrace(env("GRACE_MS").map(Long::valueOf).map(Duration::ofMillis).orElse(null))
+            .withFallback(env("FALLBACK").map(it -> List.of(it.split(","))).orElse(List.of()))
+            .withCredentials(
+                System.getenv("FALLBACK_TOKEN"), env("FALLBACK_CA").map(Path::of).orElse(null));
+    Path path = args[0].isEmpty() ? null : Path.of(args[0]);
+    var driver = new Driver(Cache.open(path, options), args[0]);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     if (args.length > 1) {
       System.out.println("child");
@@ -40,6 +49,10 @@ record Driver(Cache cache, String path) {
       String[] words = line.replace('^', '\0').replace('~', '\ud800').split("\t", -1);
       System.out.println(driver.run(List.of(words)));
     }
+  }
+
+  static Optional<String> env(String name) {
+    return Optional.ofNullable(System.getenv(name));
   }
 
   String run(List<String> words) throws Exception {
@@ -66,7 +79,10 @@ record Driver(Cache cache, String path) {
     List<Decision> decisions =
         words.get(0).equals("many")
             ? cache.checkMany(triples(from(words, 3)), token, wait)
-            : List.of(cache.check(words.get(3), words.get(4), words.get(5), token, wait));
+            : List.of(
+                wait.isZero()
+                    ? cache.check(words.get(3), words.get(4), words.get(5), token)
+                    : cache.check(words.get(3), words.get(4), words.get(5), token, wait));
     return decisions.stream()
         .map(it -> (it.allowed() ? "allow " : "deny ") + it.position())
         .collect(joining(" "));

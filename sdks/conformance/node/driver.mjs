@@ -6,17 +6,19 @@ import { createInterface } from "node:readline";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
 import { Admin, BadArgument, Cache, NotCurrent, WriteError, change } from "inforce";
 
-const cache = Cache.open(process.argv[2]);
+const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile } = process.env;
+const settings = { graceMs: Number(GRACE_MS) || undefined, fallback: FALLBACK?.split(","), token, caFile };
+const cache = Cache.open(process.argv[2] || null, settings);
 
 /** @type {Record<string, (...words: string[]) => string | Promise<string>>} */
 const commands = {
   async check(token, wait, s, a, r) {
-    const options = { atLeast: token || undefined, waitMs: Number(wait) };
+    const options = { atLeast: token || undefined, waitMs: Number(wait) || undefined };
     return show(await (options.waitMs ? cache.decideWaiting(s, a, r, options) : cache.decide(s, a, r, options)));
   },
 
   async many(token, wait, ...names) {
-    const [questions, options] = [triples(names), { atLeast: token || undefined, waitMs: Number(wait) }];
+    const [questions, options] = [triples(names), { atLeast: token || undefined, waitMs: Number(wait) || undefined }];
     const decisions = options.waitMs ? cache.decideManyWaiting(questions, options) : cache.decideMany(questions, options);
     return (await decisions).map(show).join(" ");
   },

@@ -16,7 +16,13 @@ KINDS = {
     inforce.BadArgument: "bad_argument",
 }
 
-cache = inforce.Cache.open(sys.argv[1])
+cache = inforce.Cache.open(
+    sys.argv[1] or None,
+    grace=int(os.getenv("GRACE_MS", "0")) / 1000 or None,
+    fallback=[url for url in os.getenv("FALLBACK", "").split(",") if url],
+    token=os.getenv("FALLBACK_TOKEN"),
+    ca_file=os.getenv("FALLBACK_CA"),
+)
 
 
 def run(command: str, *words: str) -> str:
@@ -29,7 +35,7 @@ def run(command: str, *words: str) -> str:
 
 
 def check(token: str, wait_ms: str, s: str, a: str, r: str) -> str:
-    return show(cache.check(s, a, r, at_least=token or None, wait=int(wait_ms) / 1000))
+    return show(cache.check(s, a, r, at_least=token or None, wait=int(wait_ms) / 1000 or None))
 
 
 def many(token: str, wait_ms: str, *names: str) -> str:

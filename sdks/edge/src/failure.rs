@@ -2,14 +2,14 @@
 
 use std::any::Any;
 
-use inforce_worker::{CheckError, MAX_NAME_BYTES};
+use inforce_worker::{Cache, CheckError, MAX_NAME_BYTES};
 
 /// What a caller can do about a failure. The numbers are those of `inforce_status` in C.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// The cache cannot prove that it is current. Try again, here or on another server.
     NotCurrent = 1,
-    /// A name or a token is malformed. Asking again will not help.
+    /// A name, a token or a setting is malformed. Asking again will not help.
     BadArgument = 2,
     /// A bug in this library.
     Internal = 4,
@@ -58,15 +58,20 @@ impl Failure {
         let message = format!("a bug in inforce: {words}");
         Self { kind: Kind::Internal, reason: "internal", message }
     }
-}
 
-impl From<CheckError> for Failure {
+    /// A handle's setting that cannot be used.
+    pub fn bad_setting(why: impl ToString) -> Self {
+        Self { kind: Kind::BadArgument, reason: "bad_setting", message: why.to_string() }
+    }
+
     #[cold]
-    fn from(error: CheckError) -> Self {
-        let (kind, reason) = match error {
-            CheckError::NotCurrent(refusal) => (Kind::NotCurrent, refusal.code()),
-            CheckError::BadName(_) => (Kind::BadArgument, "bad_name"),
+    pub(crate) fn of(cache: &Cache, error: CheckError) -> Self {
+        let (kind, reason, message) = match error {
+            CheckError::NotCurrent(refusal) => {
+                (Kind::NotCurrent, refusal.code(), format!("refused: {}", cache.explain(refusal)))
+            }
+            CheckError::BadName(_) => (Kind::BadArgument, "bad_name", error.to_string()),
         };
-        Self { kind, reason, message: error.to_string() }
+        Self { kind, reason, message }
     }
 }

@@ -10,10 +10,11 @@ mod failure;
 mod name;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::time::Duration;
 
 pub use inforce_worker::{Cache, Question};
-use inforce_worker::{Demand, Token, Wait};
+use inforce_worker::{DEFAULT_GRACE, Demand, Fallback, Token, Wait};
 
 pub use crate::failure::{Failure, Kind};
 pub use crate::name::{MAX_UNITS, Name};
@@ -22,8 +23,41 @@ pub use crate::name::{MAX_UNITS, Name};
 pub const GRACE: u32 = 0;
 /// As `wait_ms`, does not wait.
 pub const NO_WAIT: u32 = u32::MAX;
-/// As `wait_ms`, never blocks the thread.
+/// As `wait_ms`, asks no neighbour either, and so never blocks the thread.
 pub const NON_BLOCKING: u32 = u32::MAX - 1;
+
+/// A handle's settings. Zero, or nothing, stands for each one's default.
+#[derive(Default)]
+pub struct Options {
+    /// Where the agent keeps the local cache, if there is one.
+    pub path: Option<PathBuf>,
+    /// The grace period, or [`NO_WAIT`].
+    pub grace_ms: u32,
+    /// The agents to ask when the local cache refuses.
+    pub fallback: Vec<String>,
+    /// Their bearer token.
+    pub token: Option<String>,
+    /// The authorities that signed their certificates.
+    pub ca_file: Option<PathBuf>,
+    /// The longest that one of them may take.
+    pub timeout_ms: u32,
+}
+
+/// A handle. Neither the agent nor the neighbours need be running yet.
+pub fn open(options: Options) -> Result<Cache, Failure> {
+    let Options { path, grace_ms, fallback: urls, token, ca_file, timeout_ms } = options;
+    if path.is_none() && urls.is_empty() {
+        return Err(Failure::bad_setting("give the path of a cache, or agents to fall back to"));
+    }
+    let grace = match grace_ms {
+        0 => DEFAULT_GRACE,
+        NO_WAIT => Duration::ZERO,
+        _ => Duration::from_millis(grace_ms.into()),
+    };
+    let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
+    let cache = path.map_or_else(Cache::detached, Cache::open).with_grace(grace);
+    cache.with_fallback(&Fallback { urls, token, ca_file, timeout }).map_err(Failure::bad_setting)
+}
 
 /// Answers `questions` at one position, no older than the token `at_least`, and returns it.
 ///
@@ -45,7 +79,8 @@ pub fn check(
         NON_BLOCKING => Wait::NonBlocking,
         _ => Wait::For(Duration::from_millis(wait_ms.into())),
     };
-    Ok(cache.check_many(questions, allowed, Demand { at_least, wait })?.token.position.0)
+    let answered = cache.check_many(questions, allowed, Demand { at_least, wait });
+    Ok(answered.map_err(|error| Failure::of(cache, error))?.token.position.0)
 }
 
 /// Runs one call from the host, and turns a panic into a failure.

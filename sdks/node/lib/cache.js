@@ -5,18 +5,23 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const errors = require("./errors.js");
 const native = require("./inforce.node");
 
-// A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
+// A wait of the caller's choice polls from JavaScript, so that a signal can end it.
 const POLL_INTERVAL_MS = 2;
+
+// The ways of waiting, numbered as in inforce.h.
+const [GRACE, NO_WAIT, NON_BLOCKING] = [0, 2 ** 32 - 1, 2 ** 32 - 2];
 
 class Cache {
   #handle;
 
-  constructor(path) {
-    this.#handle = native.open(path);
+  constructor(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0 } = {}) {
+    const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs };
+    this.#handle = native.open(settings);
+    if (this.#handle.class) throw error(this.#handle);
   }
 
-  static open(path) {
-    return new Cache(path);
+  static open(path, options) {
+    return new Cache(path, options);
   }
 
   check(subject, action, resource, options) {
@@ -24,45 +29,48 @@ class Cache {
   }
 
   decide(subject, action, resource, options) {
-    const packed = native.check(this.#handle, subject, action, resource, options?.atLeast);
+    const packed = native.check(this.#handle, subject, action, resource, options?.atLeast, encode(options?.waitMs));
     if (typeof packed !== "number") throw error(packed);
     return unpack(packed);
   }
 
   decideMany(questions, options) {
-    const packed = native.checkMany(this.#handle, questions, options?.atLeast);
-    if (!Array.isArray(packed)) throw error(packed);
-    return packed.map(unpack);
+    return unpackAll(native.checkMany(this.#handle, questions, options?.atLeast, encode(options?.waitMs)));
   }
 
-  decideWaiting(subject, action, resource, options) {
-    return waiting(options, () => this.decide(subject, action, resource, options));
+  async decideWaiting(subject, action, resource, options) {
+    return (await this.decideManyWaiting([[subject, action, resource]], options))[0];
   }
 
-  decideManyWaiting(questions, options) {
-    return waiting(options, () => this.decideMany(questions, options));
+  async decideManyWaiting(questions, { atLeast, waitMs, signal } = {}) {
+    const deadline = performance.now() + (waitMs ?? 0);
+    let packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING);
+    while (packed.class === "NotCurrent") {
+      const isLast = !(performance.now() < deadline);
+      packed = await native.checkManyAsync(this.#handle, questions, atLeast, waitMs == null ? GRACE : NO_WAIT);
+      if (isLast || Array.isArray(packed)) break;
+      await sleep(POLL_INTERVAL_MS, undefined, { signal });
+    }
+    return unpackAll(packed);
   }
+}
+
+function encode(waitMs) {
+  if (waitMs == null) return GRACE;
+  return waitMs > 0 ? Math.min(Math.ceil(waitMs), NON_BLOCKING - 1) : NO_WAIT;
 }
 
 function unpack(packed) {
   return { allowed: packed % 2 === 1, position: Math.floor(packed / 2) };
 }
 
-function error(thrown) {
-  return new errors[thrown.class](thrown.message, thrown.reason);
+function unpackAll(packed) {
+  if (!Array.isArray(packed)) throw error(packed);
+  return packed.map(unpack);
 }
 
-async function waiting({ waitMs, signal }, ask) {
-  const deadline = performance.now() + waitMs;
-  while (performance.now() < deadline) {
-    try {
-      return ask();
-    } catch (failure) {
-      if (!(failure instanceof errors.NotCurrent)) throw failure;
-    }
-    await sleep(POLL_INTERVAL_MS, undefined, { signal });
-  }
-  return ask();
+function error(thrown) {
+  return new errors[thrown.class](thrown.message, thrown.reason);
 }
 
 module.exports = { Cache };

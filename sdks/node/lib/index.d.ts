@@ -12,29 +12,47 @@ export interface Decision {
 export interface CheckOptions {
   /** Refuse unless the answer reflects the write that returned this token. */
   atLeast?: string;
+  /** Rather than refuse, keep trying for this long. 0 does not wait. By default, see `graceMs`. */
+  waitMs?: number;
 }
 
 export interface WaitOptions extends CheckOptions {
-  /** Rather than refuse, keep trying for this long. */
-  waitMs: number;
   signal?: AbortSignal;
 }
 
-/** Answers checks, or throws {@link NotCurrent}. Each thread or process opens its own. */
+export interface CacheOptions {
+  /** How long after a lapse checks still wait for the renewal, by default 300 ms. */
+  graceMs?: number;
+  /** Agents to ask at once when the cache refuses: https, except on loopback. */
+  fallback?: readonly string[];
+  /** Their bearer token. */
+  token?: string;
+  /** The authorities to trust, instead of the system's. */
+  caFile?: string;
+  /** The longest that one of them may take, by default 250 ms. */
+  timeoutMs?: number;
+}
+
+/**
+ * Answers checks, or throws {@link NotCurrent}. Each thread or process opens its own.
+ *
+ * If the cache refuses, a check asks the fallback agents, and then waits for a lease that has only
+ * just lapsed. That blocks the event loop, except in the methods that return a promise.
+ */
 export class Cache {
   private constructor();
   /** Checks are refused until an agent keeps a cache at `path`, and follow its restarts. */
-  static open(path: string): Cache;
-  /** May `subject` do `action` on `resource`? It is too quick to be worth a promise. */
+  static open(path: string | null, options?: CacheOptions): Cache;
+  /** May `subject` do `action` on `resource`? */
   check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
   /** The same, with the position. */
   decide(subject: string, action: string, resource: string, options?: CheckOptions): Decision;
   /** A decision for each question, all at one position. */
   decideMany(questions: readonly Question[], options?: CheckOptions): Decision[];
-  /** {@link decide}, waiting for the cache to become current. */
-  decideWaiting(subject: string, action: string, resource: string, options: WaitOptions): Promise<Decision>;
-  /** {@link decideMany}, waiting for the cache to become current. */
-  decideManyWaiting(questions: readonly Question[], options: WaitOptions): Promise<Decision[]>;
+  /** {@link decide}, without ever blocking the event loop. */
+  decideWaiting(subject: string, action: string, resource: string, options?: WaitOptions): Promise<Decision>;
+  /** {@link decideMany}, without ever blocking the event loop. */
+  decideManyWaiting(questions: readonly Question[], options?: WaitOptions): Promise<Decision[]>;
 }
 
 /** Any failure. None is a denial. */

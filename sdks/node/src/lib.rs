@@ -4,10 +4,11 @@
 
 use std::mem::MaybeUninit;
 use std::slice;
+use std::sync::Arc;
 
-use inforce_edge::{Cache, Failure, GRACE, MAX_UNITS, Name, catch_panic, pack, question};
-use napi::bindgen_prelude::{Either, External};
-use napi::{JsString, JsValue, sys};
+use inforce_edge::{Cache, Failure, MAX_UNITS, Name, Options, catch_panic, pack, question};
+use napi::bindgen_prelude::{AsyncTask, Either, External};
+use napi::{Env, JsString, JsValue, Task, sys};
 use napi_derive::napi;
 
 /// What `lib/cache.js` makes an error from.
@@ -21,26 +22,42 @@ pub struct Thrown {
     pub message: String,
 }
 
+/// The settings of a handle, as `inforce_edge::Options` describes them.
+#[napi(object, object_to_js = false)]
+#[expect(missing_docs, reason = "they are described there")]
+pub struct Settings {
+    pub path: Option<String>,
+    pub grace_ms: u32,
+    pub fallback: Vec<String>,
+    pub token: Option<String>,
+    pub ca_file: Option<String>,
+    pub timeout_ms: u32,
+}
+
 /// A handle, which the garbage collector frees.
-#[napi(catch_unwind)]
-pub fn open(path: String) -> External<Cache> {
-    External::new(Cache::open(path))
+#[napi]
+pub fn open(settings: Settings) -> Either<External<Arc<Cache>>, Thrown> {
+    let Settings { path, grace_ms, fallback, token, ca_file, timeout_ms } = settings;
+    let (path, ca_file) = (path.map(Into::into), ca_file.map(Into::into));
+    let options = Options { path, grace_ms, fallback, token, ca_file, timeout_ms };
+    returning(|| Ok(External::new(Arc::new(inforce_edge::open(options)?))))
 }
 
 /// One packed decision. A double holds it exactly, up to position 2^52.
 #[napi]
 pub fn check(
-    cache: &External<Cache>,
+    cache: &External<Arc<Cache>>,
     subject: JsString,
     action: JsString,
     resource: JsString,
     at_least: Option<String>,
+    wait_ms: u32,
 ) -> Either<f64, Thrown> {
     returning(|| {
         let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
         read_all(&[subject, action, resource], &mut names)?;
         let (questions, at_least) = ([question(&names)], at_least.as_deref());
-        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, GRACE)?;
+        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, wait_ms)?;
         Ok(pack(position, allowed[0]) as f64)
     })
 }
@@ -48,22 +65,72 @@ pub fn check(
 /// A packed decision for each question.
 #[napi]
 pub fn check_many(
-    cache: &External<Cache>,
+    cache: &External<Arc<Cache>>,
     questions: Vec<(JsString, JsString, JsString)>,
     at_least: Option<String>,
+    wait_ms: u32,
 ) -> Either<Vec<f64>, Thrown> {
-    returning(|| {
+    Page::new(cache, questions, at_least, wait_ms).answer()
+}
+
+/// The same as a promise, from a thread of Node's pool, which may block.
+#[napi]
+pub fn check_many_async(
+    cache: &External<Arc<Cache>>,
+    questions: Vec<(JsString, JsString, JsString)>,
+    at_least: Option<String>,
+    wait_ms: u32,
+) -> AsyncTask<Page> {
+    AsyncTask::new(Page::new(cache, questions, at_least, wait_ms))
+}
+
+/// Many questions, copied out of JavaScript's heap.
+pub struct Page {
+    cache: Arc<Cache>,
+    names: Result<Vec<[String; 3]>, Failure>,
+    at_least: Option<String>,
+    wait_ms: u32,
+}
+
+impl Page {
+    fn new(
+        cache: &Arc<Cache>,
+        questions: Vec<(JsString, JsString, JsString)>,
+        at_least: Option<String>,
+        wait_ms: u32,
+    ) -> Self {
         let mut scratch = <[Name; 3]>::default();
         let names = questions.into_iter().map(|strings| {
             read_all(&strings.into(), &mut scratch)?;
             Ok(scratch.each_ref().map(|name| name.as_ref().to_owned()))
         });
-        let names = names.collect::<Result<Vec<_>, Failure>>()?;
-        let questions: Vec<_> = names.iter().map(question).collect();
-        let (mut allowed, at_least) = (vec![false; questions.len()], at_least.as_deref());
-        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, GRACE)?;
-        Ok(allowed.into_iter().map(|allowed| pack(position, allowed) as f64).collect())
-    })
+        Self { cache: Arc::clone(cache), names: catch_panic(|| names.collect()), at_least, wait_ms }
+    }
+
+    fn answer(&self) -> Either<Vec<f64>, Thrown> {
+        let Self { cache, names, at_least, wait_ms } = self;
+        returning(|| {
+            let questions: Vec<_> =
+                names.as_ref().map_err(Clone::clone)?.iter().map(question).collect();
+            let (mut allowed, at_least) = (vec![false; questions.len()], at_least.as_deref());
+            let position =
+                inforce_edge::check(cache, &questions, &mut allowed, at_least, *wait_ms)?;
+            Ok(allowed.into_iter().map(|allowed| pack(position, allowed) as f64).collect())
+        })
+    }
+}
+
+impl Task for Page {
+    type Output = Either<Vec<f64>, Thrown>;
+    type JsValue = Self::Output;
+
+    fn compute(&mut self) -> napi::Result<Self::Output> {
+        Ok(self.answer())
+    }
+
+    fn resolve(&mut self, _: Env, output: Self::Output) -> napi::Result<Self::JsValue> {
+        Ok(output)
+    }
 }
 
 fn read_all(strings: &[JsString; 3], names: &mut [Name; 3]) -> Result<(), Failure> {

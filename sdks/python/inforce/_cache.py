@@ -1,26 +1,34 @@
 """A worker's handle on its server's cache."""
 
 import asyncio
+import math
 import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from inforce._errors import NotCurrent
 from inforce._native import Decision, Handle
 
 Question = tuple[str, str, str]
+Path = str | os.PathLike[str]
 T = TypeVar("T")
 
-# A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken.
+# A wait of the caller's choice polls from Python, so that a signal or a cancellation can end it.
 POLL_INTERVAL = 0.002
+
+# The ways of waiting, numbered as in inforce.h.
+GRACE, NO_WAIT, NON_BLOCKING = 0, 2**32 - 1, 2**32 - 2
 
 
 class Cache:
     """Answers checks. One handle serves every thread, and keeps working after a fork.
 
+    If the cache refuses, a check asks the fallback agents, and then waits for a lease that has only
+    just lapsed. Other threads run meanwhile, but an event loop needs `check_async`.
+
     Every check takes `at_least`, the token of a write that the answer must reflect, and `wait`,
-    the seconds for which to keep trying before it raises `NotCurrent`.
+    the seconds for which to keep trying before it raises `NotCurrent`. With 0 it does not wait.
     """
 
     __slots__ = ("_handle",)
@@ -29,9 +37,26 @@ class Cache:
         self._handle = handle
 
     @classmethod
-    def open(cls, path: str | os.PathLike[str]) -> "Cache":
-        """Checks are refused until an agent keeps a cache at `path`, and follow its restarts."""
-        return cls(Handle(os.fspath(path)))
+    def open(
+        cls,
+        path: Path | None = None,
+        *,
+        grace: float | None = None,
+        fallback: Sequence[str] = (),
+        token: str | None = None,
+        ca_file: Path | None = None,
+        timeout: float | None = None,
+    ) -> "Cache":
+        """Checks are refused until an agent keeps a cache at `path`, and follow its restarts.
+
+        They wait for a renewal until `grace` seconds after a lapse, by default 0.3. `fallback`
+        lists agents to ask first: https, except on loopback. Each is sent the bearer `token`, is
+        verified against `ca_file` or the system's authorities, and may take `timeout` seconds, by
+        default 0.25. With no `path`, they answer every check.
+        """
+        grace_ms = 0 if grace is None else _milliseconds(grace) or NO_WAIT
+        path, ca_file = (None if it is None else os.fspath(it) for it in (path, ca_file))
+        return cls(Handle(path, grace_ms, fallback, token, ca_file, _milliseconds(timeout or 0)))
 
     def check(
         self,
@@ -40,44 +65,68 @@ class Cache:
         resource: str,
         *,
         at_least: str | None = None,
-        wait: float = 0,
+        wait: float | None = None,
     ) -> Decision:
         """May `subject` do `action` on `resource`? The decision is true only if so."""
-        if wait:
-            return _waiting(wait, self._handle.check, subject, action, resource, at_least)
-        return self._handle.check(subject, action, resource, at_least)
+        if wait is None:
+            return self._handle.check(subject, action, resource, at_least, GRACE)
+        return _waiting(wait, self._handle.check, subject, action, resource, at_least)
 
     def check_many(
-        self, questions: Iterable[Question], *, at_least: str | None = None, wait: float = 0
+        self,
+        questions: Iterable[Question],
+        *,
+        at_least: str | None = None,
+        wait: float | None = None,
     ) -> list[Decision]:
         """A decision for each (subject, action, resource), all at one position."""
+        if wait is None:
+            return self._handle.check_many(list(questions), at_least, GRACE)
         return _waiting(wait, self._handle.check_many, list(questions), at_least)
 
     async def check_async(
-        self, subject: str, action: str, resource: str, *, at_least: str | None = None, wait: float
+        self,
+        subject: str,
+        action: str,
+        resource: str,
+        *,
+        at_least: str | None = None,
+        wait: float | None = None,
     ) -> Decision:
-        """`check`, waiting without blocking the event loop. With no wait, just call `check`."""
+        """`check`, without ever blocking the event loop."""
         question = (subject, action, resource)
         return (await self.check_many_async([question], at_least=at_least, wait=wait))[0]
 
     async def check_many_async(
-        self, questions: Iterable[Question], *, at_least: str | None = None, wait: float
+        self,
+        questions: Iterable[Question],
+        *,
+        at_least: str | None = None,
+        wait: float | None = None,
     ) -> list[Decision]:
-        """`check_many`, waiting without blocking the event loop."""
-        questions, deadline = list(questions), time.monotonic() + wait
+        """`check_many`, without ever blocking the event loop."""
+        ask, questions = self._handle.check_many, list(questions)
+        try:
+            return ask(questions, at_least, NON_BLOCKING)
+        except NotCurrent:
+            deadline = time.monotonic() + (wait or 0)
         while time.monotonic() < deadline:
             try:
-                return self._handle.check_many(questions, at_least)
+                return await asyncio.to_thread(ask, questions, at_least, NO_WAIT)
             except NotCurrent:
                 await asyncio.sleep(POLL_INTERVAL)
-        return self._handle.check_many(questions, at_least)
+        return await asyncio.to_thread(ask, questions, at_least, GRACE if wait is None else NO_WAIT)
 
 
 def _waiting(wait: float, ask: Callable[..., T], *arguments: object) -> T:
     deadline = time.monotonic() + wait
     while time.monotonic() < deadline:
         try:
-            return ask(*arguments)
+            return ask(*arguments, NO_WAIT)
         except NotCurrent:
             time.sleep(POLL_INTERVAL)
-    return ask(*arguments)
+    return ask(*arguments, NO_WAIT)
+
+
+def _milliseconds(seconds: float) -> int:
+    return math.ceil(seconds * 1000)

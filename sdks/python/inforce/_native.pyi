@@ -11,8 +11,18 @@ class Decision:
 
 @final
 class Handle:
-    def __new__(cls, path: str) -> Handle: ...
-    def check(self, subject: str, action: str, resource: str, at_least: str | None) -> Decision: ...
+    def __new__(
+        cls,
+        path: str | None,
+        grace_ms: int,
+        fallback: Sequence[str],
+        token: str | None,
+        ca_file: str | None,
+        timeout_ms: int,
+    ) -> Handle: ...
+    def check(
+        self, subject: str, action: str, resource: str, at_least: str | None, wait_ms: int
+    ) -> Decision: ...
     def check_many(
-        self, questions: Sequence[tuple[str, str, str]], at_least: str | None
+        self, questions: Sequence[tuple[str, str, str]], at_least: str | None, wait_ms: int
     ) -> list[Decision]: ...

@@ -1,9 +1,11 @@
 //! `inforce._native`. The Python extension module. A check takes less time than releasing the GIL
-//! would, so checks keep the GIL.
+//! would, so a check releases the GIL only once the local cache has refused.
 
 use std::path::PathBuf;
 
-use inforce_edge::{Cache, Failure, NON_BLOCKING, Question, catch_panic, check};
+use inforce_edge::{
+    Cache, Failure, Kind, NON_BLOCKING, Options, Question, catch_panic, check, open,
+};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 
@@ -37,8 +39,17 @@ struct Handle(Cache);
 #[pymethods]
 impl Handle {
     #[new]
-    fn new(py: Python, path: PathBuf) -> PyResult<Self> {
-        raising(py, || Ok(Self(Cache::open(path))))
+    fn new(
+        py: Python,
+        path: Option<PathBuf>,
+        grace_ms: u32,
+        fallback: Vec<String>,
+        token: Option<String>,
+        ca_file: Option<PathBuf>,
+        timeout_ms: u32,
+    ) -> PyResult<Self> {
+        let options = Options { path, grace_ms, fallback, token, ca_file, timeout_ms };
+        raising(py, || open(options).map(Self))
     }
 
     fn check(
@@ -47,11 +58,12 @@ impl Handle {
         action: &Text,
         resource: &Text,
         at_least: Option<&Text>,
+        wait_ms: u32,
     ) -> PyResult<Decision> {
-        raising(subject.py(), || {
+        let py = subject.py();
+        raising(py, || {
             let (questions, mut allowed) = ([question(subject, action, resource)?], [false]);
-            let position =
-                check(&self.0, &questions, &mut allowed, token(at_least)?, NON_BLOCKING)?;
+            let position = self.ask(py, &questions, &mut allowed, token(at_least)?, wait_ms)?;
             Ok(Decision { allowed: allowed[0], position })
         })
     }
@@ -61,15 +73,34 @@ impl Handle {
         py: Python,
         questions: Vec<(Text, Text, Text)>,
         at_least: Option<&Text>,
+        wait_ms: u32,
     ) -> PyResult<Vec<Decision>> {
         raising(py, || {
             let questions = questions.iter().map(|it| question(&it.0, &it.1, &it.2));
             let questions = questions.collect::<Result<Vec<_>, _>>()?;
             let mut allowed = vec![false; questions.len()];
-            let position =
-                check(&self.0, &questions, &mut allowed, token(at_least)?, NON_BLOCKING)?;
+            let position = self.ask(py, &questions, &mut allowed, token(at_least)?, wait_ms)?;
             Ok(allowed.into_iter().map(|allowed| Decision { allowed, position }).collect())
         })
+    }
+}
+
+impl Handle {
+    #[inline]
+    fn ask(
+        &self,
+        py: Python,
+        questions: &[Question],
+        allowed: &mut [bool],
+        at_least: Option<&str>,
+        wait_ms: u32,
+    ) -> Result<u64, Failure> {
+        match check(&self.0, questions, allowed, at_least, NON_BLOCKING) {
+            Err(Failure { kind: Kind::NotCurrent, .. }) if wait_ms != NON_BLOCKING => {
+                py.detach(|| check(&self.0, questions, allowed, at_least, wait_ms))
+            }
+            outcome => outcome,
+        }
     }
 }
 

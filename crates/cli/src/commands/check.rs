@@ -9,10 +9,12 @@ use anyhow::{Context, Result, anyhow};
 use inforce_api::{CheckRequest, Name};
 use inforce_protocol::{LeaseLength, NodeAddress};
 use inforce_worker::{
-    Cache, CheckError, Decision, Demand, Position, PrivateCache, PrivateConfig, Token, Wait,
+    Cache, CheckError, Decision, Demand, Fallback, Position, PrivateCache, PrivateConfig, Token,
+    Wait,
 };
 use serde::Serialize;
 
+use crate::connection;
 use crate::failure::{BadInput, TRY_AGAIN};
 use crate::output::{Output, word};
 use crate::times::lease_length;
@@ -68,6 +70,25 @@ pub(crate) struct Args {
     /// Fix the length of leases [default: it adapts, from 100ms up]
     #[arg(long, value_name = "TIME", value_parser = lease_length, help_heading = PRIVATE)]
     lease: Option<LeaseLength>,
+    #[command(flatten)]
+    neighbours: Neighbours,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "When the cache refuses, or there is none")]
+struct Neighbours {
+    /// Another agent to ask: https, except on loopback. Repeat it for each.
+    #[arg(long = "fallback", value_name = "URL", value_delimiter = ',')]
+    urls: Vec<String>,
+    /// A file that holds the bearer token that those agents require.
+    #[arg(long = "fallback-token-file", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Trust only these certificate authorities, instead of the system's.
+    #[arg(long = "fallback-ca-file", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// The longest that one of those agents may take [default: 250ms]
+    #[arg(long = "fallback-timeout", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -102,17 +123,27 @@ struct Worker<'a> {
 }
 
 pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
+    let cache = args.cache.as_ref().map_or_else(Cache::detached, Cache::open);
+    let cache = args.neighbours.serve(cache).context(BadInput)?;
     match (&args.cache, &args.tls) {
-        (Some(path), _) => ask(&Cache::open(path), args, output),
         (None, Some(tls)) if !args.nodes.is_empty() => {
             let (tls, nodes, routes) = (tls.clone(), args.nodes.clone(), args.routes.clone());
-            let lease = args.lease;
-            let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease });
-            ask(&*cache.context(BadInput)?, args, output)
+            let config = PrivateConfig { tls, nodes, routes, lease: args.lease };
+            ask(&*PrivateCache::serve(cache, config).context(BadInput)?, args, output)
         }
-        _ => {
-            Err(anyhow!("give --cache, or --tls and --node for a private cache").context(BadInput))
+        (None, _) if args.neighbours.urls.is_empty() => {
+            let hint = "give --cache, --fallback, or --tls and --node for a private cache";
+            Err(anyhow!(hint).context(BadInput))
         }
+        _ => ask(&cache, args, output),
+    }
+}
+
+impl Neighbours {
+    fn serve(&self, cache: Cache) -> Result<Cache> {
+        let token = self.token_file.as_ref().map(connection::read).transpose()?;
+        let (urls, ca_file, timeout) = (self.urls.clone(), self.ca_file.clone(), self.timeout);
+        Ok(cache.with_fallback(&Fallback { urls, token, ca_file, timeout })?)
     }
 }
 
@@ -165,7 +196,9 @@ impl Worker<'_> {
                 let decision = if allowed { Verdict::Allow } else { Verdict::Deny };
                 Answer { decision, position, why: None }
             }
-            Err(CheckError::NotCurrent(refusal)) => self.refuse(refusal.code(), refusal, true),
+            Err(CheckError::NotCurrent(refusal)) => {
+                self.refuse(refusal.code(), self.cache.explain(refusal), true)
+            }
             Err(CheckError::BadName(error)) => self.refuse("bad_request", error, false),
         }
     }

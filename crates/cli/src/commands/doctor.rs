@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use inforce_api::{CacheState, NodeState};
 use inforce_link::{Credentials, Dialer, Identity, KEY_FILE, NodeAddress, Purpose};
-use inforce_worker::Cache;
+use inforce_worker::{Cache, Demand};
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
@@ -136,7 +136,7 @@ async fn dial(args: &Args, node: &NodeAddress) -> Verdict {
 }
 
 fn cache(path: &Path) -> Verdict {
-    let token = Cache::open(path).status()?;
+    let token = Cache::open(path).check_many(&[], &mut [], Demand::default())?.token;
     Ok((Grade::Ok, format!("answers from position {}", token.position)))
 }
 

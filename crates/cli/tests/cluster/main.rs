@@ -16,6 +16,7 @@ mod diagnosis;
 mod directories;
 mod disks;
 mod expiry;
+mod fallback;
 mod formats;
 mod harness;
 mod idempotency;

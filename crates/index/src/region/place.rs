@@ -45,6 +45,12 @@ pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
     fs::rename(staged, place)
 }
 
+/// Whether the writer of the region at `place` has died. A stalled writer still holds its lock.
+pub fn is_abandoned(place: &Path) -> bool {
+    let file = rustix::fs::open(place, OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty());
+    file.is_ok_and(|file| File::from(file).try_lock_shared().is_ok())
+}
+
 /// Closes and frees the region that a dead writer left at `place`, and names that writer.
 ///
 /// Once this returns an incarnation, no check answers under its leases any more, so its successor

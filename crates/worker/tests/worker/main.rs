@@ -3,6 +3,7 @@
 mod grace;
 mod handle;
 mod namespaces;
+mod neighbours;
 mod stress;
 
 use std::path::{Path, PathBuf};

@@ -18,9 +18,11 @@ pub(crate) use self::answers::{Answer, Ring};
 pub(crate) use self::history::{History, Toggle};
 pub(crate) use self::tallies::{Count, Latency, Mark, Tallies, Tally};
 use self::words::Words;
+use crate::bench::histogram::BUCKETS;
 use crate::bench::size::Size;
 
 const ANSWERS_FILE: &str = "answers.v1";
+const FALLBACKS_FILE: &str = "fallbacks.v1";
 const HISTORY_FILE: &str = "history.v1";
 const TALLIES_FILE: &str = "tallies.v1";
 
@@ -38,6 +40,7 @@ impl Board {
         ensure!(size.grants <= answers::MAX_KEYS, "too many grants");
         let rate = size.checks_per_second / size.all_workers() as u64 + 1;
         Words::create(&dir.join(ANSWERS_FILE), workers * (rate * WAITING_SECONDS) as usize)?;
+        Words::create(&dir.join(FALLBACKS_FILE), BUCKETS)?;
         Words::create(&dir.join(HISTORY_FILE), History::words_for(size.grants))?;
         Words::create(&dir.join(TALLIES_FILE), Tallies::words_for(workers))?;
         Self::open(dir)
@@ -47,7 +50,10 @@ impl Board {
         Ok(Self {
             answers: Words::open(&dir.join(ANSWERS_FILE))?,
             history: History::new(Words::open(&dir.join(HISTORY_FILE))?),
-            tallies: Tallies::new(Words::open(&dir.join(TALLIES_FILE))?),
+            tallies: Tallies::new(
+                Words::open(&dir.join(TALLIES_FILE))?,
+                Words::open(&dir.join(FALLBACKS_FILE))?,
+            ),
         })
     }
 

@@ -70,7 +70,12 @@ impl<'a> Probe<'a> {
                     self.tally.add(Count::Waited, healthy.into());
                     self.tally.set(Mark::LastWait, ended);
                 }
-                self.tally.set(Mark::LastAnswer, ended);
+                if via == Via::Neighbour {
+                    self.tally.time_fallback(ended.since(began));
+                    self.tally.set(Mark::LastRefusal, ended);
+                } else {
+                    self.tally.set(Mark::LastAnswer, ended);
+                }
                 self.answered(Answer { question, allowed, position }, floor);
             }
             Reply::Refused(reason) => self.refused(&reason, healthy, ended),

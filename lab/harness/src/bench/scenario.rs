@@ -15,6 +15,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const CHANGES_PER_SECOND: u32 = 500;
 const FLOOD_CHANGES_PER_SECOND: u32 = 5_000;
 const FROZEN_WORKERS_PER_SECOND: usize = 160;
+const UPGRADE_WAVES: usize = 10;
 const SLOW_SERVERS: usize = 10;
 const RACKS: usize = 30;
 const AGENT_PAUSE: Duration = Duration::from_millis(400);
@@ -69,6 +70,8 @@ pub(crate) enum Scenario {
     LinksStarved,
     /// Every 2 s another server is frozen for 400 ms
     AgentPaused,
+    /// Every agent is stopped cleanly and started again, a tenth of them at a time
+    RollingUpgrade,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -173,6 +176,7 @@ impl Scenario {
             Self::LinksStarved => plan.starvation(FaultKind::ThrottleLinks),
             Self::RackCut => plan.rack_cut(),
             Self::AgentPaused => plan.first_pauses(),
+            Self::RollingUpgrade => plan.rolling_upgrade(),
             _ => Vec::new(),
         };
         for fault in &mut faults {
@@ -280,6 +284,17 @@ impl Plan<'_> {
     fn starvation(&self, harm: FaultKind) -> Vec<Fault> {
         let lasts = self.size.length;
         vec![Fault { at: lasts / 4, lasts, harm, victim: Victim::AllNodes }]
+    }
+
+    fn rolling_upgrade(&self) -> Vec<Fault> {
+        let (servers, gap) = (self.size.servers, self.length / (UPGRADE_WAVES as u32 + 1));
+        let restart = |server| Fault {
+            at: gap / 2 + gap * (server * UPGRADE_WAVES / servers) as u32,
+            lasts: Duration::ZERO,
+            harm: FaultKind::Stop,
+            victim: Victim::Server(server),
+        };
+        (0..servers).map(restart).collect()
     }
 
     fn some_servers(&mut self, count: usize) -> Vec<Victim> {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use inforce_link::{Authority, NodeAddress};
-use inforce_local::{Node, Process};
+use inforce_local::{Node, Port, Process};
 use inforce_protocol::Moment;
 use rustix::process::Signal;
 
@@ -67,6 +67,8 @@ pub(crate) struct Servers {
     first: usize,
     servers: Vec<Server>,
     board: Arc<Board>,
+    /// Where each agent answers its neighbours, if it does.
+    _ports: Vec<Port>,
 }
 
 /// Takes in the news for the servers of this machine.
@@ -105,15 +107,18 @@ impl Servers {
         let paused: Vec<_> = pauses.flat_map(|scenario| scenario.faults(size)).collect();
         let authority = Authority::open(&site.authority)?;
         std::fs::create_dir_all(&site.logs)?;
+        let ports = site.servers.clone().filter(|_| size.fallback).map(|_| Port::any());
+        let ports = ports.collect::<Result<Vec<_>>>()?;
         let servers = site.servers.clone().map(|number| {
             let victim = Victim::Server(number);
             let tick =
                 if paused.iter().any(|it| it.victim == victim) { FINE_TICK } else { size.tick };
             let size = Size { tick, ..size.clone() };
-            Server::plan(site, &size, &authority, number, cut_off.contains(&victim))
+            Server::plan(site, &size, &authority, number, cut_off.contains(&victim), &ports)
         });
         let servers = servers.collect::<Result<_>>()?;
-        Ok(Self { size: size.clone(), first: site.servers.start, servers, board: Arc::new(board) })
+        let (size, first, board) = (size.clone(), site.servers.start, Arc::new(board));
+        Ok(Self { size, first, servers, board, _ports: ports })
     }
 
     pub(crate) fn noticeboard(&self) -> (Noticeboard, Receiver<Cue>) {

@@ -57,6 +57,9 @@ pub(crate) struct SizeFlags {
     /// Fix the length of a cache's leases [default: that of the binary]
     #[arg(long, value_parser = humantime::parse_duration)]
     lease: Option<Duration>,
+    /// Give each worker 8 other agents on its machine to ask when its cache refuses
+    #[arg(long)]
+    fallback: bool,
     /// How long each scenario is measured
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -75,6 +78,7 @@ pub(crate) struct Size {
     pub checks_per_second: u64,
     pub tick: Duration,
     pub lease: Option<Duration>,
+    pub fallback: bool,
     /// Of each scenario.
     pub length: Duration,
     pub seed: u64,
@@ -86,6 +90,7 @@ impl SizeFlags {
         let servers = self.servers.unwrap_or(servers);
         ensure!(servers > 0 && self.workers != Some(0), "a fleet needs a server and a worker");
         ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
+        ensure!(!self.fallback || self.shape != Shape::Private, "--fallback needs agents to ask");
         let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
         let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -97,6 +102,7 @@ impl SizeFlags {
             checks_per_second: self.checks.unwrap_or(checks),
             tick: self.tick,
             lease: self.lease,
+            fallback: self.fallback,
             length: Duration::from_secs(self.seconds),
             seed,
         })
@@ -154,6 +160,7 @@ impl Size {
             checks_per_second: FULL_CHECKS_PER_SECOND,
             tick: Duration::from_millis(200),
             lease: None,
+            fallback: false,
             length: Duration::from_secs(60),
             seed: 1,
         }

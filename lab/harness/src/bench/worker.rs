@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
 use inforce_protocol::Moment;
-use inforce_worker::{Cache, CheckError, Decision, PrivateCache, PrivateConfig};
+use inforce_worker::{Cache, CheckError, Decision, Fallback, PrivateCache, PrivateConfig};
 use signal_hook::consts::SIGTERM;
 
 use crate::bench::board::Board;
@@ -45,6 +45,9 @@ pub(crate) struct Args {
     /// The agent's region. Without it the worker runs a cache of its own, by the flags below
     #[arg(long, required_unless_present = "tls")]
     cache: Option<PathBuf>,
+    /// Agents to ask when that region refuses
+    #[arg(long)]
+    fallback: Vec<String>,
     #[arg(long)]
     tls: Option<PathBuf>,
     #[arg(long)]
@@ -59,7 +62,10 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let stop = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(SIGTERM, stop.clone())?;
     match &args.cache {
-        Some(path) => check_until(&stop, args, &Cache::open(path)),
+        Some(path) => {
+            let fallback = Fallback { urls: args.fallback.clone(), ..Fallback::default() };
+            check_until(&stop, args, &Cache::open(path).with_fallback(&fallback)?)
+        }
         None => {
             let cache = PrivateCache::start(private_config(args)?)?;
             check_until(&stop, args, &cache)?;
@@ -99,7 +105,7 @@ fn private_config(args: &Args) -> Result<PrivateConfig> {
 fn ask(cache: &Cache, names: &Names) -> Reply {
     match cache.check(&names.subject, names.action, &names.resource) {
         Ok(Decision { allowed, position, via }) => Reply::Answered { allowed, position, via },
-        Err(refusal @ CheckError::NotCurrent(_)) => Reply::Refused(refusal.to_string()),
+        Err(CheckError::NotCurrent(refusal)) => Reply::Refused(cache.explain(refusal)),
         Err(error) => Reply::Failed(error.to_string()),
     }
 }

@@ -44,6 +44,15 @@ async fn the_answers_of_killed_private_caches_are_verified_too() {
 }
 
 #[tokio::test]
+async fn neighbours_answer_through_a_rolling_upgrade_and_their_answers_are_verified() {
+    let lab = Lab::new().await;
+    let line = format!("bench rolling-upgrade --fallback --tick 2ms {TINY} --json");
+    let report = lab.run(&line).await.json();
+    assert_all_verified(&report, 1);
+    assert!(report["scenarios"][0]["fell_back"].as_u64() > Some(0), "{report}");
+}
+
+#[tokio::test]
 async fn it_fails_on_a_build_that_answers_wrongly() {
     let lab = Lab::new().await;
     // Its workers expect other grants than the cluster was given.

@@ -7,15 +7,34 @@ mod env;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
-use inforce_edge::{Cache, Failure, GRACE, Name, check, pack, question};
-use jni_sys::{jbooleanArray, jbyteArray, jclass, jlong, jobjectArray, jstring};
+use inforce_edge::{Cache, Failure, Name, Options, check, open, pack, question};
+use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jobjectArray, jstring};
 
 use crate::env::Env;
 
+/// An empty array stands for a setting that was not given.
 #[unsafe(no_mangle)]
-extern "system" fn Java_inforce_Native_open(env: Env, _: jclass, path: jbyteArray) -> jlong {
+extern "system" fn Java_inforce_Native_open(
+    env: Env,
+    _: jclass,
+    path: jbyteArray,
+    grace_ms: jint,
+    fallback: jobjectArray,
+    token: jbyteArray,
+    ca_file: jbyteArray,
+    timeout_ms: jint,
+) -> jlong {
     env.throwing(|| {
-        let cache = Cache::open(OsString::from_vec(env.bytes(path)));
+        let given = |array| Some(env.bytes(array)).filter(|bytes| !bytes.is_empty());
+        let file = |array| given(array).map(|bytes| OsString::from_vec(bytes).into());
+        let cache = open(Options {
+            path: file(path),
+            grace_ms: grace_ms.cast_unsigned(),
+            fallback: env.strings(fallback).ok_or_else(|| Failure::bad_setting("a bad URL"))?,
+            token: given(token).map(|bytes| String::from_utf8_lossy(&bytes).into()),
+            ca_file: file(ca_file),
+            timeout_ms: timeout_ms.cast_unsigned(),
+        })?;
         Ok(Box::into_raw(Box::new(cache)) as jlong)
     })
 }
@@ -36,6 +55,7 @@ unsafe extern "system" fn Java_inforce_Native_check(
     action: jstring,
     resource: jstring,
     at_least: jstring,
+    wait_ms: jint,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
     let cache = unsafe { &*(cache as *const Cache) };
@@ -44,8 +64,8 @@ unsafe extern "system" fn Java_inforce_Native_check(
         for (string, name) in [subject, action, resource].into_iter().zip(&mut names) {
             env.read(string, name).ok_or_else(Failure::bad_name)?;
         }
-        let at_least = token(env, at_least)?;
-        let position = check(cache, &[question(&names)], &mut allowed, at_least.as_deref(), GRACE)?;
+        let (at_least, wait) = (token(env, at_least)?, wait_ms.cast_unsigned());
+        let position = check(cache, &[question(&names)], &mut allowed, at_least.as_deref(), wait)?;
         Ok(pack(position, allowed[0]) as jlong)
     })
 }
@@ -58,6 +78,7 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
     cache: jlong,
     names: jobjectArray,
     at_least: jstring,
+    wait_ms: jint,
     answers: jbooleanArray,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
@@ -66,7 +87,8 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
         let names = env.strings(names).ok_or_else(Failure::bad_name)?;
         let questions: Vec<_> = names.as_chunks().0.iter().map(question).collect();
         let (mut allowed, at_least) = (vec![false; questions.len()], token(env, at_least)?);
-        let position = check(cache, &questions, &mut allowed, at_least.as_deref(), GRACE)?;
+        let wait = wait_ms.cast_unsigned();
+        let position = check(cache, &questions, &mut allowed, at_least.as_deref(), wait)?;
         env.fill(answers, &allowed);
         Ok(position as jlong)
     })

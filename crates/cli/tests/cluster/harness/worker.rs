@@ -32,6 +32,11 @@ impl Worker {
         Self::start(inforce("check --stdin --cache").arg(cache))
     }
 
+    /// One that asks the agent at `url` when that region refuses.
+    pub(crate) fn with_fallback(cache: &Path, url: &str) -> Self {
+        Self::start(inforce(&format!("check --stdin --fallback {url} --cache")).arg(cache))
+    }
+
     /// One that runs a cache of its own, under the name of `server`.
     pub(crate) fn private(fleet: &Fleet, server: &Server) -> Self {
         let nodes: Vec<String> = fleet.node_addresses().iter().map(ToString::to_string).collect();

@@ -40,6 +40,7 @@ pub(crate) enum Count {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {
+    /// These two are about the worker's own cache, whatever a neighbour did.
     LastAnswer = 8,
     LastRefusal = 9,
     /// Set by the driver: until then the worker does not count as healthy.
@@ -56,23 +57,27 @@ pub(crate) enum Latency {
     FromDue = 1,
 }
 
-pub(crate) struct Tallies(Words);
+pub(crate) struct Tallies {
+    words: Words,
+    /// One histogram for all workers, of the checks that a neighbour answered.
+    fallbacks: Words,
+}
 
 impl Tallies {
     pub(super) fn words_for(workers: usize) -> usize {
         TALLIES + workers * TALLY_WORDS
     }
 
-    pub(super) fn new(words: Words) -> Self {
-        Self(words)
+    pub(super) fn new(words: Words, fallbacks: Words) -> Self {
+        Self { words, fallbacks }
     }
 
     pub(crate) fn of(&self, worker: usize) -> Tally<'_> {
-        Tally { words: &self.0, worker }
+        Tally { words: &self.words, fallbacks: &self.fallbacks, worker }
     }
 
     pub(crate) fn workers(&self) -> usize {
-        (self.0.len() - TALLIES) / TALLY_WORDS
+        (self.words.len() - TALLIES) / TALLY_WORDS
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = Tally<'_>> {
@@ -85,8 +90,13 @@ impl Tallies {
 
     /// The latencies of all checks made so far on healthy servers.
     pub(crate) fn histogram(&self, latency: Latency) -> Histogram {
-        let count = |shard, bucket| self.0[bucket_word(shard, latency, bucket)].load(Relaxed);
+        let count = |shard, bucket| self.words[bucket_word(shard, latency, bucket)].load(Relaxed);
         Histogram((0..BUCKETS).map(|at| (0..SHARDS).map(|shard| count(shard, at)).sum()).collect())
+    }
+
+    /// The latencies of all checks that a neighbour has answered so far, on any server.
+    pub(crate) fn fallbacks(&self) -> Histogram {
+        Histogram((0..BUCKETS).map(|bucket| self.fallbacks[bucket].load(Relaxed)).collect())
     }
 }
 
@@ -98,6 +108,7 @@ fn bucket_word(shard: usize, latency: Latency, bucket: usize) -> usize {
 #[derive(Clone, Copy)]
 pub(crate) struct Tally<'a> {
     words: &'a Words,
+    fallbacks: &'a Words,
     worker: usize,
 }
 
@@ -125,6 +136,10 @@ impl Tally<'_> {
     pub(crate) fn time(&self, latency: Latency, took: Duration) {
         let word = bucket_word(self.worker % SHARDS, latency, bucket_of(took));
         self.words[word].fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn time_fallback(&self, took: Duration) {
+        self.fallbacks[bucket_of(took)].fetch_add(1, Relaxed);
     }
 
     fn word(&self, word: usize) -> &AtomicU64 {

@@ -46,6 +46,7 @@ impl Table<'_> {
             ("wait, during the fault", incident.map(|it| it.wait_during_ms).unwrap_or_default()),
             ("check, the call", figures.check_call_ms),
             ("check, from due", figures.check_from_due_ms),
+            ("check, by a neighbour", figures.check_fallback_ms),
             ("check in bursts, the call", figures.check_call_in_bursts_ms),
             ("check in bursts, from due", figures.check_from_due_in_bursts_ms),
         ];
@@ -86,6 +87,8 @@ impl Table<'_> {
             "  answers  {}: {} stale, {} wrong, {} unverified",
             checks.answered, violations.stale, violations.wrong, violations.unverified
         )?;
+        let Figures { unanswered, fell_back, .. } = self.0;
+        writeln!(f, "  in all   {unanswered} unanswered, {fell_back} answered by a neighbour")?;
         writeln!(f, "  waited   {} of {} on healthy servers", checks.waited, checks.healthy)?;
         writeln!(
             f,
@@ -119,6 +122,10 @@ impl Display for Line<'_> {
         write!(f, " check {}/{}", Short(call.p99), Short(from_due.p99))?;
         write!(f, " waited {}", Short(figures.waited_per_100_000_healthy))?;
         write!(f, " refused {}", Short(figures.refused_per_100_000_healthy))?;
+        write!(f, " unanswered {}", figures.unanswered)?;
+        if figures.fell_back > 0 {
+            write!(f, " fallback {}", Short(figures.check_fallback_ms.p99))?;
+        }
         if figures.recovery_ms > 0.0 {
             write!(f, " back {:.0}", figures.recovery_ms)?;
         }
@@ -150,8 +157,8 @@ impl Display for Incident {
 
 impl Line<'_> {
     pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, slowest burst, check p99 \
-        call/from due (within bursts, if any); waited and refused per 100,000 healthy; lease \
-        shortest/median/longest; cores by role; bad = stale + wrong";
+        call/from due (within bursts, if any); waited and refused per 100,000 healthy; unanswered \
+        on all servers; fallback p99; lease shortest/median/longest; cores by role; bad = stale + wrong";
 }
 
 /// A figure with about three digits.

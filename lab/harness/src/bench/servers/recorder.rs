@@ -50,6 +50,8 @@ pub(crate) struct Violations {
 pub(crate) struct Latencies {
     pub call: Histogram,
     pub from_due: Histogram,
+    /// Of the calls that a neighbour answered, on faulty servers too.
+    pub fallback: Histogram,
 }
 
 impl Checks {
@@ -118,18 +120,24 @@ impl Violations {
 impl Latencies {
     fn read(tallies: &Tallies) -> Self {
         let (call, from_due) = (Latency::Call, Latency::FromDue);
-        Self { call: tallies.histogram(call), from_due: tallies.histogram(from_due) }
+        Self {
+            call: tallies.histogram(call),
+            from_due: tallies.histogram(from_due),
+            fallback: tallies.fallbacks(),
+        }
     }
 
     fn add(&mut self, more: &Self) {
         self.call.add(&more.call);
         self.from_due.add(&more.from_due);
+        self.fallback.add(&more.fallback);
     }
 
     fn since(&self, earlier: &Self) -> Self {
         Self {
             call: self.call.since(&earlier.call),
             from_due: self.from_due.since(&earlier.from_due),
+            fallback: self.fallback.since(&earlier.fallback),
         }
     }
 }

@@ -7,10 +7,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use inforce_faults::{Flow, Proxy};
 use inforce_link::{Authority, Identity, NodeAddress};
-use inforce_local::Process;
+use inforce_local::{Port, Process};
 
 use super::Site;
 use crate::bench::size::{Shape, Size};
+
+/// With a quarter of the fleet down at random, 1 server in 65,000 has lost all of these.
+const NEIGHBOURS: usize = 8;
 
 pub(super) struct Server {
     pub agent: Option<Process>,
@@ -30,6 +33,7 @@ impl Server {
         authority: &Authority,
         number: usize,
         proxied: bool,
+        ports: &[Port],
     ) -> Result<Self> {
         let name = format!("server-{}", number + 1);
         let (tls, data) = (site.disk.join("tls").join(&name), site.disk.join("data").join(&name));
@@ -45,19 +49,22 @@ impl Server {
         leasing
             .extend(routes.map(|(node, via)| format!("--route={}={}", node.name, via.address())));
 
+        let here = number - site.servers.start;
         let (agent, cache) = if size.shape == Shape::Private {
             (None, leasing)
         } else {
             let cache = format!("--cache={}", site.memory.join(&name).display());
             let own = ["agent".to_owned(), format!("--data={}", data.display()), cache.clone()];
+            leasing.extend(ports.get(here).map(|port| format!("--http={}", port.address())));
             (
                 Some(site.process(&site.build.inforce, &name, own.into_iter().chain(leasing))),
                 vec![cache],
             )
         };
-        let first_tally = (number - site.servers.start) * size.workers;
+        let first_tally = here * size.workers;
         let tallies = first_tally..first_tally + size.workers;
-        let workers = tallies.map(|tally| worker(site, size, tally, &cache)).collect();
+        let flags = |tally| [cache.clone(), neighbours(ports, here, tally)].concat();
+        let workers = tallies.map(|tally| worker(site, size, tally, &flags(tally))).collect();
         Ok(Self { agent, workers, first_tally, data, proxies })
     }
 
@@ -76,6 +83,15 @@ impl Server {
             proxy.set_back(flow);
         }
     }
+}
+
+/// Servers spread evenly over the machine's, as if in other racks. Each worker begins with another,
+/// so that they share a failed server's checks.
+fn neighbours(ports: &[Port], here: usize, tally: usize) -> Vec<String> {
+    let count = NEIGHBOURS.min(ports.len().saturating_sub(1));
+    let step = |nth: usize| (1 + (tally + nth) % count) * ports.len() / (count + 1);
+    let ports = (0..count).map(|nth| &ports[(here + step(nth)) % ports.len()]);
+    ports.map(|port| format!("--fallback=http://{}", port.address())).collect()
 }
 
 fn worker(site: &Site, size: &Size, tally: usize, cache: &[String]) -> Process {

@@ -7,6 +7,7 @@ import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,13 +15,16 @@ import java.util.stream.Stream;
 /**
  * Answers checks, or throws {@link NotCurrentException}. Thread-safe.
  *
+ * <p>If the cache refuses, a check asks the fallback agents, and then waits for a lease that has
+ * only just lapsed. See {@link Options}.
+ *
  * <p>{@code atLeast} is null, or the token of a write that the answer must reflect. There is no
  * {@code close}, which could race with a check: the garbage collector frees the handle.
  */
 public final class Cache {
   private static final Cleaner CLEANER = Cleaner.create();
 
-  /** A waiting check polls: workers cannot write to the cache, so they cannot ask to be woken. */
+  /** A wait of the caller's choice polls from Java, so that an interrupt can end it. */
   private static final long POLL_INTERVAL_MS = 2;
 
   private final long handle;
@@ -32,7 +36,24 @@ public final class Cache {
 
   /** Checks are refused until an agent keeps a cache at {@code path}, and follow its restarts. */
   public static Cache open(Path path) {
-    return new Cache(Native.open(path.toString().getBytes(UTF_8)));
+    return open(path, Options.DEFAULT);
+  }
+
+  /** Like the above. If {@code path} is null, every check goes to the fallback agents. */
+  public static Cache open(Path path, Options options) {
+    int grace = options.grace() == null ? Native.GRACE : milliseconds(options.grace());
+    int timeout = options.timeout() == null ? 0 : Math.max(1, milliseconds(options.timeout()));
+    String[] urls = options.fallback().toArray(String[]::new);
+    byte[] token = bytes(options.token());
+    return new Cache(Native.open(bytes(path), grace, urls, token, bytes(options.caFile()), timeout));
+  }
+
+  private static byte[] bytes(Object setting) {
+    return Objects.toString(setting, "").getBytes(UTF_8);
+  }
+
+  private static int milliseconds(Duration length) {
+    return length.toMillis() > 0 ? Math.toIntExact(length.toMillis()) : Native.NO_WAIT;
   }
 
   /** May {@code subject} do {@code action} on {@code resource}? */
@@ -42,19 +63,23 @@ public final class Cache {
 
   /** Like the above, but no older than the token {@code atLeast}. */
   public Decision check(String subject, String action, String resource, String atLeast) {
+    return ask(subject, action, resource, atLeast, Native.GRACE);
+  }
+
+  private Decision ask(String subject, String action, String resource, String atLeast, int wait) {
     try {
-      long packed = Native.check(handle, subject, action, resource, atLeast);
+      long packed = Native.check(handle, subject, action, resource, atLeast, wait);
       return new Decision((packed & 1) == 1, packed >>> 1);
     } finally {
       Reference.reachabilityFence(this);
     }
   }
 
-  /** Like the above, but retries a refusal for up to {@code wait}. */
+  /** Like the above, but retries a refusal for up to {@code wait}. Zero does not wait. */
   public Decision check(
       String subject, String action, String resource, String atLeast, Duration wait)
       throws InterruptedException {
-    return waiting(wait, () -> check(subject, action, resource, atLeast));
+    return waiting(wait, () -> ask(subject, action, resource, atLeast, Native.NO_WAIT));
   }
 
   /** A decision for each question, all at one position. */
@@ -64,13 +89,17 @@ public final class Cache {
 
   /** Like the above, but no older than the token {@code atLeast}. */
   public List<Decision> checkMany(List<Question> questions, String atLeast) {
+    return askMany(questions, atLeast, Native.GRACE);
+  }
+
+  private List<Decision> askMany(List<Question> questions, String atLeast, int wait) {
     String[] names =
         questions.stream()
             .flatMap(it -> Stream.of(it.subject(), it.action(), it.resource()))
             .toArray(String[]::new);
     boolean[] answers = new boolean[names.length / 3];
     try {
-      long position = Native.checkMany(handle, names, atLeast, answers);
+      long position = Native.checkMany(handle, names, atLeast, wait, answers);
       return IntStream.range(0, answers.length)
           .mapToObj(index -> new Decision(answers[index], position))
           .toList();
@@ -79,10 +108,10 @@ public final class Cache {
     }
   }
 
-  /** Like the above, but retries a refusal for up to {@code wait}. */
+  /** Like the above, but retries a refusal for up to {@code wait}. Zero does not wait. */
   public List<Decision> checkMany(List<Question> questions, String atLeast, Duration wait)
       throws InterruptedException {
-    return waiting(wait, () -> checkMany(questions, atLeast));
+    return waiting(wait, () -> askMany(questions, atLeast, Native.NO_WAIT));
   }
 
   private static <T> T waiting(Duration wait, Supplier<T> ask) throws InterruptedException {

@@ -11,6 +11,11 @@ import java.nio.file.Path;
 final class Native {
   private static final String LIBRARY = "inforce_java";
 
+  /** The ways of waiting, numbered as in inforce.h. */
+  static final int GRACE = 0;
+
+  static final int NO_WAIT = -1;
+
   static {
     try {
       System.loadLibrary(LIBRARY);
@@ -21,16 +26,18 @@ final class Native {
 
   private Native() {}
 
-  static native long open(byte[] path);
+  static native long open(
+      byte[] path, int graceMs, String[] fallback, byte[] token, byte[] caFile, int timeoutMs);
 
   static native void close(long cache);
 
   /** Returns twice the position, plus one if the check is allowed. */
   static native long check(
-      long cache, String subject, String action, String resource, String atLeast);
+      long cache, String subject, String action, String resource, String atLeast, int waitMs);
 
   /** Takes three names for each question, fills in the answers, and returns the position. */
-  static native long checkMany(long cache, String[] names, String atLeast, boolean[] answers);
+  static native long checkMany(
+      long cache, String[] names, String atLeast, int waitMs, boolean[] answers);
 
   /** Called by the native methods, with a kind that is numbered as in inforce.h. */
   private static void fail(int kind, String reason, String message) {

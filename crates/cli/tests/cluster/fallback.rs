@@ -1,0 +1,75 @@
+//! What a check does when its cache refuses: it asks a neighbour, or waits for the renewal.
+
+use std::time::Duration;
+
+use inforce_api::CheckRequest;
+use reqwest::Method;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Cluster, Worker, eventually, http, inforce, reader, reply};
+
+#[tokio::test]
+async fn a_neighbour_answers_for_a_frozen_or_dead_agent_and_a_refusal_names_both_causes() {
+    let (cluster, ana) = (Cluster::start(2).await, reader("ana"));
+    let (own, neighbour) = (cluster.server(0), cluster.server(1));
+    let mut worker = Worker::with_fallback(&own.cache, neighbour.url.as_ref().unwrap());
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check(&ana).await, Allow);
+
+    own.freeze();
+    cluster.write([ana.clone().revoke()]).await;
+    assert_eq!(worker.check(&ana).await, Deny);
+    own.kill();
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check(&ana).await, Allow);
+
+    neighbour.freeze();
+    let refusal = worker.ask(&json!(ana).to_string()).await;
+    assert_eq!(refusal["reason"], "agent_dead");
+    assert!(refusal["detail"].as_str().unwrap().contains("timeout"), "{refusal}");
+    neighbour.thaw();
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
+}
+
+#[tokio::test]
+async fn with_no_cache_at_all_a_check_goes_to_an_agent_but_never_in_the_clear() {
+    let cluster = Cluster::start(1).await;
+    let check = |url: &str| inforce(&format!("check ana read ward/4 --fallback {url}")).run();
+    let url = cluster.server(0).url.clone().unwrap();
+    check(&url).await.ended(1, "deny");
+    cluster.write([reader("ana").grant()]).await;
+    check(&url).await.ended(0, "allow");
+    check("http://192.0.2.1:7402").await.ended(2, "https");
+    cluster.server(0).kill();
+    check(&url).await.ended(75, "no neighbour answered");
+}
+
+#[tokio::test]
+async fn the_agent_stays_ready_and_holds_a_check_through_a_brief_lapse() {
+    let cluster = Cluster::start_with_lease(1, Duration::from_millis(200)).await;
+    let url = cluster.server(0).url.clone().unwrap();
+    let get = |path| http(Method::GET, format!("{url}{path}")).send();
+    let check = |wait_ms| {
+        let request = CheckRequest { wait_ms, ..reader("ana").into() };
+        reply(http(Method::POST, format!("{url}/v1/check")).json(&request))
+    };
+    // A busy machine can stretch a lapse past the grace period, so one may not be enough.
+    eventually("a check has waited", async || {
+        eventually("it answers", async || check(Some(0)).await.0 == 200).await;
+        cluster.nodes().iter().for_each(|node| node.freeze());
+        eventually("it lapses", async || check(Some(0)).await.0 == 503).await;
+        let thaw = async {
+            sleep(Duration::from_millis(50)).await;
+            let ready = get("/readyz").await.unwrap().status();
+            cluster.nodes().iter().for_each(|node| node.thaw());
+            ready
+        };
+        let ((status, _), ready) = tokio::join!(check(None), thaw);
+        let metrics = get("/metrics").await.unwrap().text().await.unwrap();
+        let counted = metrics.split("\ninforce_agent_http_checks_waited_total ").nth(1).unwrap();
+        status == 200 && ready == 200 && !counted.starts_with('0')
+    })
+    .await;
+}

@@ -1,0 +1,107 @@
+//! What a check does once the local cache has refused: it asks the neighbours, and then waits.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use inforce_index::Question;
+use inforce_protocol::{Backoff, Token};
+
+use super::{Cache, Source};
+use crate::demand::{Answered, Demand, Via, Wait};
+use crate::error::Refusal;
+
+/// A renewal wakes a waiting check. For anything else the check polls.
+const BACKOFF: Backoff = Backoff::new(Duration::from_micros(100), Duration::from_millis(2));
+
+/// How often a check that waits for a renewal looks for another way to an answer.
+const RENEWAL_POLL: Duration = Duration::from_millis(20);
+
+impl Cache {
+    /// How much longer a check that met `refusal` should wait for a renewal. This is for a caller
+    /// that checks with [`Wait::NonBlocking`], and sleeps in its own way.
+    pub fn grace_left(&self, refusal: Refusal) -> Duration {
+        self.lapsed(refusal).map_or(Duration::ZERO, |(_, ago)| self.grace.saturating_sub(ago))
+    }
+
+    /// Says for a person what caused `refusal`, and why no neighbour stood in.
+    pub fn explain(&self, refusal: Refusal) -> String {
+        self.neighbours.failures().fold(refusal.to_string(), |text, why| format!("{text}; {why}"))
+    }
+
+    /// Keeps trying after a first refusal, for as long as `demand` says.
+    #[cold]
+    pub(super) fn persist(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        Demand { at_least, wait }: Demand,
+        mut local: Refusal,
+    ) -> Result<Answered, Refusal> {
+        let (began, mut retries) = (Instant::now(), 0u32);
+        let limit = match wait {
+            Wait::NonBlocking => return Err(local),
+            Wait::For(wait) => wait,
+            Wait::Grace => self.grace,
+        };
+        loop {
+            let remote = match self.ask_neighbours(questions, allowed, at_least) {
+                Some(Ok(token)) => return Ok(Answered { token, via: Via::Neighbour }),
+                Some(Err(refusal)) => Some(refusal),
+                None => None,
+            };
+            let mut left = limit.saturating_sub(began.elapsed());
+            if wait == Wait::Grace {
+                left =
+                    left.min(self.grace_left(local).max(self.neighbours_grace(remote, at_least)));
+            }
+            match self.lapsed(local) {
+                Some((source, _)) => source.reader.await_renewal(RENEWAL_POLL.min(left)),
+                None => thread::sleep(BACKOFF.delay(retries).min(left)),
+            }
+            retries = retries.saturating_add(1);
+            // Even with no time left: a neighbour that timed out gave the cache time to recover.
+            local = match self.answer(questions, allowed, at_least) {
+                Ok(token) => return Ok(Answered { token, via: Via::Waiting }),
+                Err(refusal) => refusal,
+            };
+            if left.is_zero() {
+                let has_no_cache = self.path.is_none() && local == Refusal::NoCache;
+                let is_telling = |it: &Refusal| has_no_cache || *it != Refusal::NoNeighbour;
+                return Err(remote.filter(is_telling).unwrap_or(local));
+            }
+        }
+    }
+
+    fn ask_neighbours(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        at_least: Option<Token>,
+    ) -> Option<Result<Token, Refusal>> {
+        self.neighbours.can_answer(questions).then(|| {
+            let before = self.floors.latest();
+            self.neighbours.ask(questions, allowed, |it| self.floors.admit(it, before, at_least))
+        })
+    }
+
+    /// A neighbour's first stall is as brief as any, and one that trails this handle's last answer
+    /// is a range away. But a cache with a lease has every token that a write has returned.
+    fn neighbours_grace(&self, refusal: Option<Refusal>, at_least: Option<Token>) -> Duration {
+        match refusal {
+            Some(Refusal::NoNeighbour) => self.grace.saturating_sub(self.neighbours.failing_for()),
+            Some(Refusal::Behind { position, .. })
+                if at_least.is_none_or(|token| token.position <= position) =>
+            {
+                self.grace
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// The region and the time since its lease lapsed, if a renewal would end `refusal`.
+    fn lapsed(&self, refusal: Refusal) -> Option<(Arc<Source>, Duration)> {
+        let source = self.source.load_full().filter(|_| matches!(refusal, Refusal::Lapsed(_)))?;
+        source.reader.lapsed_for().map(|ago| (source, ago))
+    }
+}

@@ -1,0 +1,216 @@
+//! Neighbours that are agents, asked through `POST /v1/checks`.
+
+use std::error::Error;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{fs, io, process};
+
+use arc_swap::ArcSwapOption;
+use inforce_index::Question;
+use inforce_protocol::Token;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use ureq::config::Config;
+use ureq::http::{HeaderValue, Uri, header};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
+
+use crate::{Cache, Neighbour};
+
+/// Enough to connect and shake hands within a continent.
+const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
+
+const MAX_REPLY_BYTES: u64 = 64 << 10;
+const MAX_IDLE_CONNECTIONS: usize = 16;
+/// For each direction of each connection. A longer message passes through in pieces.
+const BUFFER_BYTES: usize = 16 << 10;
+
+/// The agents to ask when the local cache refuses.
+#[derive(Clone, Default)]
+pub struct Fallback {
+    /// Their HTTP APIs, in the order to try them: https, except on loopback.
+    pub urls: Vec<String>,
+    /// The bearer token that they require, if any.
+    pub token: Option<String>,
+    /// The certificate authorities to trust, in PEM, instead of the system's.
+    pub ca_file: Option<PathBuf>,
+    /// The longest that one neighbour may take. By default 250 ms.
+    pub timeout: Option<Duration>,
+}
+
+/// A [`Fallback`] that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum BadFallback {
+    /// Anyone on the network could read the questions, and forge the answers.
+    #[error("{0} is no URL for a neighbour: it must be https, or http on loopback")]
+    Url(String),
+    /// The token cannot be sent in a header.
+    #[error("the neighbours' token must be printable ASCII")]
+    Token,
+    /// The authorities cannot be read.
+    #[error("cannot read certificates from {}: {}", .0.display(), .1)]
+    Authorities(PathBuf, io::Error),
+}
+
+impl Cache {
+    /// Asks those agents at once whenever the local cache refuses. It connects to none before then.
+    pub fn with_fallback(self, fallback: &Fallback) -> Result<Self, BadFallback> {
+        let config = config(fallback)?;
+        let bearer = fallback.token.as_deref().map(bearer).transpose()?;
+        let agents = fallback.urls.iter().map(|url| {
+            let (uri, config, bearer) = (endpoint(url)?, config.clone(), bearer.clone());
+            Ok(Box::new(Agent { uri, config, bearer, pool: ArcSwapOption::empty() }) as _)
+        });
+        Ok(self.with_neighbours(agents.collect::<Result<_, _>>()?))
+    }
+}
+
+fn config(Fallback { ca_file, timeout, .. }: &Fallback) -> Result<Config, BadFallback> {
+    let read =
+        |file: &PathBuf| authorities(file).map_err(|it| BadFallback::Authorities(file.into(), it));
+    let roots = ca_file.as_ref().map_or(Ok(RootCerts::PlatformVerifier), read)?;
+    #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let tls = TlsConfig::builder().root_certs(roots).unversioned_rustls_crypto_provider(provider);
+    Ok(Config::builder()
+        .tls_config(tls.build())
+        .timeout_global(Some(timeout.unwrap_or(DEFAULT_TIMEOUT)))
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .max_idle_connections(MAX_IDLE_CONNECTIONS)
+        .max_idle_connections_per_host(MAX_IDLE_CONNECTIONS)
+        .input_buffer_size(BUFFER_BYTES)
+        .output_buffer_size(BUFFER_BYTES)
+        .build())
+}
+
+fn authorities(file: &Path) -> io::Result<RootCerts> {
+    let (pem, mut certificates) = (fs::read(file)?, Vec::new());
+    for item in parse_pem(&pem) {
+        if let PemItem::Certificate(certificate) = item.map_err(ureq::Error::into_io)? {
+            certificates.push(certificate);
+        }
+    }
+    if certificates.is_empty() {
+        return Err(io::Error::other("there are none"));
+    }
+    Ok(RootCerts::from(certificates))
+}
+
+fn bearer(token: &str) -> Result<HeaderValue, BadFallback> {
+    let value = HeaderValue::try_from(format!("Bearer {}", token.trim()));
+    let mut value = value.or(Err(BadFallback::Token))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+fn endpoint(url: &str) -> Result<Uri, BadFallback> {
+    let is_secure = |uri: &Uri| {
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        uri.scheme_str() == Some("https") || uri.scheme_str() == Some("http") && loopback
+    };
+    let uri = format!("{}/v1/checks", url.trim_end_matches('/')).parse().ok();
+    uri.filter(is_secure).ok_or_else(|| BadFallback::Url(url.to_owned()))
+}
+
+struct Agent {
+    uri: Uri,
+    config: Config,
+    bearer: Option<HeaderValue>,
+    pool: ArcSwapOption<Pool>,
+}
+
+/// The open connections to one agent.
+struct Pool {
+    /// A forked child that shared its parent's connection could read the parent's answer.
+    owner: u32,
+    client: ureq::Agent,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    decisions: Vec<Verdict>,
+    token: Token,
+}
+
+#[derive(Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Allow,
+    Deny,
+}
+
+impl Neighbour for Agent {
+    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Token, String> {
+        let reply = self.post(questions).map_err(|error| {
+            if error.is::<ureq::Error>() {
+                // The other connections are as suspect, and so is the address.
+                self.pool.store(None);
+            }
+            format!("{}: {error}", self.uri)
+        })?;
+        allowed.iter_mut().zip(reply.decisions).for_each(|(slot, it)| *slot = it == Verdict::Allow);
+        Ok(reply.token)
+    }
+}
+
+impl Agent {
+    fn post(&self, questions: &[Question]) -> Result<Reply, Box<dyn Error>> {
+        let check = |it: &Question| {
+            let Question { subject, action, resource } = it;
+            json!({ "subject": subject, "action": action, "resource": resource })
+        };
+        let body = json!({ "checks": Value::from_iter(questions.iter().map(check)), "wait_ms": 0 });
+        let mut request = self.pool().client.post(&self.uri).content_type("application/json");
+        if let Some(bearer) = &self.bearer {
+            request = request.header(header::AUTHORIZATION, bearer);
+        }
+        let mut response = request.send(body.to_string())?;
+        let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+        if response.status() != 200 {
+            let problem: Value = serde_json::from_slice(&body).unwrap_or_default();
+            let detail = problem["detail"].as_str().unwrap_or("this is no agent");
+            return Err(format!("{}: {detail}", response.status()).into());
+        }
+        let reply: Reply = serde_json::from_slice(&body)?;
+        if reply.decisions.len() != questions.len() {
+            return Err("the reply does not match the questions".into());
+        }
+        Ok(reply)
+    }
+
+    fn pool(&self) -> Arc<Pool> {
+        let owner = process::id();
+        self.pool.load_full().filter(|pool| pool.owner == owner).unwrap_or_else(|| {
+            let (connector, resolver) = (DefaultConnector::new(), ResolveOnce::default());
+            let client = ureq::Agent::with_parts(self.config.clone(), connector, resolver);
+            let pool = Arc::new(Pool { owner, client });
+            self.pool.store(Some(Arc::clone(&pool)));
+            pool
+        })
+    }
+}
+
+/// The default resolver starts a thread for every request, even on an open connection.
+#[derive(Debug, Default)]
+struct ResolveOnce(OnceLock<ResolvedSocketAddrs>);
+
+impl Resolver for ResolveOnce {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        config: &Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        if let Some(addresses) = self.0.get() {
+            return Ok(addresses.clone());
+        }
+        let addresses = DefaultResolver::default().resolve(uri, config, timeout)?;
+        Ok(self.0.get_or_init(|| addresses).clone())
+    }
+}

@@ -1,0 +1,139 @@
+//! A handle whose cache refuses asks its neighbours, which the tests play.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use inforce_protocol::{Moment, Origin};
+use inforce_worker::{
+    Cache, CheckError, Demand, Neighbour, Position, Question, Refusal, Token, Via, Wait,
+};
+
+use crate::{FOREVER, agent, set_grant, temp_path};
+
+const LONG: Duration = Duration::from_secs(60);
+const NO_WAIT: Wait = Wait::For(Duration::ZERO);
+
+/// Answers from an origin and a position, or else fails after `SLOW`.
+#[derive(Clone, Default)]
+struct Fake {
+    state: Arc<Mutex<Option<(u64, u64, bool)>>>,
+    asked: Arc<AtomicUsize>,
+}
+
+const SLOW: Duration = Duration::from_millis(50);
+
+impl Fake {
+    fn at(origin: u64, position: u64, granted: bool) -> Self {
+        let fake = Self::default();
+        fake.set(origin, position, granted);
+        fake
+    }
+
+    fn set(&self, origin: u64, position: u64, granted: bool) {
+        *self.state.lock().unwrap() = Some((origin, position, granted));
+    }
+}
+
+impl Neighbour for Fake {
+    fn ask(&self, _: &[Question], allowed: &mut [bool]) -> Result<Token, String> {
+        self.asked.fetch_add(1, Relaxed);
+        let Some((origin, position, granted)) = *self.state.lock().unwrap() else {
+            thread::sleep(SLOW);
+            return Err("timed out".into());
+        };
+        allowed.fill(granted);
+        Ok(Token { origin: Origin(origin), position: Position(position) })
+    }
+}
+
+fn beside(cache: Cache, neighbours: &[&Fake]) -> Cache {
+    let boxed = neighbours.iter().map(|&fake| Box::new(fake.clone()) as _);
+    cache.with_grace(LONG).with_neighbours(boxed.collect())
+}
+
+fn ask(cache: &Cache, wait: Wait) -> Result<(bool, u64, Via), CheckError> {
+    let decision = cache.check_with("ana", "read", "chart", Demand { at_least: None, wait })?;
+    Ok((decision.allowed, decision.position.0, decision.via))
+}
+
+#[test]
+fn neighbours_are_asked_before_any_wait_and_never_after_a_denial() {
+    let (path, _directory) = temp_path();
+    let writer = agent(&path, 1, 5, false);
+    let (denying, allowing) = (Fake::at(1, 5, false), Fake::at(1, 6, true));
+    let cache = beside(Cache::open(&path), &[&denying, &allowing]);
+    assert_eq!(ask(&cache, Wait::Grace), Ok((false, 5, Via::Cache)));
+    writer.gate().set_deadline(Moment::ZERO);
+    assert!(ask(&cache, Wait::NonBlocking).is_err());
+    let began = Instant::now();
+    assert_eq!(ask(&cache, Wait::Grace), Ok((false, 5, Via::Neighbour)));
+    assert!(began.elapsed() < LONG / 2);
+    assert_eq!([&denying, &allowing].map(|it| it.asked.load(Relaxed)), [1, 0]);
+}
+
+#[test]
+fn a_handle_never_goes_back_between_its_cache_and_its_neighbours() {
+    let (path, _directory) = temp_path();
+    let mut writer = agent(&path, 1, 9, false);
+    let (behind, ahead) = (Fake::at(1, 8, true), Fake::at(1, 11, true));
+    let cache = beside(Cache::open(&path), &[&behind, &ahead]);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Cache)));
+    writer.gate().set_deadline(Moment::ZERO);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 11, Via::Neighbour)), "K2");
+    writer.gate().set_deadline(FOREVER);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 11, Via::Neighbour)), "K2");
+    set_grant(&mut writer, 11, true);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 11, Via::Cache)));
+}
+
+#[test]
+fn a_check_waits_for_a_neighbour_that_trails_it_but_not_for_a_token_from_the_future() {
+    let (path, _directory) = temp_path();
+    let (writer, neighbour) = (agent(&path, 1, 9, false), Fake::at(1, 8, true));
+    let cache = beside(Cache::open(&path), &[&neighbour]);
+    assert!(ask(&cache, NO_WAIT).is_ok());
+    drop(writer);
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| ask(&cache, Wait::Grace));
+        thread::sleep(SLOW);
+        neighbour.set(1, 9, false);
+        assert_eq!(waiting.join().unwrap(), Ok((false, 9, Via::Neighbour)));
+    });
+    let (began, needed) = (Instant::now(), Position(12));
+    let at_least = Some(Token { origin: Origin(1), position: needed });
+    let refused = cache.check_with("ana", "read", "chart", Demand { at_least, wait: Wait::Grace });
+    assert_eq!(refused, Err(Refusal::Behind { position: Position(9), needed }.into()));
+    assert!(began.elapsed() < LONG / 2);
+}
+
+#[test]
+fn a_neighbour_leads_on_to_a_new_origin_and_never_back() {
+    let (path, _directory) = temp_path();
+    let (old, neighbour) = (agent(&path, 1, 9, true), Fake::at(2, 4, false));
+    let cache = beside(Cache::open(&path), &[&neighbour]);
+    assert!(ask(&cache, NO_WAIT).is_ok());
+    drop(old);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 4, Via::Neighbour)));
+    neighbour.set(1, 10, true);
+    assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "H1");
+    let _restored = agent(&path, 2, 3, true);
+    let behind = Refusal::Behind { position: Position(3), needed: Position(4) };
+    assert_eq!(cache.status(), Err(behind), "K2");
+}
+
+#[test]
+fn an_unreachable_neighbour_is_backed_off_and_then_tried_again() {
+    let dead = Fake::default();
+    let cache = beside(Cache::detached(), &[&dead]);
+    let began = Instant::now();
+    for _ in 0..20 {
+        assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::NoNeighbour.into()));
+    }
+    let most = 1.0 + began.elapsed().div_duration_f64(5 * SLOW);
+    assert!(dead.asked.load(Relaxed) as f64 <= most);
+    assert_eq!(cache.explain(Refusal::NoNeighbour), "no neighbour answered; timed out");
+    dead.set(1, 5, true);
+    assert_eq!(ask(&cache, Wait::Grace), Ok((true, 5, Via::Neighbour)));
+}

@@ -1,0 +1,41 @@
+package inforce;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of a {@link Cache}. Null stands for a default.
+ *
+ * @param grace how long after a lapse checks still wait for the renewal, by default 300 ms
+ * @param fallback agents to ask at once when the cache refuses: https, except on loopback
+ * @param token their bearer token
+ * @param caFile the authorities to trust, instead of the system's
+ * @param timeout the longest that one of them may take, by default 250 ms
+ */
+public record Options(
+    Duration grace, List<String> fallback, String token, Path caFile, Duration timeout) {
+  public static final Options DEFAULT = new Options(null, List.of(), null, null, null);
+
+  public Options withGrace(Duration grace) {
+    return new Options(grace, fallback, token, caFile, timeout);
+  }
+
+  public Options withFallback(List<String> fallback) {
+    return new Options(grace, fallback, token, caFile, timeout);
+  }
+
+  public Options withCredentials(String token, Path caFile) {
+    return new Options(grace, fallback, token, caFile, timeout);
+  }
+
+  public Options withTimeout(Duration timeout) {
+    return new Options(grace, fallback, token, caFile, timeout);
+  }
+
+  /** Leaves out the token. */
+  @Override
+  public String toString() {
+    return "Options[grace=%s, fallback=%s, timeout=%s]".formatted(grace, fallback, timeout);
+  }
+}
