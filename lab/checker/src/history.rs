@@ -238,6 +238,8 @@ pub struct Handle {
     pub server: Server,
     /// Its name in reports.
     pub name: String,
+    /// If its own cache refuses, it asks the first so many servers.
+    pub neighbours: usize,
 }
 
 /// A few checks in a row. It takes about 12 bytes, and two more for each check.

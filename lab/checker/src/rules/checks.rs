@@ -17,6 +17,9 @@ pub(crate) fn judge(
         handle,
         unhealthy: checker.conditions.unhealthy(handle.server),
         leaseless: checker.conditions.leaseless(handle.server),
+        leaseless_neighbours: (0..handle.neighbours)
+            .map(|it| checker.conditions.leaseless(it))
+            .collect(),
         stranded: checker.conditions.stranded(handle.server),
         highest: 0,
         reason: String::new(),
@@ -33,6 +36,8 @@ enum Duty {
     /// It would owe an answer, had the machine not stalled.
     Starved,
     Either,
+    /// Only a neighbour can answer.
+    FallBack,
     Refuse,
 }
 
@@ -41,6 +46,7 @@ struct Judge<'a> {
     handle: &'a Handle,
     unhealthy: Spans,
     leaseless: Spans,
+    leaseless_neighbours: Vec<Spans>,
     stranded: Spans,
     /// The highest position that the handle has answered from.
     highest: Position,
@@ -55,12 +61,14 @@ impl Judge<'_> {
         let mut first_position = None;
         for (question, reply) in round.first.onwards().zip(&round.replies) {
             self.report.add(Count::OwedAnAnswer, duty == Duty::Answer);
+            self.report.add(Count::LeftToNeighbours, duty == Duty::FallBack);
             match reply {
                 Reply::Allow(lead) | Reply::Deny(lead) => {
                     let position = round.told.saturating_add_signed(*lead);
                     self.require(Rule::Refuse, duty != Duty::Refuse, round, || {
                         "answered more than a lease after it was cut off from leases".into()
                     });
+                    self.report.add(Count::ByNeighbour, duty == Duty::FallBack);
                     self.position(round, position, *first_position.get_or_insert(position));
                     self.decision(round, position, question, matches!(reply, Reply::Allow(_)));
                 }
@@ -70,7 +78,8 @@ impl Judge<'_> {
                 }
             }
         }
-        if first_position.is_some() {
+        // A neighbour's answer does not show that this server has recovered.
+        if first_position.is_some() && self.handle.neighbours == 0 {
             self.report.last_answers.insert(self.handle.server, round.began);
         }
     }
@@ -80,7 +89,8 @@ impl Judge<'_> {
         let span = Span { from: round.began, to: Moment(round.began.0 + round.took) };
         let from_the_future = matches!(round.manner, Manner::AtLeast(1..));
         if self.leaseless.cover(span) {
-            Duty::Refuse
+            let all_leaseless = self.leaseless_neighbours.iter().all(|spans| spans.cover(span));
+            if all_leaseless { Duty::Refuse } else { Duty::FallBack }
         } else if conditions.stage.is_none()
             || from_the_future
             || !self.unhealthy.meeting(span).is_empty()

@@ -76,6 +76,9 @@ fn faults(checker: &Checker, stage: &Stage, report: &mut Report) {
         require_some(Count::RefusedLeaseless, report);
         require_some(Count::WaitsTimedInSilence, report);
     }
+    if report.count(Count::LeftToNeighbours) > 0 {
+        require_some(Count::ByNeighbour, report);
+    }
     let healed = faults.iter().map(|fault| fault.span.to).max().unwrap_or_default();
     for server in 0..stage.servers {
         let recovered = report.last_answers.get(&server).is_some_and(|&last| last > healed);

@@ -71,6 +71,27 @@ fn a_silenced_server_may_answer_for_one_lease_and_no_longer() {
 }
 
 #[test]
+fn a_neighbour_may_answer_for_a_silenced_server_but_under_the_same_rules() {
+    let after = |reply| {
+        let mut history = History::sound();
+        history.fall_back(1700, 20, Reply::Deny(5));
+        history.fall_back(1701, 20, reply);
+        history
+    };
+    after(Reply::Deny(5)).passes();
+    after(Reply::Deny(4)).breaks(&[Rule::Monotonic]);
+    after(Reply::Allow(5)).breaks(&[Rule::Prefix]);
+    after(Reply::Allow(-1)).breaks(&[Rule::Fresh, Rule::Monotonic]);
+}
+
+#[test]
+fn neighbours_that_never_answer_prove_nothing() {
+    let mut history = History::sound();
+    history.fall_back(1700, 20, Reply::Refused(None));
+    history.breaks(&[Rule::Evidence]);
+}
+
+#[test]
 fn an_error_is_not_a_refusal() {
     let mut history = History::sound();
     history.check(1, 1700, 30, Reply::Failed("damaged".into()));

@@ -14,6 +14,8 @@ pub(crate) struct History {
     pub(crate) events: Vec<Event>,
     /// One handle on each of two servers.
     pub(crate) rounds: [Vec<Round>; 2],
+    /// Those of another handle on the second, which has both as neighbours.
+    falling_back: Vec<Round>,
     /// It gains an entry for each request that is first acknowledged.
     pub(crate) trail: Trail,
 }
@@ -35,8 +37,12 @@ impl History {
     pub(crate) fn sound() -> Self {
         let stage = Stage { lease: Some(Duration::from_millis(500)), nodes: 3, servers: 2 };
         let trail = Trail { watched: vec![], hashes: vec![Ok("a".into()); 3] };
-        let mut history =
-            Self { events: vec![Event::Staged(stage)], rounds: Default::default(), trail };
+        let mut history = Self {
+            events: vec![Event::Staged(stage)],
+            rounds: Default::default(),
+            falling_back: vec![],
+            trail,
+        };
         history.write(10, span(90, 100), vec![grant(CHART)]);
         history.check(0, 110, 10, Reply::Allow(0));
         history.export(10, 10, &[CHART]);
@@ -118,6 +124,13 @@ impl History {
         &mut rounds[place]
     }
 
+    /// The same, by a handle on server 1 that has neighbours.
+    pub(crate) fn fall_back(&mut self, ms: u64, told: Position, reply: Reply) {
+        let (began, manner, replies) = (at(ms), Manner::Singly, vec![reply]);
+        let round = Round { began, took: 5, told, ward: WARD, first: CHART, manner, replies };
+        self.falling_back.push(round);
+    }
+
     pub(crate) fn all_events(&self) -> Vec<Event> {
         [&self.events[..], &[Event::Trail(self.trail.clone())]].concat()
     }
@@ -125,9 +138,13 @@ impl History {
     pub(crate) fn report(&self) -> Report {
         let events = self.all_events();
         let checker = Checker::new(&events);
-        checker.conclude(self.rounds.iter().enumerate().map(|(server, rounds)| {
-            checker.judge_handle(&Handle { server, name: "worker".into() }, rounds.iter().cloned())
-        }))
+        let plain = self.rounds.iter().enumerate().map(|(server, rounds)| (server, 0, rounds));
+        checker.conclude(plain.chain([(1, 2, &self.falling_back)]).map(
+            |(server, neighbours, rounds)| {
+                let handle = Handle { server, name: "worker".into(), neighbours };
+                checker.judge_handle(&handle, rounds.iter().cloned())
+            },
+        ))
     }
 
     #[track_caller]

@@ -88,7 +88,7 @@ fn files_keep_a_flaw_even_if_their_recorder_was_killed_in_the_middle_of_a_record
     history.all_events().iter().for_each(|event| events.record(event).unwrap());
     events.flush().unwrap();
     for (server, rounds) in history.rounds.iter().enumerate() {
-        let handle = Handle { server, name: format!("worker-{server}") };
+        let handle = Handle { server, name: format!("worker-{server}"), neighbours: 0 };
         let mut recorder = Recorder::of_rounds(directory.path(), &handle).unwrap();
         rounds.iter().for_each(|round| recorder.record(round).unwrap());
     }

@@ -27,8 +27,8 @@ pub(crate) struct HttpProbe {
 impl HttpProbe {
     /// Asks about each latest change until the run is over.
     pub(crate) async fn run(self) -> anyhow::Result<()> {
-        let handle =
-            Handle { server: self.server, name: format!("server-{}-http", self.server + 1) };
+        let name = format!("server-{}-http", self.server + 1);
+        let handle = Handle { server: self.server, name, neighbours: 0 };
         let mut recorder = Recorder::of_rounds(&self.records, &handle)?;
         let http =
             reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build()?;

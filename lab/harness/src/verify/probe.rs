@@ -17,7 +17,7 @@ use inforce_checker::{
 use inforce_link::NodeAddress;
 use inforce_protocol::LeaseLength;
 use inforce_worker::{
-    Cache, CheckError, Demand, PrivateCache, PrivateConfig, Question, Token, Wait,
+    Cache, CheckError, Demand, Fallback, PrivateCache, PrivateConfig, Question, Token, Wait,
 };
 use rand::random_range;
 
@@ -61,6 +61,9 @@ pub(crate) struct Args {
     /// The agent's cache
     #[arg(long, required_unless_present = "tls", conflicts_with = "tls")]
     cache: Option<PathBuf>,
+    /// The agents of servers 1, 2 and so on, to ask when that cache refuses
+    #[arg(long, value_name = "URL", requires = "cache")]
+    fallback: Vec<String>,
     /// Run a private cache instead, with these credentials
     #[arg(long, requires = "node")]
     tls: Option<PathBuf>,
@@ -77,7 +80,11 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let Some(tls) = args.tls.clone() else {
-        return probe(args, &Cache::open(args.cache.as_ref().context("no cache")?));
+        // Each server starts with the next, so that faulty neighbours are asked too.
+        let urls = args.fallback.iter().cycle().skip(args.server as usize);
+        let urls = urls.take(args.fallback.len()).cloned().collect();
+        let cache = Cache::open(args.cache.as_ref().context("no cache")?);
+        return probe(args, &cache.with_fallback(&Fallback { urls, ..Fallback::default() })?);
     };
     let (nodes, routes, lease) = (args.node.clone(), args.route.clone(), args.lease);
     let cache = PrivateCache::start(PrivateConfig { tls, nodes, routes, lease })?;
@@ -91,11 +98,12 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
         None => Subscriber::on_wire(args.administrator.context("no administrator")?),
     };
     let name = format!("server-{}-worker-{:012x}", args.server, rand::random::<u64>() >> 16);
-    let handle = Handle { server: args.server as usize - 1, name };
+    let neighbours = args.fallback.len();
+    let handle = Handle { server: args.server as usize - 1, name, neighbours };
     std::fs::create_dir_all(&args.records)?;
     let mut recorder = Recorder::of_rounds(&args.records, &handle)?;
     let clock = args.epoch.map_or_else(Clock::start, Clock::since);
-    let demand = if args.lease.is_some() { NO_WAIT } else { Demand::default() };
+    let demand = if args.lease.is_some() && neighbours == 0 { NO_WAIT } else { Demand::default() };
     let mut asker =
         Asker { cache, demand, clock, length: args.round.get().into(), last_error: None };
 

@@ -54,6 +54,9 @@ pub(crate) struct Host {
 
 pub(crate) struct Testbed {
     pub(crate) hosts: Vec<Host>,
+    /// One more worker on each server that has HTTP, with the others as neighbours. The nemesis
+    /// leaves these alone, so that they go on checking while their agents suffer.
+    fallback_probes: Vec<Process>,
     pub(crate) fleet: Fleet,
     pub(crate) network: Arc<Network>,
     pub(crate) layout: Layout,
@@ -111,12 +114,14 @@ impl Testbed {
             wire,
             clock,
         };
-        let hosts =
+        let hosts: Vec<_> =
             (0..args.servers).map(|index| probe_flags.host(index)).collect::<Result<_>>()?;
+        let fallback_probes = probe_flags.fallback_probes(&hosts);
 
         let (layout, lease) = (args.layout, args.lease.map(LeaseLength::get));
         let mut testbed = Self {
             hosts,
+            fallback_probes,
             fleet,
             network,
             layout,
@@ -150,6 +155,7 @@ impl Testbed {
         let began = self.clock.now();
         let hosts = 0..self.hosts.len();
         hosts.clone().flat_map(|host| self.processes(host)).try_for_each(Process::start)?;
+        self.fallback_probes.iter().try_for_each(Process::start)?;
         timeout(self.fleet.config().timeout, self.all_current())
             .await
             .context("the caches did not all start")?;
@@ -210,7 +216,8 @@ impl Testbed {
         let expected = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
         loop {
             let nodes = self.fleet.nodes().iter().map(|node| -> &Process { node });
-            for process in nodes.chain((0..self.hosts.len()).flat_map(|it| self.processes(it))) {
+            let hosts = (0..self.hosts.len()).flat_map(|it| self.processes(it));
+            for process in nodes.chain(hosts).chain(&self.fallback_probes) {
                 if let Some(status) = process.exit_status()
                     && !(status.success() || expected.contains(&status.signal()))
                 {
@@ -227,7 +234,8 @@ impl Testbed {
         let callers = std::mem::take(&mut *self.callers.lock());
         callers.join_all().await.into_iter().collect::<Result<()>>()?;
         let deadline = Instant::now() + LEAVING_TIME;
-        for worker in self.hosts.iter().flat_map(|host| &host.workers) {
+        for worker in self.hosts.iter().flat_map(|host| &host.workers).chain(&self.fallback_probes)
+        {
             worker.thaw();
             let left = worker.ended_by(deadline).await.is_some_and(|status| status.success());
             ensure!(left, "the worker that logs to {} did not finish", worker.log().display());
@@ -253,6 +261,16 @@ impl ProbeFlags<'_> {
             .map(|worker| Process::new(self.argv(index, &server, wired && worker == 0), &log))
             .collect();
         Ok(Host { server, workers })
+    }
+
+    fn fallback_probes(&self, hosts: &[Host]) -> Vec<Process> {
+        let urls = hosts.iter().map_while(|host| host.server.url.as_ref());
+        let flags: Vec<_> = urls.map(|url| format!("--fallback={url}")).collect();
+        let log = self.fleet.dir().join("logs").join("fallback-workers.log");
+        let probe = |(index, host): (usize, &Host)| {
+            Process::new([self.argv(index, &host.server, false), flags.clone()].concat(), &log)
+        };
+        hosts.iter().take(flags.len()).enumerate().map(probe).collect()
     }
 
     fn argv(&self, index: usize, server: &Server, on_wire: bool) -> Vec<String> {
