@@ -17,8 +17,9 @@ use crate::api::{Api, Caller, Shared};
 
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
-/// How long a waiting check sleeps before it looks again.
-const POLL: Duration = Duration::from_millis(1);
+/// How long a waiting check sleeps before it looks again: while a renewal is expected, and later.
+const GRACE_POLL: Duration = Duration::from_millis(1);
+const POLL: Duration = Duration::from_millis(16);
 
 /// Check whether a subject may do an action to a resource
 #[utoipa::path(
@@ -95,6 +96,7 @@ impl Api {
                 return answer;
             };
             let mut left = self.cache.grace_left(refusal);
+            let poll = if left.is_zero() { POLL } else { GRACE_POLL };
             // The grace period is short and ends for all at once. Only longer waits need a limit.
             if let Some(wait) = wait {
                 place = place.or_else(|| self.waiting.try_acquire().ok());
@@ -104,7 +106,7 @@ impl Api {
             if left.is_zero() {
                 return answer;
             }
-            sleep(POLL).await;
+            sleep(poll.min(left)).await;
             waited = true;
         }
     }

@@ -1,0 +1,56 @@
+# Waiting and neighbours
+
+A cache without a lease must refuse. This page is about what the *check* does next.
+
+## The problems
+
+- A lease of 100 ms rides out a stall of about 90 ms, where one of 500 ms rode out 315. No estimate foresees a first stall,
+  so short leases would have turned stalls that nobody noticed into errors.
+- An agent's crash or upgrade was 0.5 to 3 s of refusals on its server, while the servers beside it were current.
+
+## Waiting
+
+| option | verdict |
+| --- | --- |
+| wait 300 ms from the call | in an outage every check holds a thread for 300 ms, and the application stops too |
+| wait until 300 ms after the region's deadline | our first idea, and wrong: a cache that is catching up zeroes its deadline, so the commonest brief lapse reads as an ancient one |
+| **wait until 300 ms after the lapse**, kept in a word of its own | chosen. Like the reason, the word only explains: the deadline alone decides |
+
+To answer within 2 ms of the renewal by polling, 9,600 workers on one machine would wake at least 4.8 million times a second, just when the
+agents are short of CPU time. That is arithmetic, and we did not run it. We had believed that workers "cannot ask to be woken", since they cannot write to the region.
+But a futex needs only read access. The agent wakes it at each new deadline, and never waits for anybody.
+The agent's HTTP routes still poll, each millisecond, because their one thread must not block.
+
+Node's `check` is synchronous, so it can either throw or block the event loop. It blocks: otherwise existing programs would see new errors.
+`decideWaiting` waits on another thread. `/readyz` ignores a lapse within the grace period, or a load balancer would drop healthy servers.
+
+## Neighbours
+
+| question | choice | why not the other way |
+| --- | --- | --- |
+| who asks? | the handle | an agent that forwards is no help when it is dead, and a laptop has none |
+| which client? | `ureq`, which blocks | `reqwest` brings a runtime, whose threads do not survive a fork. Connections are keyed by process id, or a child could read its parent's answer |
+| who enforces K2? | the handle, from the reply's token | with `at_least`, a neighbour one range behind or after a restore would look like one that is down |
+| ask several at once? | no, one after another | it would double the neighbours' load to save 250 ms once, when one is frozen |
+| back off one that refuses? | yes | in an outage of the nodes, each check would become a request to every neighbour |
+
+Caches trail each other by up to one range. So a neighbour may be behind the handle's last answer, and later the local cache may be behind the neighbour's.
+Neither is a failure: the handle stays with the neighbour that answered last, and waits for one that trails it.
+
+A dead agent cannot say why its lease lapsed. But it holds its region's lock while it lives, so a check that has been refused tries that lock.
+
+## Figures
+
+All are rough: they were measured on a 32-core machine with a load average of 120 to 150.
+
+- **The ordinary check** (release build, one grant, the best of 1,000 batches, 3 alternating runs): 238, 238 and 239 ns before; 251, 241 and 240 ns after.
+- **From a renewal to the answer** (200 lapses, 3 runs): 32 to 51 µs at the median, 76 to 97 µs at p90, and 1.6 to 14 ms at p99.
+- **`inforce-lab bench storm rolling-upgrade restart-empty --fallback --servers 40 --workers 4 --grants 200000 --seconds 12 --seed 3`**, in a debug build, once:
+
+| scenario | unanswered, of 400,000 | by a neighbour | their p50 / p99 | healthy checks that waited or were refused |
+| --- | --- | --- | --- | --- |
+| storm | 0 | 26,483 | 0.07 / 16 ms | 0 |
+| rolling-upgrade | 0 | 5,084 | 0.08 / 14 ms | 0 |
+| restart-empty | 0 | 1,737 | 0.15 / 23 ms | 0 |
+
+That p99 misses the target of 2 ms. In the same runs a worker started its checks 20 to 25 ms late at p99, so this machine could not have shown 2 ms.
