@@ -21,6 +21,7 @@ and trials that preceded the project, and is not in this repository.
 | [Sharing snapshots](sharing-snapshots.md) | How do many empty servers load without filling the nodes' links? |
 | [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
 | [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
+| [Starting without an operator](unattended-recovery.md) | What if a node never comes back from a power cut? |
 | [The archive](archive.md) | How does a restore let nobody back in, and what can prove that it lost nothing? |
 | [Poison entries](poison-entries.md) | What if one committed entry crashes every node? |
 

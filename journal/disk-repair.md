@@ -23,6 +23,7 @@ The first three rows are from that study.
 The price is availability. With three nodes and one dead, a second that merely restarts waits for the
 dead one, where plain Raft would go on; it cannot know that its own disk is sound. `inforce excuse` is
 the operator's way to say so. With five nodes, a restart waits only if two others are dead.
+That price proved too high, and [D5 to D7](unattended-recovery.md) have since removed most of it.
 
 ## What changed in the building
 

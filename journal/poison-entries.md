@@ -25,6 +25,7 @@ The price is that the state is copied to every node and cache. They are all refu
 Nodes on hold take no part in Raft, so their logs stand still, and the highest of them holds every committed entry. The founder
 stops answering D1 *before* it checks that the others are on hold. A peer whose hold then ends cannot finish its repair until the
 founder has swapped in the new log, or has crashed and changed nothing. **A change to D1 that stops waiting for every voter must keep this.**
+[D5 and D6 do](unattended-recovery.md#what-the-model-lacked).
 
 ## Knowing the entry, and whether it was acknowledged
 

@@ -41,7 +41,7 @@ spec:
   # This does not change the roster: see `inforce roster`.
   replicas: 5
   serviceName: nodes
-  # After a power cut each node waits to hear from all the others (D1), so all must start at once.
+  # After a power cut each node waits to hear from the others (D1, D6), so all must start at once.
   podManagementPolicy: Parallel
   # Time for every cache to take the returning node's leases before the next node goes.
   minReadySeconds: 30
@@ -95,6 +95,7 @@ spec:
             - --json
             - --tls=/etc/inforce/tls
             - --data=/var/lib/inforce
+            - --watermark-dir=/run/inforce-node/watermark
             - --listen=0.0.0.0:7400
             - --peer=$(NODES)
             - --http=0.0.0.0:7401
@@ -122,10 +123,14 @@ spec:
           securityContext: *confined
           volumeMounts:
             - {name: data, mountPath: /var/lib/inforce}
+            - {name: watermark, mountPath: /run/inforce-node}
             - {name: tls, mountPath: /etc/inforce/tls, readOnly: true}
             - {name: all, mountPath: /etc/inforce/all, readOnly: true}
             - {name: api, mountPath: /etc/inforce/api, readOnly: true}
       volumes:
+        # It outlives the container, and not the pod. On the host it could go stale while the pod ran elsewhere.
+        - name: watermark
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: tls
           emptyDir: {}
         - name: all

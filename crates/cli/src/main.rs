@@ -14,6 +14,7 @@ mod runtime;
 mod settings;
 mod startup;
 mod times;
+mod watermarks;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use inforce_protocol::NodeName;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 /// Far more than a reading is delayed on its way, so nodes with good clocks use their own.
 const MAX_SKEW_MS: u64 = 5_000;
@@ -40,6 +41,11 @@ impl WallClock {
         let peers = self.0.lock().values().map(now).collect();
         agreed(Self::local_ms(), peers)
     }
+}
+
+/// The clock of D6 and D7, which runs on while the machine is suspended.
+pub(crate) fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is positive")
 }
 
 /// Of an even number of clocks, any time between the middle two is a median.

@@ -15,6 +15,9 @@ pub const MAX_COMMAND_BYTES: usize = 80 << 20;
 pub struct Config {
     /// The directory that holds the log. It may be missing, empty, old or damaged.
     pub data: PathBuf,
+    /// A file on a tmpfs, by which a restarted process knows that its disk is intact (D5). Only this
+    /// node of this cluster may use the file, and must do so in every run until the machine reboots.
+    pub watermark: Option<PathBuf>,
     /// Reaches the other nodes. Its certificate names this one.
     pub dialer: Dialer,
     /// Where to ask for the cluster, whatever the disk remembers. It may include this node.

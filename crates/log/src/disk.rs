@@ -10,6 +10,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod wal;
+mod watermark;
 
 use std::io;
 use std::path::PathBuf;
@@ -21,7 +22,9 @@ use tokio::sync::oneshot;
 pub(crate) use self::contents::{Contents, Edit};
 pub(crate) use self::data_dir::DataDir;
 pub(crate) use self::snapshot::{Draft, Header, Snapshot};
+pub(crate) use self::wal::WatermarkSink;
 use self::wal::{Synced, Wal};
+pub(crate) use self::watermark::{Integrity, Watermark};
 use crate::Stopped;
 use crate::error::Halt;
 use crate::types::LogId;
@@ -71,7 +74,7 @@ impl Disk {
     pub(crate) fn write_then(&self, edit: Edit, synced: Option<Synced>) {
         let mut contents = self.contents();
         contents.edit(edit.clone());
-        self.0.wal.write(Some(edit), contents.committed(), synced);
+        self.0.wal.write(Some(edit), &contents, synced);
     }
 
     /// Notes a commit. The note goes out with the next write, or at once if it settles a change of
@@ -79,7 +82,7 @@ impl Disk {
     pub(crate) fn commit(&self, id: LogId) {
         let mut contents = self.contents();
         if contents.commit(id) {
-            self.0.wal.write(None, contents.committed(), None);
+            self.0.wal.write(None, &contents, None);
         }
     }
 
@@ -89,12 +92,17 @@ impl Disk {
         {
             let contents = self.contents();
             let synced: Synced = Box::new(|| _ = done.send(()));
-            self.0.wal.write(None, contents.committed(), Some(synced));
+            self.0.wal.write(None, &contents, Some(synced));
         }
         match outcome.await {
             Ok(()) => Ok(()),
             Err(_) => Err(io::Error::other(self.0.halt.stopped().await)),
         }
+    }
+
+    /// From the next sync on, tells `sink` the watermark before any write counts as durable (D5).
+    pub(crate) fn keep_watermark(&self, sink: WatermarkSink) {
+        self.0.wal.keep_watermark(sink);
     }
 
     /// Finishes the writes and closes the files. Blocks.

@@ -1,6 +1,7 @@
 //! Configures and runs openraft on this crate's disk, links and state machine.
 
 pub(crate) mod applier;
+pub(crate) mod check_quorum;
 mod compaction;
 pub(crate) mod failover;
 mod network;
@@ -33,7 +34,7 @@ const HEARTBEAT_MS: u64 = 50;
 /// That outlasts the stalls of a busy machine. [`failover`] is usually quicker.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..350;
 
-/// An isolated leader does not step down, so its claim to lead expires after this long.
+/// An isolated leader is slow to step down (D7), so its claim to lead expires after this long.
 const LEADER_SILENCE: Duration = Duration::from_secs(1);
 
 const TICK: Duration = Duration::from_millis(50);
@@ -69,7 +70,9 @@ pub(crate) async fn start(
     };
     let config = Arc::new(config.validate().map_err(failed)?);
     let applier = Applier::start(machine, disk.clone(), marker).map_err(failed)?;
-    Raft::new(run.name, config, Network(run.clone()), disk, applier).await.map_err(failed)
+    Raft::new(run.name, config, Network::new(run.clone(), disk.clone()), disk, applier)
+        .await
+        .map_err(failed)
 }
 
 /// Runs compaction, leader tracking and failover until Raft stops.

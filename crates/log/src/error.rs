@@ -82,6 +82,18 @@ pub enum OperateError {
     /// D4: too few would be left to know what was committed.
     #[error("without {0} no majority remains; bring a node back, or restore a backup")]
     NoMajority(NodeName),
+    /// D4: a change that was committed is on no remaining disk.
+    #[error(
+        "a cache has applied position {}, but the remaining logs end at {}: going on would lose \
+         changes, and may undo revocations. Bring the member back; to accept the loss, add --force",
+        seen.0, logged.0
+    )]
+    WouldLose {
+        /// The highest position that a cache has told a node.
+        seen: Position,
+        /// The end of the highest log.
+        logged: Position,
+    },
     /// S1: the position may be mistyped.
     #[error("no node has crashed on the entry at position {}", .0.0)]
     NoCrash(Position),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::CachesSeen;
 use crate::net::{Reply, Request, RpcClient};
 use crate::poison::Evidence;
 use crate::repair::Report;
@@ -25,6 +26,7 @@ pub(crate) struct Health {
     /// The end of its log.
     pub(crate) last: Option<LogId>,
     pub(crate) evidence: Evidence,
+    pub(crate) caches_seen: CachesSeen,
 }
 
 impl Run {
@@ -38,6 +40,7 @@ impl Run {
             is_voter: report.as_ref().is_some_and(|it| it.electorate.will_include(&self.name)),
             last: report.and_then(|it| it.last),
             evidence: self.marker.get().map(|marker| marker.evidence()).unwrap_or_default(),
+            caches_seen: *self.caches_seen.lock(),
         }
     }
 }

@@ -40,17 +40,22 @@ impl Run {
     ) -> Result<Infallible, Stopped> {
         let (data, halt) = (self.config.data.clone(), self.halt.clone());
         let (opened, disk) = off_thread(move || DataDir::open(data, halt)).await?;
+        let failed = |cause| Stopped::disk(&self.config.data, cause);
+        let run = self.clone();
+        off_thread(move || run.memory.load()).await.map_err(failed)?;
         *self.disk.lock() = Some(disk.clone());
         let dir = dir.insert(opened);
         let (data, last) = (self.config.data.clone(), position(disk.contents().last()));
         let marker = off_thread(move || Marker::open(&data, last)).await;
-        let marker = marker.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        let marker = marker.map_err(failed)?;
         let marker = self.marker.get_or_init(|| Arc::new(marker));
         if marker.is_on_hold() {
+            let run = self.clone();
+            off_thread(move || run.memory.note_hold()).await.map_err(failed)?;
             machine = self.stay_on_hold((dir, disk.clone(), marker), machine).await?;
         }
         let repaired = repair::run(self, dir, self.disk().unwrap_or(disk)).await;
-        let disk = repaired.map_err(|cause| Stopped::disk(&self.config.data, cause))?;
+        let disk = repaired.map_err(failed)?;
         let (noting, last) = (marker.clone(), position(disk.contents().last()));
         off_thread(move || noting.note_repair(last)).await;
         self.enter(Phase::Loading);

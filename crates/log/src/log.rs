@@ -13,8 +13,8 @@ use crate::leader::{Done, LeaderRequest};
 use crate::run::Run;
 use crate::types::{committed, position};
 use crate::{
-    Backup, BackupError, Change, ChangeError, Committed, Config, Machine, ProposeError, Status,
-    Stopped, net,
+    Backup, BackupError, CachesSeen, Change, ChangeError, Committed, Config, Machine, ProposeError,
+    Status, Stopped, net,
 };
 
 /// A barrier changes nothing, so one that was lost with its leader is simply sent again.
@@ -132,6 +132,11 @@ impl Log {
     /// A directory whose disk hangs. Meanwhile this node leads only if no other can.
     pub fn stalled_disk(&self) -> Option<PathBuf> {
         self.0.run.watchdog.stalled()
+    }
+
+    /// Notes what the caches have applied, against which an `excuse` is checked (D4).
+    pub fn note_caches(&self, seen: CachesSeen) {
+        *self.0.run.caches_seen.lock() = seen;
     }
 
     /// This node's view of the log. Cheap.

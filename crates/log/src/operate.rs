@@ -13,7 +13,7 @@ use crate::disk::{Disk, Edit};
 use crate::net::{Reply, Request, RpcClient};
 use crate::repair::Report;
 use crate::run::Run;
-use crate::types::{Addresses, Entry, Membership, addresses, log_id, node_address};
+use crate::types::{Addresses, Entry, Membership, addresses, log_id, node_address, position};
 use crate::{OperateError, Phase};
 
 /// How long the members of a new cluster get to find each other and elect a leader.
@@ -57,15 +57,28 @@ pub(crate) async fn await_formation(
 
 /// Tells those of `nodes` that wait for `member` to go on without it (D4), and names them.
 ///
-/// If `member` held the only good copy of a change, that change is lost.
+/// If `member` held the only good copy of a change, that change is lost. Unless `force` is set, the
+/// excuse is refused when a cache shows that to be so.
 pub async fn excuse(
     dialer: &Dialer,
     nodes: &[NodeAddress],
     member: NodeName,
+    force: bool,
 ) -> Result<Vec<NodeName>, OperateError> {
     let others = nodes.iter().filter(|node| node.name != member);
-    let outcomes = join_all(others.map(async |node| {
-        command(&client(dialer, node), Request::Excuse(member)).await.map(|()| node.name)
+    let others: Vec<_> = others.map(|node| client(dialer, node)).collect();
+    let healths = join_all(others.iter().map(RpcClient::health)).await;
+    let seen = healths.iter().flatten().map(|it| it.caches_seen.highest).max().unwrap_or_default();
+    let logged = position(healths.iter().flatten().filter_map(|it| it.last).max());
+    if seen > logged && !force {
+        return Err(OperateError::WouldLose { seen, logged });
+    }
+    let outcomes = join_all(others.iter().zip(&healths).map(async |(node, health)| {
+        let name = node.peer().name;
+        health
+            .as_ref()
+            .ok_or_else(|| unreachable(name, "it is down, or turns this caller away"))?;
+        command(node, Request::Excuse(member)).await.map(|()| name)
     }));
     let outcomes = outcomes.await;
     let released: Vec<_> = outcomes.iter().flatten().copied().collect();
@@ -144,7 +157,11 @@ impl Run {
     /// D4.
     pub(crate) fn excuse(&self, member: NodeName) -> Result<(), OperateError> {
         let missing = match self.phase() {
-            Phase::WaitingFor(missing) if missing.contains(&member) => missing,
+            Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing)
+                if missing.contains(&member) =>
+            {
+                missing
+            }
             _ => return Err(OperateError::NotAwaited(member)),
         };
         let mut excused = self.excused.lock();

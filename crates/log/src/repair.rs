@@ -1,4 +1,4 @@
-//! The repair that every start goes through before Raft runs (D1 and D2).
+//! The repair that every start goes through before Raft runs (D1, D2, D5 and D6).
 //!
 //! Raft assumes that a disk forgets nothing, and a node cannot tell from its own disk that it was
 //! rolled back. So it first learns from the others how high its log and its term could have been,
@@ -7,6 +7,7 @@
 //! The decisions are made here with no I/O, clock or runtime: all of that is behind [`World`].
 
 mod live;
+mod memory;
 mod report;
 mod survey;
 #[cfg(test)]
@@ -14,16 +15,18 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use inforce_link::NodeAddress;
 use inforce_protocol::NodeName;
 use openraft::LogIdOptionExt;
 
 pub(crate) use self::live::run;
+pub(crate) use self::memory::Memory;
 pub(crate) use self::report::{Piece, Report};
 use self::survey::{Survey, Target, Verdict};
 use crate::Phase;
-use crate::disk::{Contents, Edit};
+use crate::disk::{Contents, Edit, Integrity, Watermark};
 use crate::types::{Addresses, LogId, Vote, node_address};
 
 /// A peer may compact its log while its snapshot is being copied; its next snapshot is later.
@@ -57,6 +60,14 @@ trait World {
     fn commit(&mut self, side: Side, id: LogId);
     async fn sync(&mut self, side: Side) -> io::Result<()>;
 
+    /// D5: what an earlier run has left.
+    fn watermark(&self) -> Option<Watermark>;
+
+    /// D5: has every sync of the node's own log store the watermark, from the next one on.
+    async fn keep_watermark(&mut self) -> io::Result<()>;
+
+    fn now(&self) -> Duration;
+
     /// More peers to ask, which an operator has named since the start (D3).
     fn introduced(&self) -> Addresses {
         Addresses::new()
@@ -83,27 +94,33 @@ impl<W: World> Repair<W> {
             let target = self.find_target().await;
             if self.reach(&target).await? {
                 self.raise_term(Side::Own, target.term);
+                self.world.keep_watermark().await?;
                 return self.world.sync(Side::Own).await;
             }
             self.world.back_off().await;
         }
     }
 
-    /// D1.
+    /// D1, or else D5 or D6.
     async fn find_target(&mut self) -> Target {
         let mut survey = Survey::new(self.name, self.seeds.clone());
         loop {
             survey.meet(self.world.introduced());
             let peers = survey.peers(&self.own_report());
+            let asked = self.world.now();
             let heard = self.world.ask(&peers).await;
+            let (round, own) = (asked..self.world.now(), self.own_report());
+            // An intact node does not wait out a leader that seems to need it for a majority.
+            let is_needed = own.integrity == Integrity::Intact
+                && !own.electorate.has_majority(|name| heard.contains_key(name));
             let leaders = peers.iter().filter(|(name, _)| heard.get(name).is_some_and(|r| r.leads));
-            for leader in leaders.map(node_address) {
+            for leader in leaders.filter(|_| !is_needed).map(node_address) {
                 if let Some(id) = self.world.commit_elsewhere(&leader).await {
                     let term = id.leader_id.term;
                     return Target { term, last: Some(id), holders: vec![leader] };
                 }
             }
-            match survey.judge(self.own_report(), heard, &self.world.excused()) {
+            match survey.judge(self.own_report(), heard, round, &self.world.excused()) {
                 Verdict::Found(target) => return target,
                 Verdict::AskAgain => {}
                 Verdict::Wait(phase) => {
@@ -122,8 +139,13 @@ impl<W: World> Repair<W> {
         for peer in &target.holders {
             self.world.announce(Phase::Copying(peer.name));
             // After an ordinary restart the log only lacks its end. Adding that drops nothing, so
-            // it needs no copy, and spares the transfer of the whole state.
-            match self.extend(Side::Own, peer, target).await? {
+            // it needs no copy, and spares the transfer of the whole state. But an empty log that is
+            // half filled would no longer be known bad (D6).
+            let extended = match self.last(Side::Own) {
+                Some(_) => self.extend(Side::Own, peer, target).await?,
+                None => Extended::Gap,
+            };
+            match extended {
                 Extended::Reached => return Ok(true),
                 Extended::Gap if self.copy(peer, target).await? => return Ok(true),
                 Extended::Gap | Extended::PeerFailed => {}
@@ -189,7 +211,11 @@ impl<W: World> Repair<W> {
     }
 
     fn own_report(&self) -> Report {
-        self.world.read(Side::Own, |log| Report::new(self.run_id, log))
+        let watermark = self.world.watermark();
+        self.world.read(Side::Own, |log| Report {
+            integrity: Integrity::of(log, watermark),
+            ..Report::new(self.run_id, log)
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use inforce_link::{Identity, NodeAddress, Purpose};
@@ -11,16 +12,16 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, Integrity};
 use crate::engine::applier::Raft;
 use crate::error::Halt;
 use crate::leader::Router;
-use crate::net::RpcClient;
+use crate::net::{Reply, RpcClient};
 use crate::poison::{Hold, Marker};
-use crate::repair::Report;
+use crate::repair::{Memory, Report};
 use crate::types::{Addresses, node_address, position, settled_voters};
 use crate::watchdog::Watchdog;
-use crate::{Config, Members, Phase, Status};
+use crate::{CachesSeen, Config, Members, Phase, Status};
 
 /// One run of the log, from its start until it stops.
 pub(crate) struct Run {
@@ -35,6 +36,11 @@ pub(crate) struct Run {
     pub(crate) raft: OnceLock<Raft>,
     /// Set once it is open, and replaced if the repair swaps in a copy.
     pub(crate) disk: Mutex<Option<Disk>>,
+    pub(crate) memory: Memory,
+    /// How many appends and snapshots this run has answered (D6).
+    answered: AtomicU64,
+    /// What the caches have said of themselves in this run (D4).
+    pub(crate) caches_seen: Mutex<CachesSeen>,
     /// The members that an operator has excused from this run's repair (D4).
     pub(crate) excused: Mutex<BTreeSet<NodeName>>,
     /// Held while a leader's snapshot is fetched, so that its retries do not fetch another.
@@ -62,6 +68,9 @@ impl Run {
         Ok(Self {
             name,
             id: rand::random(),
+            memory: Memory::new(&config),
+            answered: AtomicU64::new(0),
+            caches_seen: Mutex::default(),
             config,
             runtime,
             halt: Halt::default(),
@@ -93,7 +102,15 @@ impl Run {
     pub(crate) fn report(&self) -> Option<Report> {
         let leads = self.raft.get().is_some_and(Raft::is_leader);
         let disk = self.disk().filter(|_| !self.hold.is_refounding())?;
-        Some(Report { leads, ..Report::new(self.id, &disk.contents()) })
+        let (answered, log) = (self.answered.load(Ordering::SeqCst), disk.contents());
+        let integrity = Integrity::of(&log, self.memory.expected());
+        Some(Report { leads, answered, integrity, ..Report::new(self.id, &log) })
+    }
+
+    /// Every reply that can prolong a leader's term (D7) passes here before it leaves.
+    pub(crate) fn answer_leader(&self, reply: Reply) -> Reply {
+        self.answered.fetch_add(1, Ordering::SeqCst);
+        reply
     }
 
     pub(crate) fn phase(&self) -> Phase {
@@ -103,12 +120,15 @@ impl Run {
     pub(crate) fn enter(&self, phase: Phase) {
         if std::mem::replace(&mut *self.phase.lock(), phase.clone()) != phase {
             tracing::info!("{} is {phase}", self.name);
+            phase.advice().into_iter().for_each(|advice| tracing::warn!("{advice}"));
         }
     }
 
     pub(crate) fn status(&self) -> Status {
         let Some(raft) = self.raft.get() else {
-            return Status { phase: self.phase(), ..Status::default() };
+            let last = position(self.disk().and_then(|disk| disk.contents().last()));
+            let caches_seen = *self.caches_seen.lock();
+            return Status { phase: self.phase(), last, caches_seen, ..Status::default() };
         };
         let metrics = raft.metrics().borrow_watched().clone();
         let replicated = metrics.replication.into_iter().flatten();
@@ -129,6 +149,7 @@ impl Run {
                 since: position(*metrics.membership_config.log_id()),
             },
             replicated: replicated.map(|(node, matched)| (node, position(matched))).collect(),
+            ..Status::default()
         }
     }
 }

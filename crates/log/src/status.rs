@@ -5,12 +5,17 @@ use std::fmt;
 
 use inforce_link::NodeAddress;
 use inforce_protocol::{NodeName, Position};
+use serde::{Deserialize, Serialize};
 
 /// One node's view of the log.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
-    /// The start-up phase. The other fields are empty until the log is running.
+    /// The start-up phase. The next two fields are set until the log is running, the others after.
     pub phase: Phase,
+    /// The end of the node's log.
+    pub last: Position,
+    /// What the caches have told the node since it started.
+    pub caches_seen: CachesSeen,
     /// The leader, if this node has heard from one in the last second.
     pub leader: Option<NodeName>,
     /// The highest term that the node has seen.
@@ -27,6 +32,15 @@ pub struct Status {
     pub members: Members,
     /// On the leader, how far each member's log is known to match.
     pub replicated: BTreeMap<NodeName, Position>,
+}
+
+/// Caches can warn of a loss, but not rule one out: those that saw a change may be down too.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CachesSeen {
+    /// How many caches have been heard.
+    pub count: usize,
+    /// The highest position that any of them has applied.
+    pub highest: Position,
 }
 
 /// Who takes part in the log.
@@ -50,14 +64,35 @@ pub enum Phase {
     OnHold(Vec<Position>),
     /// D1: no reachable node knows of a cluster.
     AwaitingInit,
-    /// D1: there is no leader, and these members do not answer.
+    /// D4: there is no leader, and the node cannot go on without these members, which do not answer.
     WaitingFor(BTreeSet<NodeName>),
+    /// D6: the node will go on without these members, once the others have heard no leader for 3 s.
+    RulingOutLeader(BTreeSet<NodeName>),
     /// D2: the node copies what it lacks from this member.
     Copying(NodeName),
     /// The state machine loads the snapshot and the log.
     Loading,
     /// The node takes part in Raft.
     Running,
+}
+
+impl Phase {
+    /// The command that ends this phase, and its risk, if the node cannot end it by itself.
+    pub fn advice(&self) -> Option<String> {
+        let Self::WaitingFor(absent) = self else { return None };
+        let commands: Vec<_> = absent.iter().map(|it| format!("`inforce excuse {it}`")).collect();
+        Some(format!(
+            "Start {}: that loses nothing. Failing that, and if a majority remains, run {} with an \
+             operator's --tls and a --peer for each other node. The risk: if a remaining disk is \
+             old or was emptied, acknowledged changes are lost, revocations included.",
+            names(absent),
+            commands.join(" and "),
+        ))
+    }
+}
+
+fn names(members: &BTreeSet<NodeName>) -> String {
+    members.iter().map(NodeName::as_str).collect::<Vec<_>>().join(" and ")
 }
 
 impl fmt::Display for Phase {
@@ -73,9 +108,9 @@ impl fmt::Display for Phase {
                 write!(f, "on hold after crashes: see the runbook on `inforce skip {positions}`")
             }
             Self::AwaitingInit => f.write_str("waiting for `inforce init`, or for its cluster"),
-            Self::WaitingFor(members) => {
-                let names: Vec<_> = members.iter().map(NodeName::as_str).collect();
-                write!(f, "waiting for a leader, or for {}", names.join(" and "))
+            Self::WaitingFor(absent) => write!(f, "waiting for a leader, or for {}", names(absent)),
+            Self::RulingOutLeader(absent) => {
+                write!(f, "making sure that nobody leads, to go on without {}", names(absent))
             }
             Self::Copying(source) => write!(f, "copying the log from {source}"),
             Self::Loading => f.write_str("loading its state"),

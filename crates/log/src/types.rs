@@ -86,6 +86,11 @@ pub(crate) fn settled_voters(members: &Membership) -> Option<BTreeSet<NodeName>>
     }
 }
 
+/// Whether those who `count` are a majority of each of the `sets` of voters.
+pub(crate) fn is_majority(sets: &[BTreeSet<NodeName>], count: impl Fn(&NodeName) -> bool) -> bool {
+    sets.iter().all(|set| set.iter().filter(|name| count(name)).count() > set.len() / 2)
+}
+
 pub(crate) fn committed(entry: Entry) -> Committed {
     let body = match entry.payload {
         EntryPayload::Blank => Body::Blank,

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
+use self::caches::TurnedAway;
 pub(crate) use self::caches::{qualify, serve_cache};
 use self::gossip::Outbox;
 pub(crate) use self::gossip::{Service, serve_peer};
@@ -39,6 +40,9 @@ pub(crate) struct Leases {
     fleet_lag: watch::Sender<Duration>,
     /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
     pub(crate) stalled: AtomicBool,
+    /// Whether the repair cannot end without an absent member (D4). This too is only passed on.
+    pub(crate) waiting: AtomicBool,
+    pub(crate) turned_away: TurnedAway,
     /// No lease depends on it. It is here because the messages carry the nodes' clocks.
     pub(crate) wall_clock: WallClock,
     membership: watch::Sender<Arc<Membership>>,
@@ -54,6 +58,8 @@ pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases
         relays: Relays::default(),
         fleet_lag: watch::Sender::default(),
         stalled: AtomicBool::new(false),
+        waiting: AtomicBool::new(false),
+        turned_away: TurnedAway::default(),
         wall_clock: WallClock::default(),
         membership: watch::Sender::default(),
     });
@@ -143,7 +149,8 @@ impl Leases {
         let grantor = self.grantor.lock();
         let (granting, vouching) = (grantor.is_granting(), grantor.is_vouching(clock::now()));
         let stalled = self.stalled.load(Ordering::Relaxed);
-        Service { granting, vouching, stalled, leaseholders: grantor.leaseholders() }
+        let waiting = self.waiting.load(Ordering::Relaxed);
+        Service { granting, vouching, stalled, waiting, leaseholders: grantor.leaseholders() }
     }
 
     /// Changes the grantor and vouches for what then can be, in one step (N1). The clock is read

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use inforce_audit::TrailWriter;
 use inforce_link::{Credentials, Dialer, FileBudget, Identity, Limits};
-use inforce_log::Log;
+use inforce_log::{Log, Phase};
 use inforce_protocol::{NodeAddress, NodeName};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
@@ -44,6 +44,8 @@ pub struct Config {
     pub credentials: Credentials,
     /// The directory for its log, snapshots and audit trail.
     pub data: PathBuf,
+    /// The file for its [watermark](inforce_log::Config::watermark).
+    pub watermark: Option<PathBuf>,
     /// Where other nodes, caches and operators reach it.
     pub listen: SocketAddr,
     /// Other nodes, to be asked when the disk knows of none.
@@ -121,6 +123,7 @@ impl Node {
         let log = Log::start(
             inforce_log::Config {
                 data,
+                watermark: config.watermark,
                 dialer: dialer.clone(),
                 seeds: config.peers,
                 snapshot_every: config.snapshot_every,
@@ -158,7 +161,7 @@ impl Node {
     fn spawn_tasks(&self, dialer: Dialer) {
         let Self { reader: StateReader { log, leases, state, .. }, writer, audit, .. } = self;
         tokio::spawn(confirm_read_index(log.clone(), leases.clone(), audit.clone()));
-        tokio::spawn(report_stalls(log.clone(), leases.clone()));
+        tokio::spawn(report_trouble(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::settle_roster_changes(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::expire_grants(writer.clone(), self.next_expiry.clone()));
         tokio::spawn(housekeeping::log_last_stamps(writer.clone(), audit.archive.clone()));
@@ -198,10 +201,12 @@ async fn confirm_read_index(log: Log, leases: Arc<Leases>, audit: Arc<Audit>) {
     audit.scrub(read_index).await;
 }
 
-/// Lets the other nodes show that this one's disk hangs.
-async fn report_stalls(log: Log, leases: Arc<Leases>) {
+/// Lets the other nodes show that this one's disk hangs, or that it waits for an operator (D4).
+async fn report_trouble(log: Log, leases: Arc<Leases>) {
     loop {
         leases.stalled.store(log.stalled_disk().is_some(), Ordering::Relaxed);
+        leases.waiting.store(matches!(log.status().phase, Phase::WaitingFor(_)), Ordering::Relaxed);
+        log.note_caches(leases.turned_away.summary());
         sleep(POLL_INTERVAL).await;
     }
 }

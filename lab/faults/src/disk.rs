@@ -46,6 +46,17 @@ pub fn wipe<'a>(owners: impl IntoIterator<Item = &'a Process>, data: &Path) -> R
     write(data, &Vec::new()).with_context(|| format!("cannot empty {}", data.display()))
 }
 
+/// Clears what a reboot would: the watermark of a node, which must not be running (D5).
+pub fn reboot(node: &Node) -> Result<()> {
+    ensure!(!node.is_running(), "{} is still running", node.name);
+    let user = rustix::process::geteuid().as_raw();
+    let files = fs::read_dir(format!("/dev/shm/inforce-watermarks-{user}"))?;
+    let mut files = files.flatten().map(|file| file.path());
+    let link = files.find(|file| fs::read_link(file).is_ok_and(|owner| owner == node.tls));
+    let link = link.with_context(|| format!("{} has no watermark", node.name))?;
+    Ok(fs::write(link.with_extension(""), "")?)
+}
+
 impl DiskFault {
     /// Returns whether there was something to damage.
     pub fn inject(self, data: &Path, random: &mut StdRng) -> Result<bool> {

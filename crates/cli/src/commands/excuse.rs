@@ -9,9 +9,9 @@ use crate::output::Output;
 
 /// Let starting nodes go on without a member that is gone for good
 ///
-/// When there is no leader, a starting node waits to hear from every other member, since its own
-/// disk may have forgotten something; `inforce status` says whom it waits for. Excuse that member
-/// only if the disks of the others are intact: otherwise a change that it alone still held is lost.
+/// A node that has rebooted, or lost its disk, cannot tell what it has forgotten. If too few other
+/// nodes can tell it, the node waits, and `inforce status` says for whom. Excuse that member only if
+/// the disks of the others are intact: otherwise a change that it alone still held is lost.
 /// The excuse lasts until the nodes restart, so replace the member next.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -19,13 +19,16 @@ use crate::output::Output;
 pub(crate) struct Args {
     /// The member that is gone.
     member: NodeName,
+    /// Go on even though a cache has applied changes that no remaining log holds. They are lost.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     operator: Operator,
 }
 
-pub(crate) async fn run(Args { member, operator }: Args, output: Output) -> Result<()> {
+pub(crate) async fn run(Args { member, force, operator }: Args, output: Output) -> Result<()> {
     let released = operator
-        .command(async |dialer, nodes| inforce_log::excuse(dialer, nodes, member).await)
+        .command(async |dialer, nodes| inforce_log::excuse(dialer, nodes, member, force).await)
         .await?;
     let names: Vec<&str> = released.iter().map(NodeName::as_str).collect();
     let text = format!(

@@ -20,6 +20,7 @@ use crate::https::Https;
 use crate::output::Output;
 use crate::runtime::interrupted;
 use crate::startup::{become_member, wait_for_port};
+use crate::watermarks;
 
 /// Run one log node
 ///
@@ -37,6 +38,10 @@ pub(crate) struct Args {
     /// The directory for its log, snapshots and audit trail.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// A directory on a tmpfs that outlives the process, where the node notes how far its disk has
+    /// come. Keep it the same until the machine reboots [default: /dev/shm/inforce-watermarks-UID]
+    #[arg(long, value_name = "DIR")]
+    watermark_dir: Option<PathBuf>,
     /// Where other nodes and the caches reach it.
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -163,9 +168,11 @@ async fn serve(args: Args) -> Result<()> {
     wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
     let (min_retention, caches_per_server) = (args.audit_min_retention, args.caches_per_server);
+    let watermark = watermarks::place(args.watermark_dir.as_deref(), &tls, credentials.identity())?;
     let config = Config {
         credentials,
         data,
+        watermark,
         listen,
         peers,
         routes,

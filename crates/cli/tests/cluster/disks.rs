@@ -1,4 +1,4 @@
-//! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D4).
+//! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D7).
 
 mod stalls;
 mod syncs;
@@ -9,6 +9,7 @@ use std::process::Command;
 
 use inforce_api::WriteRequest;
 use inforce_faults::Wipe;
+use inforce_faults::disk::reboot;
 use inforce_local::Node;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
@@ -78,6 +79,7 @@ async fn a_revocation_that_only_one_good_disk_holds_is_not_lost() {
 
     nodes[..2].iter().for_each(|node| node.kill());
     nodes[1].wipe().unwrap();
+    nodes[1..].iter().for_each(|node| reboot(node).unwrap());
     nodes[1..].iter().for_each(|node| node.start().unwrap());
     waits_for(&cluster, 1, "node-1").await;
     waits_for(&cluster, 2, "node-1").await;
@@ -158,11 +160,57 @@ async fn a_member_that_is_gone_for_good_is_waited_for_until_an_operator_excuses_
     excuse(cluster.operator_tls()).await.ended(1, "no node is waiting for node-3");
 
     cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| reboot(node).unwrap());
     cluster.nodes()[..2].iter().for_each(|node| node.start().unwrap());
     waits_for(&cluster, 0, "node-3").await;
     waits_for(&cluster, 1, "node-3").await;
     excuse(&cluster.server(0).tls).await.ended(1, "does not answer");
     excuse(cluster.operator_tls()).await.ended(0, "node-1 and node-2 will go on");
+    assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
+}
+
+#[tokio::test]
+async fn with_a_member_dead_a_restart_of_three_and_a_power_cut_of_five_need_no_operator() {
+    for (size, victims) in [(3, 1..2), (5, 1..5)] {
+        let cluster = Cluster::start_with(|it| (it.nodes, it.servers) = (size, 1)).await;
+        let (dead, victims) = (&cluster.nodes()[0], &cluster.nodes()[victims]);
+        cluster.write([reader("ana").grant(), reader("bo").grant()]).await;
+        dead.kill();
+        cluster.write([reader("ana").revoke()]).await;
+        victims.iter().for_each(|node| node.kill());
+        victims.iter().filter(|_| size == 5).for_each(|node| reboot(node).unwrap());
+        victims.iter().for_each(|node| node.start().unwrap());
+        assert_eq!(cluster.export().await, ["bo,read,ward/4"]);
+    }
+}
+
+#[tokio::test]
+async fn an_excuse_that_would_lose_what_a_cache_has_seen_must_be_forced() {
+    let cluster = start().await;
+    let nodes = cluster.nodes();
+    cluster.write([reader("ana").grant()]).await;
+    cluster.wait_for_node(1).await.unwrap();
+    nodes[1].kill();
+    cluster.write([reader("ana").revoke()]).await;
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].wipe().unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+
+    eventually("the status gives the command, its risk and the caches' word", async || {
+        let status = cluster.client.only(1).status().await.unwrap();
+        let advice = status.outage.map(|it| it.advice).unwrap_or_default();
+        ["`inforce excuse node-3`", "are lost", "heard from: 2"]
+            .iter()
+            .all(|it| advice.contains(it))
+    })
+    .await;
+    assert!(nodes[1].log_tail().contains("`inforce excuse node-3`"));
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let line = format!("excuse node-3 --peer {} --tls", peers.join(","));
+    let excuse = || cluster.inforce(&line).arg(cluster.operator_tls());
+    excuse().run().await.ended(1, "add --force");
+    waits_for(&cluster, 0, "node-3").await;
+    excuse().arg("--force").run().await.ended(0, "node-1 and node-2 will go on");
     assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
 }
 

@@ -38,6 +38,7 @@ async fn commit_garbage(cluster: &Cluster, node: &Node) {
     let flag = |name| &argv[argv.iter().position(|word| word == name).unwrap() + 1];
     let credentials = Credentials::load(flag("--tls")).unwrap();
     let config = Config {
+        watermark: None,
         data: node.data.clone(),
         dialer: Dialer::new(credentials.clone(), Vec::new()),
         seeds: cluster.node_addresses(),

@@ -36,14 +36,14 @@ pub(crate) struct Header {
     pub(crate) former_members: Membership,
     /// The stamp of the last proposal.
     pub(crate) unix_ms: u64,
-    /// Set if the state is that of another cluster's backup: see [`Founding`].
+    /// Names the history, if a restore or a skip began it: see [`Founding`].
     pub(crate) founding: Option<u64>,
 }
 
 impl Header {
     /// Moves past one more entry.
     pub(crate) fn advance(&mut self, entry: &Entry) {
-        (self.last, self.founding) = (Some(entry.log_id), None);
+        self.last = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(proposal) => self.unix_ms = proposal.stamp.unix_ms,
@@ -69,9 +69,12 @@ impl Header {
         }
     }
 
+    /// Set if this is the first snapshot of its history, which holds another cluster's state.
     pub(crate) fn founding(&self) -> Option<Founding> {
+        let is_first =
+            *self.members.log_id() == self.last && self.former_members == Membership::default();
         Some(Founding {
-            id: self.founding?,
+            id: self.founding.filter(|_| is_first)?,
             nodes: self.members.nodes().map(node_address).collect(),
         })
     }

@@ -3,6 +3,9 @@
 use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use proptest::collection::vec;
@@ -13,7 +16,7 @@ use tempfile::TempDir;
 
 use super::data_dir::with_checksum;
 use super::record::Record;
-use super::{DataDir, Disk, Draft, Edit, Header, Snapshot};
+use super::{Contents, DataDir, Disk, Draft, Edit, Header, Integrity, Snapshot};
 use crate::error::Halt;
 use crate::types::{Entry, LogId, Proposal, Vote, log_id};
 use crate::{Stamp, Stopped};
@@ -186,4 +189,42 @@ fn a_snapshot_that_is_overwritten_by_another_after_it_was_opened_fails_its_check
     opened.verify().unwrap();
     fs::copy(tuesday, monday).unwrap();
     assert!(opened.verify().is_err());
+}
+
+/// The disk at `dir` as a kill at this moment would leave it.
+fn after_a_kill(dir: &Path) -> Contents {
+    let copy = TempDir::new().unwrap();
+    let copied = Command::new("cp").arg("-aT").args([dir, copy.path()]).status();
+    assert!(copied.unwrap().success());
+    let disk = open(copy.path());
+    disk.close();
+    disk.contents().clone()
+}
+
+#[test]
+fn the_watermark_covers_each_promise_and_never_runs_ahead_of_the_disk() {
+    let (dir, _) = written();
+    let (disk, path) = (open(dir.path()), dir.path().to_owned());
+    let (events, seen) = mpsc::channel();
+    let (stores, mut before) = (events.clone(), None);
+    disk.keep_watermark(Box::new(move |watermark| {
+        let log = after_a_kill(&path);
+        let is_met = |it| Integrity::of(&log, Some(it)) == Integrity::Intact;
+        let stored = before.replace(watermark).into_iter().chain([watermark]).all(is_met);
+        let event = if stored { "stored" } else { "ahead" };
+        stores.send((event, watermark.last)).map_err(std::io::Error::other)
+    }));
+    let term = disk.contents().term();
+    let replacement = Edit::Append(vec![entry(term + 1, 8)]);
+    let (old, kept) = (Some(log_id(1, 9)), Some(log_id(1, 7)));
+    let new = Some(log_id(term + 1, 8));
+    let vote = |term| Edit::Vote(Vote::new(term, 1.into()));
+    for (edit, last) in [(vote(term + 1), old), (Edit::Truncate(8), kept), (replacement, new)] {
+        let events = events.clone();
+        disk.write_then(edit, Some(Box::new(move || events.send(("promised", None)).unwrap())));
+        for expected in [("stored", last), ("promised", None)] {
+            assert_eq!(seen.recv_timeout(Duration::from_secs(60)), Ok(expected));
+        }
+    }
+    disk.close();
 }

@@ -15,7 +15,7 @@ use raft_log::RaftLog;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 
 use super::record::Record;
-use super::{Contents, Edit, Header, damaged};
+use super::{Contents, Edit, Header, Watermark, damaged};
 use crate::Stopped;
 use crate::error::Halt;
 use crate::types::{Entry, LogId, Types, Vote};
@@ -30,16 +30,44 @@ const MAX_GROUP: usize = 4096;
 /// Called once a write is durable.
 pub(crate) type Synced = Box<dyn FnOnce() + Send>;
 
+/// Stores each new watermark. An error stops the node.
+pub(crate) type WatermarkSink = Box<dyn FnMut(Watermark) -> io::Result<()> + Send>;
+
 struct Job {
     edit: Option<Edit>,
     committed: Option<LogId>,
+    /// That of the log after the edit.
+    watermark: Watermark,
     synced: Option<Synced>,
+}
+
+/// D5: the watermark as it was last stored, once the repair has ended.
+#[derive(Default)]
+struct Kept {
+    sink: Option<WatermarkSink>,
+    stored: Option<Watermark>,
+}
+
+impl Kept {
+    fn store(&mut self, watermark: Watermark) -> io::Result<()> {
+        match &mut self.sink {
+            Some(sink) if self.stored.replace(watermark) != Some(watermark) => sink(watermark),
+            _ => Ok(()),
+        }
+    }
+
+    fn lower_for(&mut self, next: Watermark) -> io::Result<()> {
+        self.stored.map_or(Ok(()), |stored| self.store(stored.lowered_for(next)))
+    }
 }
 
 /// The queue to the writer thread, until the log is closed.
 ///
 /// The queue needs no bound of its own: its entries share their bytes with the log in memory.
-pub(super) struct Wal(Mutex<Option<(mpsc::Sender<Job>, JoinHandle<()>)>>);
+pub(super) struct Wal {
+    open: Mutex<Option<(mpsc::Sender<Job>, JoinHandle<()>)>>,
+    kept: Arc<Mutex<Kept>>,
+}
 
 impl Wal {
     /// Opens the files, makes them go on from `snapshot`, and syncs them.
@@ -54,32 +82,33 @@ impl Wal {
             contents.edit(edit.clone());
             files.edit(edit)?;
         }
-        files.sync(Vec::new())?;
+        files.sync()?;
 
         let (jobs, queue) = mpsc::channel();
-        let path = path.to_owned();
+        let (path, kept) = (path.to_owned(), Arc::<Mutex<Kept>>::default());
+        let watermark = kept.clone();
         let thread = std::thread::Builder::new().name("log-disk".into()).spawn(move || {
-            if let Err(cause) = files.work(&path, &queue) {
+            if let Err(cause) = files.work(&path, &queue, &watermark) {
                 halt.stop(Stopped::disk(path, cause));
             }
         })?;
-        Ok((Self(Mutex::new(Some((jobs, thread)))), contents))
+        Ok((Self { open: Mutex::new(Some((jobs, thread))), kept }, contents))
     }
 
     /// Queues a write. After a failure `synced` is dropped uncalled, so nothing is acknowledged.
-    pub(super) fn write(
-        &self,
-        edit: Option<Edit>,
-        committed: Option<LogId>,
-        synced: Option<Synced>,
-    ) {
-        if let Some((jobs, _)) = &*self.0.lock() {
-            _ = jobs.send(Job { edit, committed, synced });
+    pub(super) fn write(&self, edit: Option<Edit>, edited: &Contents, synced: Option<Synced>) {
+        let (committed, watermark) = (edited.committed(), Watermark::of(edited));
+        if let Some((jobs, _)) = &*self.open.lock() {
+            _ = jobs.send(Job { edit, committed, watermark, synced });
         }
     }
 
+    pub(super) fn keep_watermark(&self, sink: WatermarkSink) {
+        self.kept.lock().sink = Some(sink);
+    }
+
     pub(super) fn close(&self) {
-        let open = self.0.lock().take();
+        let open = self.open.lock().take();
         if let Some((jobs, thread)) = open {
             drop(jobs);
             _ = thread.join();
@@ -120,25 +149,38 @@ impl Files {
         Ok(contents)
     }
 
-    fn work(&mut self, path: &Path, queue: &mpsc::Receiver<Job>) -> io::Result<()> {
+    fn work(
+        &mut self,
+        path: &Path,
+        queue: &mpsc::Receiver<Job>,
+        kept: &Mutex<Kept>,
+    ) -> io::Result<()> {
         while let Ok(first) = queue.recv() {
             let group = iter::once(first).chain(queue.try_iter()).take(MAX_GROUP);
-            inforce_files::timed(path, || self.write_group(group))?;
+            inforce_files::timed(path, || self.write_group(group, kept))?;
         }
         Ok(())
     }
 
-    fn write_group(&mut self, jobs: impl Iterator<Item = Job>) -> io::Result<()> {
-        let (mut waiting, mut committed) = (Vec::new(), None);
+    fn write_group(
+        &mut self,
+        jobs: impl Iterator<Item = Job>,
+        kept: &Mutex<Kept>,
+    ) -> io::Result<()> {
+        let (mut waiting, mut committed, mut watermark) = (Vec::new(), None, None);
         for job in jobs {
+            kept.lock().lower_for(job.watermark)?;
             job.edit.map(|edit| self.edit(edit)).transpose().map_err(|e| self.cause(e))?;
-            committed = job.committed.map(Record);
+            (committed, watermark) = (job.committed.map(Record), Some(job.watermark));
             waiting.extend(job.synced);
         }
         if let Some(id) = committed.filter(|id| Some(id) > self.0.log_state().committed()) {
             self.0.commit(id)?;
         }
-        self.sync(waiting).map_err(|error| self.cause(error))
+        self.sync().map_err(|error| self.cause(error))?;
+        watermark.map(|synced| kept.lock().store(synced)).transpose()?;
+        waiting.into_iter().for_each(|synced| synced());
+        Ok(())
     }
 
     fn edit(&mut self, edit: Edit) -> io::Result<()> {
@@ -154,9 +196,9 @@ impl Files {
         .map(drop)
     }
 
-    fn sync(&mut self, waiting: Vec<Synced>) -> io::Result<()> {
+    fn sync(&mut self) -> io::Result<()> {
         let (done, outcome) = mpsc::sync_channel(1);
-        self.0.flush(true, Some(Group { waiting, done }))?;
+        self.0.flush(true, Some(done))?;
         outcome.recv().map_err(io::Error::other)?
     }
 
@@ -170,21 +212,6 @@ impl Files {
     }
 }
 
-/// The writes that share one sync.
-struct Group {
-    waiting: Vec<Synced>,
-    done: mpsc::SyncSender<io::Result<()>>,
-}
-
-impl raft_log::Callback for Group {
-    fn send(self, outcome: io::Result<()>) {
-        if outcome.is_ok() {
-            self.waiting.into_iter().for_each(|synced| synced());
-        }
-        self.done.send(outcome);
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Schema;
 
@@ -192,7 +219,7 @@ impl raft_log::Types for Schema {
     type LogId = Record<LogId>;
     type LogPayload = Record<<Types as openraft::RaftTypeConfig>::Payload>;
     type Vote = Record<Vote>;
-    type Callback = Group;
+    type Callback = mpsc::SyncSender<io::Result<()>>;
     type UserData = ();
 
     fn log_index(id: &Self::LogId) -> u64 {

@@ -2,6 +2,8 @@
 //!
 //! openraft asks for separate clients for votes, heartbeats, entries and snapshots. Each gets its
 //! own connection, so heartbeats and votes never queue behind data.
+//!
+//! openraft counts a late vote and keeps an isolated leader, so every reply passes D7 here first.
 
 use std::sync::Arc;
 
@@ -12,14 +14,17 @@ use openraft::base::{BoxFuture, BoxStream};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::disk::Snapshot;
+use super::check_quorum::{CheckQuorum, Sent};
+use crate::clock::since_boot;
+use crate::disk::{Disk, Snapshot};
 use crate::net::{CallError, Reply, Request, RpcClient};
 use crate::run::Run;
 use crate::types::{Types, Vote, node_address, weight};
@@ -33,41 +38,81 @@ const SLOT_BYTES: usize = 4 << 10;
 
 type Outcome<T> = Result<T, RPCError<Types>>;
 
-pub(super) struct Network(pub(super) Arc<Run>);
+#[derive(Clone)]
+pub(super) struct Network(Arc<Shared>);
+
+struct Shared {
+    run: Arc<Run>,
+    disk: Disk,
+    quorum: Mutex<CheckQuorum>,
+}
+
+impl Network {
+    pub(super) fn new(run: Arc<Run>, disk: Disk) -> Self {
+        Self(Arc::new(Shared { run, disk, quorum: Mutex::default() }))
+    }
+}
+
+impl Shared {
+    fn receive(&self, sent: Sent, follower: Option<NodeName>) -> bool {
+        let log = self.disk.contents();
+        self.quorum.lock().receive((self.run.name, &log), sent, follower, since_boot())
+    }
+}
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, name: NodeName, address: &String) -> Client {
-        Client { client: self.0.client(node_address((&name, address))), run: self.0.clone() }
+        Client { client: self.0.run.client(node_address((&name, address))), shared: self.0.clone() }
     }
 }
 
 pub(super) struct Client {
     client: RpcClient,
-    run: Arc<Run>,
+    shared: Arc<Shared>,
 }
 
 impl Client {
     /// Queues the request at once, so that requests leave in the order of the calls.
+    ///
+    /// Once the term of `vote` has lapsed (D7), the outcome is a vote that ends it. That vote names
+    /// the peer, since one for this node would make it a candidate that has asked nobody.
+    fn call(
+        &self,
+        vote: Vote,
+        request: Request,
+    ) -> impl Future<Output = Result<Result<Reply, CallError>, Vote>> + use<> {
+        let (shared, peer) = (self.shared.clone(), self.client.peer().name);
+        let sent = shared.quorum.lock().send(vote.leader_id.term, since_boot());
+        let reply = self.client.call(request);
+        async move {
+            let reply = reply.await;
+            let follows = matches!(reply, Ok(Reply::Appended(_) | Reply::Installed(_)));
+            let usable = shared.receive(sent, follows.then_some(peer));
+            usable.then_some(reply).ok_or(Vote::new(sent.term + 1, peer))
+        }
+    }
+
     fn append(
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Outcome<AppendResult<Types>>> + use<> {
-        let reply = self.client.call(Request::Append(request));
+        let reply = self.call(request.vote, Request::Append(request));
         async {
             match reply.await {
-                Ok(Reply::Appended(outcome)) => Ok(outcome.map_err(Into::into)),
-                other => Err(unreachable(other).into()),
+                Ok(Ok(Reply::Appended(outcome))) => Ok(outcome.map_err(Into::into)),
+                Ok(other) => Err(unreachable(other).into()),
+                Err(higher) => Ok(Err(AppendError::HigherVote(higher))),
             }
         }
     }
+}
 
-    async fn ballot(&self, request: Request) -> Outcome<VoteResponse<Types>> {
-        match self.client.call(request).await {
-            Ok(Reply::Voted(response)) => Ok(response),
-            other => Err(unreachable(other).into()),
-        }
+fn ballot(reply: Result<Reply, CallError>) -> Result<VoteResponse<Types>, Unreachable<Types>> {
+    match reply {
+        Ok(Reply::Voted(response)) => Ok(response),
+        other => Err(unreachable(other)),
     }
 }
 
@@ -108,7 +153,8 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
-        self.ballot(Request::Vote(request)).await
+        let late = |_| Err(CallError::Lost);
+        Ok(ballot(self.call(request.vote, Request::Vote(request)).await.unwrap_or_else(late))?)
     }
 
     async fn pre_vote(
@@ -116,7 +162,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
-        self.ballot(Request::PreVote(request)).await
+        Ok(ballot(self.client.call(Request::PreVote(request)).await)?)
     }
 
     /// The follower fetches the snapshot, as in a repair. It may get a later one than this.
@@ -127,16 +173,18 @@ impl RaftNetworkV2<Types> for Client {
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let own = self.run.raft.get().and_then(|raft| {
+        let run = &self.shared.run;
+        let own = run.raft.get().and_then(|raft| {
             let members = raft.metrics().borrow_watched().membership_config.clone();
-            Some(node_address((&self.run.name, members.get_node(&self.run.name)?)))
+            Some(node_address((&run.name, members.get_node(&run.name)?)))
         });
         let from = own.ok_or_else(|| ReplicationClosed::new("the leader is no member"))?;
         tokio::select! {
             closed = cancelled => Err(closed.into()),
-            reply = self.client.call(Request::Install { vote, from }) => match reply {
-                Ok(Reply::Installed(response)) => Ok(response),
-                other => Err(unreachable(other).into()),
+            reply = self.call(vote, Request::Install { vote, from }) => match reply {
+                Ok(Ok(Reply::Installed(response))) => Ok(response),
+                Ok(other) => Err(unreachable(other).into()),
+                Err(higher) => Ok(SnapshotResponse::new(higher)),
             },
         }
     }

@@ -125,7 +125,8 @@ impl Connection {
             Request::ReadSnapshot { offset } => self.source.read(offset).await?,
             Request::Leader(request) => Reply::Executed(run.execute(request).await),
             Request::Append(request) => {
-                Reply::Appended(raft?.append_entries(request).await.ok()?.map_err(Into::into))
+                let outcome = raft?.append_entries(request).await.ok()?;
+                run.answer_leader(Reply::Appended(outcome.map_err(Into::into)))
             }
             Request::Vote(request) => Reply::Voted(raft?.vote(request).await.ok()?),
             Request::PreVote(request) => Reply::Voted(raft?.pre_vote(request).await.ok()?),
@@ -134,7 +135,7 @@ impl Connection {
                 Reply::TookOver(Box::pin(raft?.handle_transfer_leader(request)).await.ok()?)
             }
             Request::Install { vote, from } => {
-                Box::pin(transfer::install(run, raft?, vote, from)).await?
+                run.answer_leader(Box::pin(transfer::install(run, raft?, vote, from)).await?)
             }
         })
     }

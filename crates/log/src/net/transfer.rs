@@ -93,5 +93,7 @@ pub(super) async fn install(
     let fetched = fetched.map_err(|cause| disk.fail(cause)).ok()??;
     // In a later term the sender's snapshot may hold entries that this vote cannot speak for.
     let snapshot = fetched.snapshot.filter(|_| fetched.term == vote.leader_id.term)?;
-    raft.install_full_snapshot(vote, snapshot.into()).await.ok().map(Reply::Installed)
+    let response = raft.install_full_snapshot(vote, snapshot.into()).await.ok()?;
+    // The reply is a promise, so the watermark must cover the snapshot first (D5).
+    disk.sync().await.ok().map(|()| Reply::Installed(response))
 }

@@ -32,7 +32,8 @@ type Request = (Skip, Identity, oneshot::Sender<Outcome>);
 pub(crate) struct Hold {
     /// While the node is on hold: its deadline, and the channel for commands.
     open: Mutex<Option<(Instant, mpsc::Sender<Request>)>>,
-    /// While this is set the node gives no report, so no peer can finish its repair (D1).
+    /// While this is set the node gives no report, so no peer can finish its repair by D1. D5 and
+    /// D6 are closed to a peer that has been on hold, whose disk counts as known bad.
     refounding: AtomicBool,
 }
 

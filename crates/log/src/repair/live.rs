@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -11,7 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{Piece, Repair, Report, Side, World};
 use crate::Phase;
-use crate::disk::{Contents, DataDir, Disk, Edit, off_thread};
+use crate::clock::since_boot;
+use crate::disk::{Contents, DataDir, Disk, Edit, Watermark, off_thread};
 use crate::leader::LeaderRequest;
 use crate::net::{Reply, Request, RpcClient, fetch_snapshot};
 use crate::run::Run;
@@ -26,17 +28,19 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKOFF: Duration = Duration::from_millis(50);
 
 /// Repairs `disk`, and returns it or the copy that has replaced it.
-pub(crate) async fn run(run: &Run, dir: &DataDir, disk: Disk) -> io::Result<Disk> {
+pub(crate) async fn run(run: &Arc<Run>, dir: &DataDir, disk: Disk) -> io::Result<Disk> {
     let world = Live { run, dir, own: disk, copy: None, clients: BTreeMap::new() };
     let seeds = addresses(&run.config.seeds);
     let mut repair = Repair { name: run.name, run_id: run.id, seeds, world };
     repair.run().await?;
     repair.world.discard_copy().await?;
+    let run = run.clone();
+    off_thread(move || run.memory.note_repair()).await?;
     Ok(repair.world.own)
 }
 
 struct Live<'a> {
-    run: &'a Run,
+    run: &'a Arc<Run>,
     dir: &'a DataDir,
     own: Disk,
     copy: Option<Disk>,
@@ -132,6 +136,20 @@ impl World for Live<'_> {
 
     async fn sync(&mut self, side: Side) -> io::Result<()> {
         self.disk(side).sync().await
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        self.run.memory.expected()
+    }
+
+    async fn keep_watermark(&mut self) -> io::Result<()> {
+        let run = self.run.clone();
+        self.own.keep_watermark(off_thread(move || run.memory.sink()).await?);
+        Ok(())
+    }
+
+    fn now(&self) -> Duration {
+        since_boot()
     }
 
     fn introduced(&self) -> Addresses {

@@ -6,8 +6,8 @@ use inforce_protocol::NodeName;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Contents;
-use crate::types::{Addresses, Entry, LogId};
+use crate::disk::{Contents, Integrity};
+use crate::types::{Addresses, Entry, LogId, is_majority};
 
 /// A node's state at one moment, unsynced entries included (D1).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,12 +18,25 @@ pub(crate) struct Report {
     pub(crate) electorate: Electorate,
     /// Whether the node believes that it leads. Only a hint of whom to ask.
     pub(crate) leads: bool,
+    pub(crate) integrity: Integrity,
+    /// How many appends and snapshots this run has answered (D6).
+    pub(crate) answered: u64,
+    /// Differs between the logs from before and after a restore or a skip.
+    pub(crate) history: Option<u64>,
 }
 
 impl Report {
     pub(crate) fn new(run_id: u64, log: &Contents) -> Self {
-        let last = log.last().max(log.snapshot().last);
-        Self { run_id, term: log.term(), last, electorate: Electorate::new(log), leads: false }
+        Self {
+            run_id,
+            term: log.term(),
+            last: log.last().max(log.snapshot().last),
+            electorate: Electorate::new(log),
+            leads: false,
+            integrity: Integrity::of(log, None),
+            answered: 0,
+            history: log.snapshot().founding,
+        }
     }
 }
 
@@ -52,9 +65,13 @@ impl Electorate {
         self.sets.last().is_some_and(|voters| voters.contains(name))
     }
 
+    pub(super) fn has_majority(&self, counts: impl Fn(&NodeName) -> bool) -> bool {
+        is_majority(&self.sets, counts)
+    }
+
     /// D4.
     pub(crate) fn has_majority_without(&self, absent: &BTreeSet<NodeName>) -> bool {
-        self.sets.iter().all(|set| set.difference(absent).count() > set.len() / 2)
+        self.has_majority(|name| !absent.contains(name))
     }
 }
 

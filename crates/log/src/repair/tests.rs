@@ -1,9 +1,11 @@
 //! The repair's decisions: scripted where a flaw would show once in millions of random runs.
 
+mod fallbacks;
 mod simulation;
 mod toy_raft;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use openraft::EntryPayload;
 
@@ -29,7 +31,7 @@ fn log(term: u64, memberships: &[&[usize]]) -> Contents {
 fn round(survey: &mut Survey, answers: &[(usize, u64, &Contents)], excused: &[usize]) -> Verdict {
     let heard = answers.iter().map(|(node, run_id, log)| (name(*node), Report::new(*run_id, log)));
     let excused = excused.iter().copied().map(name).collect();
-    survey.judge(Report::new(0, &Contents::default()), heard.collect(), &excused)
+    survey.judge(Report::new(0, &Contents::default()), heard.collect(), Range::default(), &excused)
 }
 
 fn survey() -> Survey {

@@ -123,9 +123,19 @@ impl Cluster {
         self.dir.path().join(name(node).as_str())
     }
 
+    fn watermark(&self, node: usize) -> PathBuf {
+        self.data(node).with_extension("watermark")
+    }
+
+    /// Clears what a reboot would, of a node that is stopped.
+    pub(crate) fn reboot(&self, node: usize) {
+        std::fs::remove_file(self.watermark(node)).unwrap();
+    }
+
     pub(crate) fn config(&self, node: usize) -> Config {
         Config {
             data: self.data(node),
+            watermark: Some(self.watermark(node)),
             dialer: Dialer::new(self.nodes[node].credentials.clone(), Vec::new()),
             seeds: self.seeds(),
             snapshot_every: self.snapshot_every,

@@ -79,7 +79,10 @@ async fn a_former_voter_is_waited_for_until_it_is_forgotten() {
     cluster.agree(0..4).await;
     for node in 0..4 {
         cluster.stop(node).await;
+        cluster.reboot(node);
     }
+    // Or else each node would have a majority of sound others (D6).
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
     (0..3).for_each(|node| cluster.boot(node));
     cluster.reaches(0..3, |phase| *phase == Phase::WaitingFor([name(3)].into())).await;
 }

@@ -1,8 +1,8 @@
-//! Disks that come back empty, old or damaged (D1 to D4).
+//! Disks that come back empty, old or damaged (D1 to D7).
 
 use std::fs;
 
-use inforce_log::{OperateError, Phase, excuse};
+use inforce_log::{OperateError, Phase, Skip, Status, excuse};
 
 use crate::harness::{Cluster, copy_dir, files, name, until};
 
@@ -23,6 +23,7 @@ async fn a_forgetful_node_waits_for_the_only_good_copy(forget: impl FnOnce(&Clus
     cluster.stop(0).await;
     cluster.stop(1).await;
     forget(&cluster);
+    (1..3).for_each(|node| cluster.reboot(node));
     (1..3).for_each(|node| cluster.boot(node));
     cluster.reaches(1..3, |phase| *phase == Phase::WaitingFor([name(0)].into())).await;
     cluster.boot(0);
@@ -96,17 +97,114 @@ async fn a_member_that_is_gone_can_be_excused_while_a_majority_remains() {
     let cluster = Cluster::start(3, None).await;
     let (operator, nodes) = (&cluster.operator, cluster.seeds());
     cluster.write(0, 10).await;
-    assert_eq!(excuse(operator, &nodes, name(2)).await, Err(OperateError::NotAwaited(name(2))));
+    assert_eq!(
+        excuse(operator, &nodes, name(2), false).await,
+        Err(OperateError::NotAwaited(name(2)))
+    );
     for node in 0..3 {
         cluster.stop(node).await;
+        cluster.reboot(node);
     }
 
     cluster.boot(0);
     cluster.reaches([0], |phase| matches!(phase, Phase::WaitingFor(_))).await;
-    assert_eq!(excuse(operator, &nodes, name(2)).await, Err(OperateError::NoMajority(name(2))));
+    assert_eq!(
+        excuse(operator, &nodes, name(2), false).await,
+        Err(OperateError::NoMajority(name(2)))
+    );
 
     cluster.boot(1);
     cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
-    assert_eq!(excuse(operator, &nodes, name(2)).await, Ok(vec![name(0), name(1)]));
+    assert_eq!(excuse(operator, &nodes, name(2), false).await, Ok(vec![name(0), name(1)]));
     cluster.agree(0..2).await;
+}
+
+#[tokio::test]
+async fn of_three_with_one_dead_a_process_restarts_but_an_old_disk_waits() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.stop(2).await;
+    for node in [0, 1, 0] {
+        cluster.write(node, 10).await;
+        cluster.stop(node).await;
+        copy_dir(&cluster.data(node), &cluster.data(3 + node));
+        cluster.boot(node);
+        cluster.agree(0..2).await;
+    }
+
+    cluster.stop(1).await;
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    copy_dir(&cluster.data(4), &cluster.data(1));
+    cluster.boot(1);
+    cluster.reaches([1], |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    cluster.boot(2);
+    cluster.agree(0..3).await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_four_of_five_go_on_though_one_disk_is_old() {
+    let cluster = Cluster::start(5, None).await;
+    cluster.agree(0..5).await;
+    cluster.stop(1).await;
+    copy_dir(&cluster.data(1), &cluster.data(5));
+    cluster.boot(1);
+    cluster.runs([1]).await;
+    cluster.write(0, 10).await;
+    for node in 0..5 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    copy_dir(&cluster.data(5), &cluster.data(1));
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..3, |it| *it == Phase::WaitingFor([name(3), name(4)].into())).await;
+    cluster.boot(3);
+    cluster.agree(0..4).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_no_majority_answers_gives_up_its_term() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 1).await;
+    let leader = cluster.leader(0).await;
+    let (log, followers) = (cluster.log(leader), [1, 2].map(|step| (leader + step) % 3));
+    let term = log.status().term;
+    for node in followers {
+        cluster.stop(node).await;
+    }
+    let has_lapsed = |status: Status| status.term > term && status.replicated.is_empty();
+    until("the end of the term", || has_lapsed(log.status())).await;
+    cluster.boot(followers[0]);
+    cluster.agree([leader, followers[0]]).await;
+}
+
+/// Nodes 0 and 1 may be half way through a skip. With their watermarks they would elect a leader.
+#[tokio::test]
+async fn nodes_that_have_been_on_hold_wait_for_every_voter() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 1).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    let skip = Skip { without: [name(2)].into(), ..Skip::default() };
+    for node in 0..2 {
+        // This stops the node, to go on hold at its next start.
+        let only = [cluster.address(node)];
+        cluster.boot(node);
+        cluster.reaches([node], |phase| matches!(phase, Phase::WaitingFor(_))).await;
+        inforce_log::skip(&cluster.operator, &only, &skip).await.unwrap_err();
+        cluster.stop(node).await;
+        cluster.boot(node);
+        cluster.reaches([node], |phase| matches!(phase, Phase::OnHold(_))).await;
+        cluster.stop(node).await;
+        // As if the hold had timed out.
+        fs::remove_file(cluster.data(node).join("applying")).unwrap();
+    }
+    // As if this disk had been rolled back.
+    _ = fs::remove_file(cluster.data(0).join("was-on-hold"));
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    cluster.boot(2);
+    cluster.agree(0..3).await;
+    assert!(!cluster.data(1).join("was-on-hold").exists());
 }

@@ -1,11 +1,13 @@
 //! Builds the replies of `GET /v1/status` and `/v1/waits`: the cluster and its caches, as this node
 //! sees them.
 
+use std::collections::BTreeSet;
+
 use inforce_api::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Spread, Status,
     Waits,
 };
-use inforce_log::Phase;
+use inforce_log::{CachesSeen, Phase};
 use inforce_protocol::node::{CacheView, Standing};
 use inforce_protocol::{NodeAddress, NodeName, Position, Roster};
 
@@ -22,9 +24,12 @@ impl Api {
         let membership = self.leases.membership();
         let mut caches = self.leases.caches();
         caches.sort_unstable_by_key(|cache| cache.name);
+        let excuse = self.advice_to_excuse(&log, &membership.roster);
         let (state, waiting_for) = match log.phase {
             Phase::Running => (self.state_of(&self.node.name()), Vec::new()),
-            Phase::WaitingFor(nodes) => (NodeState::Repairing, nodes.into_iter().collect()),
+            Phase::WaitingFor(nodes) | Phase::RulingOutLeader(nodes) => {
+                (NodeState::Repairing, nodes.into_iter().collect())
+            }
             _ => (NodeState::Repairing, Vec::new()),
         };
         let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
@@ -36,7 +41,12 @@ impl Api {
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
             outage: membership.held.then(held).or_else(|| {
-                outage(self.node.name(), membership.roster.reached_by_majority(grants), &listed)
+                outage(
+                    self.node.name(),
+                    membership.roster.reached_by_majority(grants),
+                    &listed,
+                    excuse,
+                )
             }),
             leader: log.leader,
             term: log.term,
@@ -80,6 +90,22 @@ impl Api {
         Waits { longest_ms: waits.map(|wait| Some(wait?.as_millis() as u64)).collect() }
     }
 
+    /// D4: the command and its risk, if this node or another cannot start without an absent one.
+    fn advice_to_excuse(&self, log: &inforce_log::Status, roster: &Roster) -> Option<String> {
+        if let Some(advice) = log.phase.advice() {
+            let (CachesSeen { count, highest }, last) = (log.caches_seen, log.last);
+            return Some(format!(
+                "{advice} This node's log ends at position {last}. Servers heard from: {count}, \
+                 and the highest position that one has applied is {highest}."
+            ));
+        }
+        let service = |node: &NodeName| self.leases.service_of(node);
+        let waits = roster.0.iter().filter_map(service).any(|it| it.waiting);
+        let absent: BTreeSet<_> =
+            roster.0.iter().filter(|it| service(it).is_none()).copied().collect();
+        (waits && !absent.is_empty()).then(|| Phase::WaitingFor(absent).advice())?
+    }
+
     fn status_of(&self, node: &NodeAddress, roster: &Roster) -> NodeStatus {
         NodeStatus {
             name: node.name,
@@ -108,7 +134,12 @@ fn held() -> Outage {
 }
 
 /// A node that has restarted knows no caches, so a lost majority counts even with none listed.
-fn outage(node: NodeName, majority_grants: bool, caches: &[CacheStatus]) -> Option<Outage> {
+fn outage(
+    node: NodeName,
+    majority_grants: bool,
+    caches: &[CacheStatus],
+    excuse: Option<String>,
+) -> Option<Outage> {
     let refusing = caches.iter().filter(|cache| cache.state == CacheState::Refusing).count();
     if refusing < caches.len() || (caches.is_empty() && majority_grants) {
         return None;
@@ -128,6 +159,7 @@ fn outage(node: NodeName, majority_grants: bool, caches: &[CacheStatus]) -> Opti
         "Unless another node's status shows servers current, start the downtime procedure, and \
          {next}. See \"A lost majority\" in docs/runbook.md."
     );
+    let advice = [advice].into_iter().chain(excuse).collect::<Vec<_>>().join("\n");
     Some(Outage { summary, advice })
 }
 

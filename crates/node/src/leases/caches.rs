@@ -1,9 +1,14 @@
 //! One cache's lease link.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Link, LinkError};
-use inforce_protocol::{CacheName, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor};
+use inforce_log::CachesSeen;
+use inforce_protocol::{
+    CacheName, Incarnation, LeaseReply, LeaseRequest, Position, Report, ToGrantor, Withheld,
+};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Leases;
@@ -19,6 +24,23 @@ pub(crate) fn qualify(server: CacheName, chosen: Incarnation) -> Incarnation {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&chosen.0).update(server.as_str().as_bytes()).finalize_xof().fill(&mut qualified);
     Incarnation(qualified)
+}
+
+/// The servers that asked for a lease while this node was starting, and the most that one had applied.
+#[derive(Default)]
+pub(crate) struct TurnedAway(Mutex<(BTreeSet<CacheName>, Position)>);
+
+impl TurnedAway {
+    fn note(&self, server: CacheName, applied: Position) {
+        let (servers, highest) = &mut *self.0.lock();
+        servers.insert(server);
+        *highest = applied.max(*highest);
+    }
+
+    pub(crate) fn summary(&self) -> CachesSeen {
+        let (servers, highest) = &*self.0.lock();
+        CachesSeen { count: servers.len(), highest: *highest }
+    }
 }
 
 /// Answers a cache's requests until it leaves. If the link ends first, its leases stand: its
@@ -44,6 +66,9 @@ pub(crate) async fn serve_cache(
                 let request =
                     LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };
                 let reply = leases.update(|grantor, now| grantor.request(now, server, request));
+                if reply.floor == Err(Withheld::Starting) {
+                    leases.turned_away.note(server, asked.applied.position);
+                }
                 let reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 timeout(IDLE_TIMEOUT, link.send(&reply))
                     .await

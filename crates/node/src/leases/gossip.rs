@@ -44,6 +44,7 @@ pub(crate) struct Service {
     pub(crate) vouching: bool,
     /// One of its disks hangs.
     pub(crate) stalled: bool,
+    pub(crate) waiting: bool,
     /// The caches that hold a lease from it.
     pub(crate) leaseholders: u32,
 }

@@ -142,7 +142,7 @@ mod tests {
     use super::*;
 
     const FIT: Service =
-        Service { granting: true, vouching: true, stalled: false, leaseholders: 8 };
+        Service { granting: true, vouching: true, stalled: false, waiting: false, leaseholders: 8 };
 
     fn node(number: u64) -> NodeAddress {
         NodeAddress { name: number.into(), address: format!("host-{number}:1") }

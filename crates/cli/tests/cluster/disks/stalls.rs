@@ -48,7 +48,7 @@ async fn a_hang_of_the_log_alone_and_a_deleted_directory_show_too() {
         .await
     };
     let [hung, deleted] = [0, 1].map(|index| &cluster.nodes()[index]);
-    syncs::set_hanging(hung, Some(&hung.data.join("log-1/wal")));
+    syncs::set_hanging(hung, Some(&hung.data.join("log-2/wal")));
     cluster.client.only(2).write(&WriteRequest::new(Vec::new())).await.unwrap();
     shows(0, "wal").await;
     syncs::set_hanging(hung, None);

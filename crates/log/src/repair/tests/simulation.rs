@@ -9,6 +9,7 @@ use std::panic::catch_unwind;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use inforce_link::NodeAddress;
 use inforce_protocol::NodeName;
@@ -16,15 +17,17 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::toy_raft::{Cluster, Role, membership, name, voters};
+use super::toy_raft::{Cluster, Message, Node, Role, membership, name, voters};
 use crate::Phase;
-use crate::disk::{Contents, Edit};
+use crate::disk::{Contents, Edit, Integrity, Watermark};
+use crate::engine::check_quorum::CheckQuorum;
 use crate::repair::{Piece, Repair, Report, Side, World};
 use crate::types::{Addresses, LogId};
 
 const SEEDS: u64 = 5_000;
 const STORM_STEPS: usize = 600;
 const CALM_ROUNDS: usize = 500;
+const TICK: Duration = Duration::from_millis(100);
 
 /// How many turns a repair waits for the leader's commit.
 const COMMIT_TURNS: usize = 8;
@@ -34,11 +37,14 @@ struct Shared {
     random: StdRng,
     /// The nodes on one side of a partition.
     cut_off: BTreeSet<usize>,
+    /// The nodes that never return.
+    dead: BTreeSet<usize>,
 }
 
 impl Shared {
     fn are_connected(&self, one: usize, other: usize) -> bool {
         self.cut_off.contains(&one) == self.cut_off.contains(&other)
+            && self.dead.is_disjoint(&[one, other].into())
     }
 }
 
@@ -81,8 +87,14 @@ impl World for Simulated {
         let mut heard = BTreeMap::new();
         for peer in peers {
             let report = self.call(peer, |Shared { cluster, .. }, peer| {
-                let report = Report::new(cluster.nodes[peer].run_id, &cluster.nodes[peer].memory);
-                Some(Report { leads: cluster.leads(peer), ..report })
+                let Node { run_id, memory, watermark, answered, .. } = &cluster.nodes[peer];
+                let (leads, integrity) = (cluster.leads(peer), Integrity::of(memory, *watermark));
+                Some(Report {
+                    leads,
+                    integrity,
+                    answered: *answered,
+                    ..Report::new(*run_id, memory)
+                })
             });
             heard.extend(report.await.map(|report| (peer, report)));
         }
@@ -153,6 +165,19 @@ impl World for Simulated {
         Ok(())
     }
 
+    fn watermark(&self) -> Option<Watermark> {
+        self.shared.borrow().cluster.nodes[self.node].watermark
+    }
+
+    async fn keep_watermark(&mut self) -> io::Result<()> {
+        self.shared.borrow_mut().cluster.nodes[self.node].keeps_watermark = true;
+        Ok(())
+    }
+
+    fn now(&self) -> Duration {
+        self.shared.borrow().cluster.now
+    }
+
     fn excused(&self) -> BTreeSet<NodeName> {
         BTreeSet::new()
     }
@@ -175,20 +200,24 @@ struct Simulation {
     /// A disk is bad from its loss or rollback until its node finishes a repair.
     bad: BTreeSet<usize>,
     disks_repaired: u64,
+    /// The repairs that ended while a voter was absent, and no other node led.
+    fallbacks: u64,
 }
 
 impl Simulation {
     fn new(seed: u64) -> Self {
         let size = 3 + (seed % 3) as usize;
         let (cluster, random) = (Cluster::new(size), StdRng::seed_from_u64(!seed));
+        let (cut_off, dead) = Default::default();
         let mut run = Self {
             size,
-            shared: Rc::new(RefCell::new(Shared { cluster, random, cut_off: BTreeSet::new() })),
+            shared: Rc::new(RefCell::new(Shared { cluster, random, cut_off, dead })),
             random: StdRng::seed_from_u64(seed),
             repairs: BTreeMap::new(),
             backups: vec![vec![Contents::default()]; size],
             bad: BTreeSet::new(),
             disks_repaired: 0,
+            fallbacks: 0,
         };
         (0..size).for_each(|node| run.restart(node));
         run
@@ -202,6 +231,7 @@ impl Simulation {
         let run_id = self.cluster(|cluster| {
             let node = &mut cluster.nodes[node];
             (node.memory, node.role) = (node.disk.clone(), Role::Repairing);
+            (node.keeps_watermark, node.quorum) = (false, CheckQuorum::default());
             node.run_id += 1;
             node.run_id
         });
@@ -211,14 +241,44 @@ impl Simulation {
         self.repairs.insert(node, Box::pin(async move { repair.run().await }));
     }
 
-    /// Within the assumption: at most one disk of three or four is bad at once, or two of five.
+    /// Whether another disk is old, with no watermark to show it. D6 assumes at most one such disk.
+    fn is_another_hidden(&self, node: usize) -> bool {
+        let hides = |it: &Node| Integrity::of(&it.disk, it.watermark) == Integrity::Unknown;
+        self.cluster(|cluster| self.bad.iter().any(|&it| it != node && hides(&cluster.nodes[it])))
+    }
+
+    fn reboot(&mut self, node: usize) {
+        if !self.bad.contains(&node) || !self.is_another_hidden(node) {
+            self.cluster(|cluster| cluster.nodes[node].watermark = None);
+        }
+        self.restart(node);
+    }
+
+    fn back_up(&mut self, node: usize) {
+        let disk = self.cluster(|cluster| cluster.nodes[node].disk.clone());
+        self.backups[node].push(disk);
+    }
+
     fn roll_back(&mut self, node: usize) {
-        if self.bad.contains(&node) || self.bad.len() < (self.size - 1) / 2 {
-            let old = self.backups[node].choose(&mut self.random).cloned().unwrap_or_default();
+        let old = self.backups[node].choose(&mut self.random).cloned().unwrap_or_default();
+        self.replace_disk(node, old);
+    }
+
+    /// Within the assumption: at most one disk of three or four is bad at once, or two of five.
+    fn replace_disk(&mut self, node: usize, old: Contents) {
+        let watermark = self.cluster(|cluster| cluster.nodes[node].watermark);
+        let hides = Integrity::of(&old, watermark) == Integrity::Unknown;
+        if (self.bad.contains(&node) || self.bad.len() < (self.size - 1) / 2)
+            && !(hides && self.is_another_hidden(node))
+        {
             self.cluster(|cluster| cluster.nodes[node].disk = old);
             self.bad.insert(node);
             self.restart(node);
         }
+    }
+
+    fn tick(&mut self, ticks: u32) {
+        self.cluster(|cluster| cluster.now += TICK * ticks);
     }
 
     fn repair(&mut self, node: usize) {
@@ -226,7 +286,14 @@ impl Simulation {
         if repair.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
             self.repairs.remove(&node);
             self.disks_repaired += u64::from(self.bad.remove(&node));
-            self.cluster(|cluster| cluster.join(node));
+            let shared = &mut *self.shared.borrow_mut();
+            let reached: Vec<_> =
+                (0..self.size).filter(|&it| shared.are_connected(node, it)).collect();
+            let is_led = reached.iter().any(|&it| shared.cluster.leads(it));
+            self.fallbacks += u64::from(reached.len() < self.size && !is_led);
+            shared.cluster.join(node);
+            let Node { disk, watermark, .. } = &shared.cluster.nodes[node];
+            assert_eq!(*watermark, Some(Watermark::of(disk)), "Raft starts above the watermark");
         }
     }
 
@@ -264,10 +331,84 @@ impl Simulation {
         self.shared.borrow_mut().cut_off = side;
     }
 
+    /// Delivers `messages`, and all that they lead to, within one side of the partition.
+    fn flood(&mut self, messages: impl IntoIterator<Item = Message>) {
+        let shared = &mut *self.shared.borrow_mut();
+        let delayed = std::mem::replace(&mut shared.cluster.network, Vec::from_iter(messages));
+        while let Some(message) = shared.cluster.network.pop() {
+            if shared.are_connected(message.from, message.to) {
+                shared.cluster.receive(message);
+            }
+        }
+        shared.cluster.network = delayed;
+    }
+
+    /// The requests of `node` for a new entry if it leads, and otherwise for a new term.
+    fn requests(&mut self, node: usize) -> Vec<Message> {
+        self.cluster(|cluster| {
+            let delayed = cluster.network.len();
+            cluster.stand(node);
+            cluster.append(node, None);
+            cluster.sync(node);
+            cluster.replicate(node);
+            cluster.network.split_off(delayed)
+        })
+    }
+
+    fn isolate(&mut self, side: &[usize]) {
+        self.shared.borrow_mut().cut_off = side.iter().copied().collect();
+    }
+
+    /// Chance seldom builds this: a node is cut off while it holds a vote or an acknowledgement,
+    /// whose giver forgets it and repairs. Then one more peer gets the old request.
+    fn ambush(&mut self, node: usize) {
+        let leader = self.cluster(|cluster| (0..self.size).find(|&it| cluster.leads(it)));
+        let absent = leader.filter(|_| self.random.random()).unwrap_or(node);
+        let [giver, late, rival] = [(); 3].map(|()| self.random.random_range(0..self.size));
+        let old = self.cluster(|cluster| cluster.nodes[giver].disk.clone());
+        let requests = self.requests(absent);
+        self.isolate(&[absent, giver]);
+        self.flood(requests.clone());
+        self.replace_disk(giver, old);
+        if self.random.random_bool(0.8) {
+            self.reboot(giver);
+        }
+        self.isolate(&[absent]);
+        for _ in 0..self.random.random_range(0..80) {
+            self.tick(1);
+            self.repair(giver);
+        }
+        self.isolate(&[absent, late]);
+        let campaign = self.requests(rival);
+        self.flood(campaign);
+        self.flood(requests);
+        self.partition();
+    }
+
+    /// What must need no operator, once every node is repaired.
+    fn lose_a_minority(&mut self) {
+        let mut nodes: Vec<_> = (0..self.size).collect();
+        nodes.shuffle(&mut self.random);
+        let is_power_cut = self.size == 5 && self.random.random();
+        let (dead, alive) = nodes.split_at(if is_power_cut { 1 } else { (self.size - 1) / 2 });
+        self.shared.borrow_mut().dead.extend(dead);
+        for &node in alive {
+            if is_power_cut {
+                self.reboot(node);
+            } else if self.random.random() {
+                self.restart(node);
+            }
+        }
+        let old = self.backups[alive[0]].iter().find(|disk| disk.last().is_some());
+        if let Some(old) = old.cloned().filter(|_| is_power_cut) {
+            self.replace_disk(alive[0], old);
+        }
+    }
+
     /// Each run draws its own mix of events, so that rare orders are common in some runs.
     fn storm(&mut self) {
         type Event = fn(&mut Simulation, usize);
-        let events: [(u32, Event); 13] = [
+        let events: [(u32, Event); 16] = [
             (120, |run, _| run.deliver(false)),
             (120, Self::repair),
             (60, |run, node| run.cluster(|cluster| cluster.replicate(node))),
@@ -280,10 +421,10 @@ impl Simulation {
             (4, |run, _| run.partition()),
             (2, Self::restart),
             (5, Self::roll_back),
-            (5, |run, node| {
-                let disk = run.cluster(|cluster| cluster.nodes[node].disk.clone());
-                run.backups[node].push(disk);
-            }),
+            (5, Self::back_up),
+            (2, Self::reboot),
+            (4, Self::ambush),
+            (10, |run, node| run.tick(2 * node as u32)),
         ];
         let mix = events.map(|(most, event)| (self.random.random_range(most / 4..=most), event));
         for _ in 0..STORM_STEPS {
@@ -293,25 +434,24 @@ impl Simulation {
         }
     }
 
-    /// With a perfect network every node must finish its repair, and a new entry must commit.
+    /// With a perfect network every living node must finish its repair, and a new entry must commit.
     fn calm(&mut self) {
-        self.shared.borrow_mut().cut_off.clear();
+        self.isolate(&[]);
         let before = self.cluster(|cluster| cluster.committed.len());
-        for round in 0..CALM_ROUNDS {
-            (0..self.size).for_each(|node| self.repair(node));
-            let (node, size) = (round % self.size, self.size);
-            let committed = self.cluster(|cluster| {
-                if (0..size).all(|node| !cluster.leads(node)) {
-                    cluster.stand(node);
-                }
-                cluster.append(node, None);
-                cluster.replicate(node);
-                while let Some(message) = cluster.network.pop() {
-                    cluster.receive(message);
-                }
-                cluster.sync(node);
-                cluster.committed.len()
-            });
+        let alive: Vec<_> =
+            (0..self.size).filter(|it| !self.shared.borrow().dead.contains(it)).collect();
+        for &node in alive.iter().cycle().take(CALM_ROUNDS) {
+            self.tick(1);
+            alive.iter().for_each(|&node| self.repair(node));
+            if self.cluster(|cluster| {
+                cluster.leads(node) || !alive.iter().any(|&it| cluster.leads(it))
+            }) {
+                let requests = self.requests(node);
+                self.flood(requests);
+            }
+            let delayed = self.cluster(|cluster| std::mem::take(&mut cluster.network));
+            self.flood(delayed);
+            let committed = self.cluster(|cluster| cluster.committed.len());
             if self.repairs.is_empty() && committed > before {
                 return;
             }
@@ -323,7 +463,7 @@ impl Simulation {
 #[test]
 fn no_commit_is_lost_and_every_cluster_recovers_by_itself() {
     let seeds = std::env::var("REPAIR_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
-    let mut disks_repaired = 0;
+    let (mut disks_repaired, mut fallbacks) = (0, 0);
     for seed in 0..seeds {
         let outcome = catch_unwind(|| {
             let mut run = Simulation::new(seed);
@@ -331,13 +471,31 @@ fn no_commit_is_lost_and_every_cluster_recovers_by_itself() {
             run.storm();
             if seed % 2 == 0 {
                 // A power cut.
-                (0..run.size).for_each(|node| run.restart(node));
+                (0..run.size).for_each(|node| run.reboot(node));
             }
             run.calm();
-            run.disks_repaired
+            run.lose_a_minority();
+            run.calm();
+            (run.disks_repaired, run.fallbacks)
         });
-        disks_repaired += outcome.unwrap_or_else(|_| panic!("seed {seed} fails"));
+        let (disks, without_a_voter) = outcome.unwrap_or_else(|_| panic!("seed {seed} fails"));
+        (disks_repaired, fallbacks) = (disks_repaired + disks, fallbacks + without_a_voter);
     }
-    println!("{seeds} seeds, {disks_repaired} disks repaired");
-    assert!(disks_repaired > seeds, "too few faults fired to prove anything");
+    println!("{seeds} seeds, {disks_repaired} disks repaired, {fallbacks} starts without a voter");
+    assert!(disks_repaired.min(fallbacks) > seeds, "too few faults fired to prove anything");
+}
+
+/// Half filled, an empty disk would look like an old one, which D6 counts.
+#[test]
+fn an_empty_disk_is_known_bad_until_it_holds_all_that_it_may_have_promised() {
+    let mut run = Simulation::new(2);
+    (0..20).for_each(|_| run.calm());
+    let promised = run.cluster(|cluster| cluster.nodes[0].disk.committed());
+    run.replace_disk(0, Contents::default());
+    (0..run.size).for_each(|node| run.reboot(node));
+    while run.repairs.contains_key(&0) {
+        run.repair(0);
+        let last = run.cluster(|cluster| cluster.nodes[0].disk.last());
+        assert!(last.is_none() || last >= promised, "the log is half filled");
+    }
 }

@@ -1,16 +1,18 @@
-//! The least Raft that the repair can be held against, on the production [`Contents`].
+//! The least Raft that the repair can be held against, on the production [`Contents`] and D7.
 //!
 //! It panics as soon as one of Raft's own promises breaks: one leader a term, no committed entry
 //! lost or replaced, no log spliced from two, and no follower forgetting what it acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::Stamp;
-use crate::disk::{Contents, Edit};
+use crate::disk::{Contents, Edit, Watermark};
+use crate::engine::check_quorum::{CheckQuorum, Sent};
 use crate::types::{Entry, LogId, Membership, Proposal, Vote, log_id};
 
 #[derive(Default)]
@@ -19,6 +21,10 @@ pub(super) struct Node {
     pub(super) disk: Contents,
     pub(super) run_id: u64,
     pub(super) role: Role,
+    pub(super) watermark: Option<Watermark>,
+    pub(super) keeps_watermark: bool,
+    pub(super) answered: u64,
+    pub(super) quorum: CheckQuorum,
 }
 
 #[derive(Default)]
@@ -36,8 +42,8 @@ pub(super) struct Message {
     pub(super) from: usize,
     pub(super) to: usize,
     term: u64,
-    /// The run of the node that made the request.
-    run_id: u64,
+    /// The run of the node that made the request, and when.
+    request: (u64, Sent),
     body: Body,
 }
 
@@ -53,6 +59,7 @@ enum Body {
 pub(super) struct Cluster {
     pub(super) nodes: Vec<Node>,
     pub(super) network: Vec<Message>,
+    pub(super) now: Duration,
     /// Each committed entry, with the term in which it was committed.
     pub(super) committed: Vec<(LogId, u64)>,
     leaders: BTreeSet<u64>,
@@ -81,6 +88,7 @@ impl Cluster {
         Self {
             nodes: (0..size).map(|_| Node { disk: disk.clone(), ..Node::default() }).collect(),
             network: Vec::new(),
+            now: Duration::ZERO,
             committed: Vec::new(),
             leaders: BTreeSet::new(),
             parents: BTreeMap::from([(log_id(0, 0), None)]),
@@ -92,7 +100,11 @@ impl Cluster {
     }
 
     pub(super) fn sync(&mut self, node: usize) {
-        self.nodes[node].disk = self.nodes[node].memory.clone();
+        let Node { memory, disk, watermark, keeps_watermark, .. } = &mut self.nodes[node];
+        *disk = memory.clone();
+        if *keeps_watermark {
+            *watermark = Some(Watermark::of(disk));
+        }
         self.advance_commit(node);
     }
 
@@ -103,21 +115,28 @@ impl Cluster {
         for entry in log.entries(0..u64::MAX) {
             assert_eq!(self.parents[&entry.log_id], parent.replace(entry.log_id), "a spliced log");
         }
-        for leader in self.nodes.iter().filter(|leader| leader.memory.term() >= log.term()) {
-            if let Role::Leader(matched) = &leader.role {
-                assert!(matched.get(&node).copied().flatten() <= log.last(), "a log went back");
+        let (term, last) = (log.term(), log.last());
+        for other in (0..self.nodes.len()).filter(|other| *other != node) {
+            let Node { memory, quorum, role, .. } = &mut self.nodes[other];
+            if let Role::Leader(matched) = role
+                && memory.term() >= term
+            {
+                // D7: a leader whose term has lapsed will never look.
+                let sent = quorum.send(memory.term(), self.now);
+                let looks = quorum.receive((name(other), memory), sent, None, self.now);
+                assert!(!looks || matched.get(&node).copied().flatten() <= last, "a log went back");
             }
         }
     }
 
     pub(super) fn stand(&mut self, node: usize) {
-        let Node { memory, role, run_id, .. } = &mut self.nodes[node];
+        let Node { memory, role, .. } = &mut self.nodes[node];
         if matches!(role, Role::Follower | Role::Candidate(_)) {
             memory.edit(Edit::Vote(Vote::new(memory.term() + 1, name(node))));
             *role = Role::Candidate([node].into());
-            let (run_id, body) = (*run_id, Body::AskVote(memory.last()));
+            let body = Body::AskVote(memory.last());
             self.sync(node);
-            self.broadcast(node, run_id, &body);
+            self.broadcast(node, &body);
         }
     }
 
@@ -135,8 +154,7 @@ impl Cluster {
 
     pub(super) fn replicate(&mut self, node: usize) {
         if self.leads(node) {
-            let Node { memory, run_id, .. } = &self.nodes[node];
-            self.broadcast(node, *run_id, &Body::Append(Rc::new(memory.clone())));
+            self.broadcast(node, &Body::Append(Rc::new(self.nodes[node].memory.clone())));
         }
     }
 
@@ -154,14 +172,22 @@ impl Cluster {
     }
 
     pub(super) fn receive(&mut self, message: Message) {
-        let Message { from, to, term, run_id, body } = message;
+        let Message { from, to, term, request, body } = message;
         let node = &mut self.nodes[to];
         let is_reply = matches!(body, Body::Vote | Body::Acknowledge(_) | Body::Reject);
-        if matches!(node.role, Role::Repairing) || is_reply && run_id != node.run_id {
+        if matches!(node.role, Role::Repairing) || is_reply && request.0 != node.run_id {
             return;
         }
+        if is_reply && term == node.memory.term() {
+            let follower = matches!(body, Body::Acknowledge(_)).then(|| name(from));
+            let usable =
+                node.quorum.receive((name(to), &node.memory), request.1, follower, self.now);
+            if !usable && request.1.term == term {
+                node.role = Role::Follower;
+            }
+        }
         if term < node.memory.term() {
-            return self.send(to, from, run_id, (!is_reply).then_some(Body::Reject));
+            return self.send(to, from, request, (!is_reply).then_some(Body::Reject));
         }
         if term > node.memory.term() {
             let wins = matches!(body, Body::AskVote(last) if last >= node.memory.last());
@@ -170,18 +196,18 @@ impl Cluster {
             self.sync(to);
         }
         let reply = self.handle(from, to, body);
-        self.send(to, from, run_id, reply);
+        self.send(to, from, request, reply);
     }
 
     fn handle(&mut self, from: usize, to: usize, body: Body) -> Option<Body> {
-        let Node { memory, role, .. } = &mut self.nodes[to];
+        let Node { memory, role, answered, .. } = &mut self.nodes[to];
         match (body, role) {
             (Body::AskVote(last), _) => {
                 let chosen = memory.vote()?.leader_id.voted_for == name(from);
                 return (chosen && last >= memory.last()).then_some(Body::Vote);
             }
             (Body::Append(leader), role) => {
-                *role = Role::Follower;
+                (*role, *answered) = (Role::Follower, *answered + 1);
                 follow(memory, &leader);
                 self.sync(to);
                 return Some(Body::Acknowledge(leader.last()));
@@ -233,15 +259,17 @@ impl Cluster {
         }
     }
 
-    fn broadcast(&mut self, from: usize, run_id: u64, body: &Body) {
+    fn broadcast(&mut self, from: usize, body: &Body) {
+        let Node { run_id, quorum, memory, .. } = &mut self.nodes[from];
+        let request = (*run_id, quorum.send(memory.term(), self.now));
         for to in (0..self.nodes.len()).filter(|to| *to != from) {
-            self.send(from, to, run_id, Some(body.clone()));
+            self.send(from, to, request, Some(body.clone()));
         }
     }
 
-    fn send(&mut self, from: usize, to: usize, run_id: u64, body: Option<Body>) {
+    fn send(&mut self, from: usize, to: usize, request: (u64, Sent), body: Option<Body>) {
         let term = self.nodes[from].memory.term();
-        self.network.extend(body.map(|body| Message { from, to, term, run_id, body }));
+        self.network.extend(body.map(|body| Message { from, to, term, request, body }));
     }
 }
 

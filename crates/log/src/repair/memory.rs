@@ -1,0 +1,82 @@
+//! What a node remembers about its disk from earlier runs: the watermark's file (D5), and a hold (S1).
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Config;
+use crate::disk::{Watermark, WatermarkSink};
+
+/// In the data directory, from the start of a hold to the end of the next repair.
+const HELD_FILE: &str = "was-on-hold";
+
+/// The files behind [`Memory::expected`].
+pub(crate) struct Memory {
+    watermark: Option<PathBuf>,
+    held: PathBuf,
+    expected: Mutex<Option<Watermark>>,
+}
+
+impl Memory {
+    pub(crate) fn new(config: &Config) -> Self {
+        let (watermark, held) = (config.watermark.clone(), config.data.join(HELD_FILE));
+        Self { watermark, held, expected: Mutex::new(Some(Watermark::UNMET)) }
+    }
+
+    /// What the disk must hold, until its repair ends.
+    pub(crate) fn expected(&self) -> Option<Watermark> {
+        *self.expected.lock()
+    }
+
+    /// Call it with the data directory locked, when the last run can write no more. Blocks.
+    pub(crate) fn load(&self) -> io::Result<()> {
+        let bytes = match self.watermark.as_ref().map(fs::read) {
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            read => read.and_then(Result::ok).filter(|bytes| !bytes.is_empty()),
+        };
+        if !self.held.try_exists()? {
+            *self.expected.lock() = bytes.map(|bytes| decode(&bytes).unwrap_or(Watermark::UNMET));
+        }
+        Ok(())
+    }
+
+    /// S1: makes the disk known bad, since another node may now found a new history. A reboot
+    /// would clear the watermark, and a rollback the file, so both say so. Blocks.
+    pub(crate) fn note_hold(&self) -> io::Result<()> {
+        *self.expected.lock() = Some(Watermark::UNMET);
+        self.sink()?(Watermark::UNMET)?;
+        inforce_files::write(&self.held, "")
+    }
+
+    /// Blocks.
+    pub(super) fn note_repair(&self) -> io::Result<()> {
+        if self.held.try_exists()? {
+            fs::remove_file(&self.held)?;
+        }
+        *self.expected.lock() = None;
+        Ok(())
+    }
+
+    /// Blocks.
+    pub(super) fn sink(&self) -> io::Result<WatermarkSink> {
+        let Some(path) = &self.watermark else { return Ok(Box::new(|_| Ok(()))) };
+        let file =
+            File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        // A full tmpfs leaves no watermark, which is safe. A stale one would not be.
+        Ok(Box::new(move |it| file.write_all_at(&encode(it), 0).or_else(|_| file.set_len(0))))
+    }
+}
+
+fn encode(watermark: Watermark) -> Vec<u8> {
+    let bytes = postcard::to_stdvec(&watermark).expect("a watermark is plain data");
+    postcard::to_stdvec(&(watermark, xxh3_64(&bytes))).expect("so is its checksum")
+}
+
+/// The end of a longer, earlier watermark may follow.
+fn decode(bytes: &[u8]) -> Option<Watermark> {
+    postcard::from_bytes(bytes).ok().filter(|watermark| bytes.starts_with(&encode(*watermark)))
+}

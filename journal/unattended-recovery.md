@@ -1,0 +1,59 @@
+# Starting without an operator
+
+**Chosen:** a watermark in memory for a process that restarts (D5), a majority of *other* nodes for a machine that reboots (D6),
+and terms that lapse (D7).
+
+## The problem
+
+[D1](disk-repair.md) needs a leader, or every voter. So after a power cut from which 4 of 5 nodes returned intact, every check was refused until
+somebody ran `excuse`. So too with 1 of 3 dead, if another process merely restarted. We had written that down as a price; it was a flaw.
+
+## The options
+
+The figures are from the design study's model, a toy Raft: runs of 100,000 that lost a commit or had two leaders in a term.
+
+| option | failed runs |
+| --- | --- |
+| Ask any majority, counting the node itself | 1,988 |
+| Ask a majority of others, and have them promise a higher term | 11: the absent node's term may be higher still |
+| Ask a majority of others, wait, but let an isolated leader keep its term | 517 |
+| Trust any disk that has a watermark, without comparing | 9,034 |
+| **D5 to D7** | 0, and none in 24 million runs |
+| D5 to D7, with 2 old disks on rebooted machines | 15. D1 alone would wait there: this is what we gave up |
+
+A note on the disk cannot replace the watermark, since it goes back with the disk.
+
+## What the model lacked
+
+**`skip` relied on D1 waiting for every voter.** With D5, two nodes whose holds had timed out could elect a leader while the third
+founded a new history, which would then overwrite their writes. So a hold makes a disk known bad until its next repair. A file on the disk
+remembers that through a reboot, and the watermark through a rollback.
+
+**A node that missed a skip has an intact disk of a dead history.** openraft takes any entry below its commit index as matching, so that node
+must not reach Raft. D5 therefore also waits to hear a majority of its own history, which Raft needs anyway. Snapshots now keep the history's
+id for this; before, only the first one had it. If a restored cluster was upgraded while only some of its nodes had taken a later snapshot, their ids
+differ, and D5 may stay closed to them.
+
+**A vote must not prolong a term.** D6 sees only answers to appends and snapshots, so only those count for D7.
+
+**openraft cannot be told to step down.** A lapsed leader's calls return a vote in the next term, for the peer that was called.
+
+## Where the watermark lives
+
+| place | why not, or why |
+| --- | --- |
+| the data directory | goes back with the disk |
+| a Kubernetes `hostPath` | goes stale while the pod runs on another host |
+| a path that `inforce up` passes | an older binary, which the benchmark also drives, rejects the flag |
+| **`/dev/shm`, named after the node and its authority; an `emptyDir` in Kubernetes** | works with no flag. A link to the credentials tells when the cluster is gone |
+
+## How it is tested
+
+The repair's simulation now has time, reboots, the production D7, a scripted ambush, and a minority that never returns. Its 5,000 seeds repair 9,665 disks,
+and 9,592 repairs end with a voter absent and no leader. Some flaws show once in millions of runs, so each clause also has a test of its own.
+Each of the study's 19 weakenings is a mutant, and so are 3 of our own.
+
+## Limits
+
+- The simulation has no joint memberships, holds or clock drift, and its syncs are atomic. Scripts and real clusters test all but the drift.
+- No alarm is raised when a cache reloads another history without a restore, which would be the sign of a loss.
