@@ -138,10 +138,12 @@ fn console() -> Result<()> {
 
 /// Long enough for every kind of fault in the first run; the second has the other layout and size.
 /// Both hold a fixed lease to its length. The third has the default, and is judged by what was granted.
+/// The last has time for both kinds of absence.
 fn verify() -> Result<()> {
     sh("cargo build --quiet")?;
     let small = "target/debug/inforce-lab verify --servers 4 --checks 8000 --writes 100";
     sh(&format!("{small} --lease 500ms --duration 390s"))?;
     sh(&format!("{small} --lease 500ms --duration 160s --nodes 5 --layout private"))?;
-    sh(&format!("{small} --duration 220s"))
+    sh(&format!("{small} --duration 220s"))?;
+    sh(&format!("{small} --duration 30s --absences --nodes 5"))
 }

@@ -38,6 +38,9 @@ pub(crate) struct Args {
     /// Inject only the faults whose names contain this
     #[arg(long, default_value = "")]
     pub(crate) only: String,
+    /// Instead of the nodes' usual faults, restart them all while one stays dead or cut off
+    #[arg(long)]
+    pub(crate) absences: bool,
     /// Chooses the changes, the faults and their victims [default: a new one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,

@@ -30,7 +30,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
 async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
     let testbed = Testbed::set(args, dir).await?;
     let play = async {
-        nemesis::run(&testbed, seed, args.duration, &args.only).await?;
+        nemesis::run(&testbed, seed, args.duration, &args.only, args.absences).await?;
         // Long enough for every server to owe answers again.
         sleep(RECOVERY_TIME + Duration::from_secs(1)).await;
         Ok(())

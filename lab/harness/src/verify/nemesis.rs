@@ -24,13 +24,18 @@ pub(crate) async fn run(
     seed: u64,
     duration: Duration,
     only: &str,
+    absences: bool,
 ) -> Result<()> {
     let (links, until) = (Links::new(&testbed.network), Instant::now() + duration);
     let lane = |number: u64| {
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
         Lane { testbed, links: &links, random, only, until }
     };
-    tokio::try_join!(nodes::lane(lane(1)), servers::lane(lane(2)), servers::worker_lane(lane(3)))?;
+    tokio::try_join!(
+        nodes::lane(lane(1), absences),
+        servers::lane(lane(2)),
+        servers::worker_lane(lane(3))
+    )?;
     tokio::time::sleep_until(until).await;
     Ok(())
 }

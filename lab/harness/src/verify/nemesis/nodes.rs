@@ -1,5 +1,6 @@
 //! Faults on the log nodes. Each begins only when all nodes have recovered from the last.
 
+mod absences;
 mod roster;
 mod traps;
 
@@ -13,7 +14,7 @@ use inforce_local::{Node, Process};
 use rand::{RngExt, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
-use self::roster::Operation;
+use self::{absences::Absence, roster::Operation};
 use super::{
     Card, Lane, POLL,
     active_fault::ActiveFault,
@@ -51,6 +52,7 @@ enum FaultKind {
     TemptToVouch,
     TemptToRelay,
     Roster(Operation),
+    Without(Absence),
 }
 
 use {Beyond::*, Targets::*};
@@ -101,14 +103,24 @@ const DECK: &[Card<(Targets, FaultKind)>] = &[
 const RELAY_CARD: Card<(Targets, FaultKind)> =
     ("tempt a feeder that is cut from the nodes to relay", (Anyone, FaultKind::TemptToRelay));
 
-pub(super) async fn lane(lane: Lane<'_>) -> Result<()> {
+/// A deck of its own, since each of these keeps the whole cluster down for several seconds.
+const ABSENCES: &[Card<(Targets, FaultKind)>] = &[
+    ("cut the power, with a node missing", (Anyone, FaultKind::Without(Absence::Dead))),
+    (
+        "cut the power, with the leader alive but cut off",
+        (Leader, FaultKind::Without(Absence::CutOff)),
+    ),
+];
+
+pub(super) async fn lane(lane: Lane<'_>, absences: bool) -> Result<()> {
     let fleet = &lane.testbed.fleet;
     let roster = fleet.nodes()[..fleet.config().nodes].to_vec();
     let (mut this, mut hand) = (NodeLane { lane, roster }, Vec::new());
     this.lane.testbed.administrator.turn_to(this.client()?);
     let relay_card = this.lane.testbed.lease.is_none().then_some(RELAY_CARD);
     let deck: Vec<_> = DECK.iter().copied().chain(relay_card).collect();
-    while let Some((kind, (targets, harm))) = this.lane.deal(&deck, &mut hand) {
+    let deck = if absences { ABSENCES } else { &deck };
+    while let Some((kind, (targets, harm))) = this.lane.deal(deck, &mut hand) {
         this.lane.pause(1_500..3_500).await;
         this.line_up(targets).await?;
         this.harm(kind, targets, harm).await.with_context(|| format!("after \"{kind}\""))?;
@@ -150,6 +162,7 @@ impl<'a> NodeLane<'a> {
             FaultKind::TemptToVote(damage) => self.tempt_to_vote(kind, damage).await?,
             FaultKind::TemptToVouch => self.tempt_to_vouch(kind).await?,
             FaultKind::TemptToRelay => self.tempt_to_relay(kind).await,
+            FaultKind::Without(absence) => self.go_on_without_one(kind, absence).await?,
             FaultKind::Roster(operation) => self.operate(kind, operation).await?,
             FaultKind::Process(process_fault, damage) => {
                 let (mut fault, unlucky) = (begin(), &victims[..count.min(all / 2)]);
