@@ -54,3 +54,4 @@ All are rough: they were measured on a 32-core machine with a load average of 12
 | restart-empty | 0 | 1,737 | 0.15 / 23 ms | 0 |
 
 That p99 misses the target of 2 ms. In the same runs a worker started its checks 20 to 25 ms late at p99, so this machine could not have shown 2 ms.
+With `--servers 200 --seed 4` no check went unanswered either. The p99 was 22, 21 and 5.0 ms, with workers 25, 23 and 1.3 ms late.
