@@ -53,6 +53,8 @@ async fn endpoints(cluster: &Cluster) -> Vec<(Method, String)> {
             let required = parameters.filter(|it| it["required"] == true && it["in"] == "query");
             let query = required.map(|it| match it["name"].as_str().unwrap() {
                 "at" => "at=2030-01-01T00:00:00Z".to_owned(),
+                name if it["schema"]["type"] == "integer" => format!("{name}=1"),
+                name if it["schema"]["type"] == "boolean" => format!("{name}=false"),
                 name => format!("{name}=subject"),
             });
             let query = query.collect::<Vec<_>>().join("&");
