@@ -55,6 +55,10 @@ Over HTTP, with 3 million subjects and 1 million resources, barrier included (21
 | groups, "patel" (asks each id whether it has members) | 63 | 91 |
 | the first search on each of 3 nodes, which builds the copy | 867, 1,081 and 1,086 | |
 
+Writes pay for dropping blocks. Timed inside a release build of `cargo bench -p inforce-ledger --bench full_size -- 3000000`, that took 1.0 to 2.5 ms
+of a 346 ms batch of 250,000 grants (8.4 ms in the first), and 0.3 ms for 10,000 new pairs of names. A single grant took 2.9 to 3.6 µs with it and
+3.0 to 3.6 µs without. Whole batches side by side were too noisy to compare: 340, 557 and 481 ms with it, and 310, 522 and 377 ms without.
+
 The first search misses the target of 100 ms. The search page makes it on opening, before anybody types. Building the copy at a node's start would
 cost every node 9 bytes a name plus the text, whether or not anybody searches there.
 
