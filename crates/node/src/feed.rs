@@ -9,12 +9,12 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use inforce_link::Frame;
 use inforce_protocol::Position;
 use inforce_protocol::node::Window;
-use inforce_protocol::policy::FeedLoad;
+use inforce_protocol::policy::{FeedLoad, FleetLag};
 use tokio::sync::watch;
 
 pub(crate) use self::batcher::Batcher;
@@ -40,7 +40,7 @@ pub(crate) struct Feed {
     window: watch::Sender<Window<EncodedRange>>,
     pacing: Pacing,
     in_force: watch::Receiver<Position>,
-    fleet_lag: watch::Receiver<Duration>,
+    fleet_lag: watch::Receiver<FleetLag>,
     /// The end of the last burst that was announced.
     burst_upto: AtomicU64,
 }
@@ -49,7 +49,7 @@ impl Feed {
     /// An empty feed, and the batcher that fills it.
     pub(crate) fn start(
         in_force: watch::Receiver<Position>,
-        fleet_lag: watch::Receiver<Duration>,
+        fleet_lag: watch::Receiver<FleetLag>,
     ) -> io::Result<(Arc<Self>, Batcher)> {
         let window = watch::Sender::new(Window::new(Position::ZERO, WINDOW_BYTES));
         let feed = Arc::new(Self {
@@ -73,13 +73,14 @@ impl Feed {
         *self.in_force.borrow() >= position
     }
 
-    fn backpressure(&self) -> Duration {
-        FeedLoad::backpressure(*self.fleet_lag.borrow()).min(LONGEST_INTERVAL)
+    fn fleet_lag(&self) -> FleetLag {
+        *self.fleet_lag.borrow()
     }
 
     fn load(&self) -> FeedLoad {
+        let held_back = self.fleet_lag().batch_interval().min(LONGEST_INTERVAL);
         FeedLoad {
-            batch_interval: self.pacing.interval(self.subscribers()).max(self.backpressure()),
+            batch_interval: self.pacing.interval(self.subscribers()).max(held_back),
             burst: !self.is_in_force(Position(self.burst_upto.load(Relaxed))),
         }
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use inforce_link::Dialer;
 use inforce_log::WallClock;
 use inforce_protocol::node::{CacheView, Grantor, InForce, SURVEY_EVERY};
+use inforce_protocol::policy::FleetLag;
 use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Report, Rosters};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -37,7 +38,7 @@ pub(crate) struct Leases {
     outbox: Outbox,
     relays: Relays,
     /// How far the fleet trails the log, as of the last survey.
-    fleet_lag: watch::Sender<Duration>,
+    fleet_lag: watch::Sender<FleetLag>,
     /// Whether a disk hangs. Leases and vouches need none, so this is only passed on.
     pub(crate) stalled: AtomicBool,
     /// Whether the repair cannot end without an absent member (D4). This too is only passed on.
@@ -103,7 +104,7 @@ impl Leases {
         self.tally.lock().watch()
     }
 
-    pub(crate) fn watch_fleet_lag(&self) -> watch::Receiver<Duration> {
+    pub(crate) fn watch_fleet_lag(&self) -> watch::Receiver<FleetLag> {
         self.fleet_lag.subscribe()
     }
 

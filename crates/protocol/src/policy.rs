@@ -14,7 +14,7 @@ pub(crate) mod turns;
 
 use std::fmt::Debug;
 
-pub use load::FeedLoad;
+pub use load::{FeedLoad, FleetLag};
 pub use pauses::PauseDetector;
 pub use suppression::Suppression;
 

@@ -56,6 +56,7 @@ impl Batcher {
             delta: Delta::default(),
             cut_at: Instant::now(),
             burst_upto: Position::ZERO,
+            timed: (Position::ZERO, Instant::now()),
         };
         thread::Builder::new().name("batcher".into()).spawn(move || pending.run(&queue))?;
         Ok(Self { steps, feed })
@@ -87,6 +88,8 @@ struct Pending {
     cut_at: Instant,
     /// The end of the last range that held a burst.
     burst_upto: Position,
+    /// The end of a range that the fleet is being timed on, and when that was cut.
+    timed: (Position, Instant),
 }
 
 impl Pending {
@@ -94,16 +97,22 @@ impl Pending {
         while let Ok(first) = steps.recv() {
             self.take(first);
             loop {
-                let awaiting_burst = !self.feed.is_in_force(self.burst_upto);
-                let interval =
-                    if awaiting_burst { LONGEST_INTERVAL } else { self.feed.load().batch_interval };
-                let Some(wait) = interval.checked_sub(self.cut_at.elapsed()) else { break };
-                let awaiting_fleet = awaiting_burst || !self.feed.backpressure().is_zero();
-                let wait = if awaiting_fleet { wait.min(LOOK_AGAIN) } else { wait };
+                let paced = self.feed.pacing.interval(self.feed.subscribers());
+                let wait = match self.cut_at.elapsed() {
+                    waited if waited < paced => paced - waited,
+                    waited if waited < LONGEST_INTERVAL && self.is_fleet_busy() => LOOK_AGAIN,
+                    _ => break,
+                };
                 steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
             }
             self.cut();
         }
+    }
+
+    fn is_fleet_busy(&self) -> bool {
+        let (upto, cut_at) = self.timed;
+        !self.feed.is_in_force(self.burst_upto)
+            || self.feed.fleet_lag().holds_back(upto, cut_at.elapsed())
     }
 
     fn take(&mut self, step: Step) {
@@ -132,6 +141,9 @@ impl Pending {
                 self.feed.announce_burst(upto);
             }
             self.cut_at = Instant::now();
+            if self.feed.fleet_lag().has_reached(self.timed.0) {
+                self.timed = (upto, self.cut_at);
+            }
             let cut = EncodedRange { at: self.cut_at, frames };
             self.feed.window.send_modify(|window| window.push(upto, cut, bytes));
             self.from = self.upto.clone();

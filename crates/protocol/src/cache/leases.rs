@@ -1,7 +1,7 @@
 //! A cache's leases from one node (C2).
 
 use crate::policy::tuning::KEEPALIVE;
-use crate::{History, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
+use crate::{History, LeaseLength, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
 
 /// A lease as its holder counts it.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +109,11 @@ impl Leases {
     /// The node's last answer on this link: a floor, or why there was none.
     pub(super) fn last_answer(&self) -> Option<Result<Mark, Withheld>> {
         self.last_reply.map(|reply| reply.floor)
+    }
+
+    /// The length of the lease in the node's last answer, if there was one.
+    pub(super) fn last_length(&self) -> Option<LeaseLength> {
+        self.last_reply.filter(|reply| reply.floor.is_ok()).map(|reply| reply.length)
     }
 
     /// Whether the node's last answer said that the cache is late.

@@ -37,6 +37,7 @@ pub struct Replica {
     turns: Turns,
     pauses: PauseDetector,
     feeders: Feeders,
+    reviewed_at: Moment,
     /// The nodes that have said so since the cache last advanced.
     compacted: BTreeSet<NodeName>,
     deadline: Moment,
@@ -81,6 +82,7 @@ impl Replica {
             turns: Turns::new(now, length),
             pauses: PauseDetector::new(process_started, length),
             feeders: Feeders::new(incarnation),
+            reviewed_at: Moment::ZERO,
             compacted: BTreeSet::new(),
             deadline: Moment::ZERO,
             reason: None,

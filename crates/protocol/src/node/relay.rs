@@ -4,12 +4,19 @@
 //! every node, and keeps their answers for the next delivery, which goes with a range if it can.
 
 use crate::LeaseReply;
+use std::time::Duration;
+
 use crate::policy::FeedLoad;
 use crate::{Grant, LeaseLength, LeaseRequest, Moment, NodeName};
 
 /// Deliveries that a cache may have yet to answer. Beyond these, its requests are only reports, so
 /// that no cache can flood the nodes through its feeder.
 const MAX_CREDIT: u8 = 4;
+
+/// With this many deliveries unanswered, the cache is slow or the way to it is congested, and empty
+/// deliveries are spaced by [`REPROMPT`].
+const WINDOW: u8 = 2;
+const REPROMPT: Duration = Duration::from_millis(250);
 
 /// The lease traffic of one feed link.
 #[derive(Debug, Default)]
@@ -21,6 +28,7 @@ pub struct Relay {
     delivered_at: Moment,
     /// The shortest lease in the last delivery that had any.
     delivered: Option<LeaseLength>,
+    prompted_at: Moment,
     credit: u8,
 }
 
@@ -67,7 +75,11 @@ impl Relay {
         if !(with_range && (spaced || load.burst)) && now < self.next_heartbeat(load) {
             return None;
         }
-        (self.delivered_at, self.credit) = (now, (self.credit + 1).min(MAX_CREDIT));
+        self.delivered_at = now;
+        if self.grants.is_empty() && self.credit >= WINDOW && now < self.prompted_at + REPROMPT {
+            return None;
+        }
+        (self.prompted_at, self.credit) = (now, (self.credit + 1).min(MAX_CREDIT));
         self.delivered = self.grants.iter().map(|it| it.reply.length).min().or(self.delivered);
         let room = Vec::with_capacity(self.grants.len());
         Some(std::mem::replace(&mut self.grants, room))

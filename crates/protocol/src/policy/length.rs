@@ -21,8 +21,8 @@ pub(crate) struct AdaptiveLength {
     ceiling: (Duration, Moment),
     /// When the newest request that a majority has answered was sent.
     renewed: Option<Moment>,
-    /// What the feeder last obtained, which is more than was asked for if the feeder is busy.
-    relayed: Duration,
+    /// What a majority last granted, which is more than was asked for if the nodes are busy.
+    granted: Duration,
     /// Until then the feed is trusted to bring the next renewal.
     riding_until: Moment,
     /// The earliest time for the next rescue, and the position that the last one reported.
@@ -37,7 +37,7 @@ impl AdaptiveLength {
             estimated_at: now,
             ceiling: Default::default(),
             renewed: None,
-            relayed: Duration::ZERO,
+            granted: Duration::ZERO,
             riding_until: Moment::ZERO,
             last_rescue: (now, Position::ZERO),
         }
@@ -50,7 +50,7 @@ impl AdaptiveLength {
 
     /// What to ask the nodes for directly. The feed may be late for the very load that it warned of.
     pub(crate) fn direct(&self, now: Moment) -> LeaseLength {
-        LeaseLength::clamped(self.allowing_for(now).max(self.relayed))
+        LeaseLength::clamped(self.allowing_for(now).max(self.granted))
     }
 
     pub(crate) fn scale(&self) -> Scale {
@@ -59,7 +59,7 @@ impl AdaptiveLength {
 
     /// Notes that a majority has answered a request that was `sent` then. An answer that withholds
     /// the lease counts too, since a longer lease is no cure for that.
-    pub(crate) fn renewed(&mut self, now: Moment, sent: Moment) {
+    pub(crate) fn renewed(&mut self, now: Moment, sent: Moment, granted: Option<LeaseLength>) {
         if sent <= self.renewed.unwrap_or_default() {
             return;
         }
@@ -71,11 +71,11 @@ impl AdaptiveLength {
         self.estimate = decayed.max(self.needed(now).min(self.ceiling.0));
         self.estimated_at = now;
         self.renewed = Some(sent);
+        self.granted = granted.map_or(Duration::ZERO, LeaseLength::get);
     }
 
-    /// The feed has brought a majority's leases, of this `length`.
-    pub(crate) fn ride(&mut self, now: Moment, length: LeaseLength) {
-        self.relayed = length.get();
+    /// The feed has brought a majority's leases.
+    pub(crate) fn ride(&mut self, now: Moment) {
         self.riding_until = now + QUIET_FEED.at(self.scale());
     }
 
@@ -98,7 +98,7 @@ impl AdaptiveLength {
     }
 
     fn in_use(&self) -> Duration {
-        self.estimate.max(self.relayed)
+        self.estimate.max(self.granted)
     }
 
     /// A renewal that is overdue counts at once, before it has arrived.
@@ -111,7 +111,7 @@ impl AdaptiveLength {
     fn needed(&self, now: Moment) -> Duration {
         let age = self.renewed.map_or(Duration::ZERO, |sent| now.since(sent));
         let needed = (age * SAFETY_FACTOR).min(self.in_use() * 2).min(LONGEST_ADAPTIVE);
-        // A feeder that has lengthened the lease may also renew it less often, which is no delay.
-        if needed > self.relayed { needed } else { Duration::ZERO }
+        // A lease that the nodes have lengthened is also renewed less often, which is no delay.
+        if needed > self.granted { needed } else { Duration::ZERO }
     }
 }

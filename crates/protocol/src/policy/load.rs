@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::tuning::{
     BURST_LEASE, CONGESTED, CONGESTED_RESCUE_FACTOR, LONGEST_ADAPTIVE, SHORTEST_ADAPTIVE,
 };
-use crate::LeaseLength;
+use crate::{LeaseLength, Position};
 
 /// How busy a feeder is. It knows before its caches can measure it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,22 +16,43 @@ pub struct FeedLoad {
     pub burst: bool,
 }
 
-/// The least lease for a cache that asks directly, while the fleet trails the log by `fleet_lag`.
-///
-/// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by then
-/// a longer lease would be stuck in the queue. The node can tell at once.
-pub(super) fn rescue_length(fleet_lag: Duration) -> Duration {
-    let congested = fleet_lag > CONGESTED;
-    (fleet_lag * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
+/// How far a fleet has got, not counting its slowest quarter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FleetLag {
+    /// What it has applied, unless it has no leaseholders.
+    pub reached: Option<Position>,
+    /// For how long the node has been ahead of that.
+    pub behind: Duration,
+}
+
+impl FleetLag {
+    /// Backpressure: whether to hold the next range back, since one that ends at `upto` has been
+    /// out for this `long`. Writes wait for the fleet anyway, and more would only lengthen its queue.
+    pub fn holds_back(self, upto: Position, long: Duration) -> bool {
+        long > CONGESTED && !self.has_reached(upto)
+    }
+
+    /// Whether the fleet has applied `position`.
+    pub fn has_reached(self, position: Position) -> bool {
+        self.reached.is_none_or(|reached| reached >= position)
+    }
+
+    /// About how far apart ranges are while they are held back.
+    pub fn batch_interval(self) -> Duration {
+        self.behind.saturating_sub(CONGESTED)
+    }
+
+    /// The least lease for a cache that asks directly.
+    ///
+    /// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by
+    /// then a longer lease would be stuck in the queue. The node can tell at once.
+    pub(super) fn rescue_length(self) -> Duration {
+        let congested = self.behind > CONGESTED;
+        (self.behind * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
+    }
 }
 
 impl FeedLoad {
-    /// Backpressure: the least time between two ranges while the fleet trails the log by `fleet_lag`.
-    /// Writes wait for the fleet anyway then, and more ranges would only lengthen its queue.
-    pub fn backpressure(fleet_lag: Duration) -> Duration {
-        fleet_lag.saturating_sub(CONGESTED) * 3 / 4
-    }
-
     /// The lease to obtain for a cache that has `asked` for this length.
     ///
     /// A grant waits one interval for its range, and must last until the next. The factor leaves

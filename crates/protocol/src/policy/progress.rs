@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::FleetLag;
 use super::tuning::{Scale, TOLERATED_LAG};
 use crate::timeline::Timeline;
 use crate::{Moment, Position};
@@ -49,9 +50,9 @@ impl FleetProgress {
         }
     }
 
-    /// For how long this node has been ahead of more than a quarter of the leaseholders.
-    pub(super) fn fleet_lag(&self, now: Moment) -> Duration {
-        self.behind_log(now, self.reached.ago(now, Duration::ZERO))
+    pub(super) fn fleet_lag(&self, now: Moment) -> FleetLag {
+        let reached = self.reached.ago(now, Duration::ZERO);
+        FleetLag { reached: Some(reached), behind: self.behind_log(now, reached) }
     }
 
     /// For how long its peers have been ahead of a cache that is still at `applied`.

@@ -18,7 +18,7 @@ use self::servers::ServerPenalties;
 use self::spells::Spells;
 use super::progress::FleetProgress;
 use super::tuning::{NODE_STALL, OUTAGE, SHORTEST_ADAPTIVE, STUCK, Scale, TOLERATED_LAG};
-use super::{Cache, Decision, Policy, load};
+use super::{Cache, Decision, FleetLag, Policy};
 use crate::node::{Record, SURVEY_EVERY};
 use crate::{
     CacheName, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Renewal, Report, Withheld,
@@ -36,7 +36,7 @@ pub struct Suppression {
     had_leaseholders: bool,
     /// The mean length of the adaptive leases at the last survey.
     usual_lease: Duration,
-    fleet_lag: Duration,
+    fleet_lag: FleetLag,
 }
 
 /// What is held against one incarnation. Boxed to keep the lease table small, since a vouch scans it.
@@ -117,7 +117,7 @@ impl Policy for Suppression {
         (self.surveyed_at, self.had_leaseholders) = (now, !reported.is_empty());
         self.progress.observe(now, &mut reported);
         self.fleet_lag =
-            if self.had_leaseholders { self.progress.fleet_lag(now) } else { Duration::ZERO };
+            if self.had_leaseholders { self.progress.fleet_lag(now) } else { FleetLag::default() };
     }
 
     fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
@@ -127,7 +127,7 @@ impl Policy for Suppression {
 
 impl Suppression {
     /// How far the fleet trailed the log at the last survey, not counting its slowest quarter.
-    pub fn fleet_lag(&self) -> Duration {
+    pub fn fleet_lag(&self) -> FleetLag {
         self.fleet_lag
     }
 
@@ -177,7 +177,7 @@ impl Suppression {
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
         let mut length = request.length.get();
         if request.condition.renewal == Renewal::Direct {
-            length = length.max(load::rescue_length(self.fleet_lag));
+            length = length.max(self.fleet_lag.rescue_length());
         }
         length = length.saturating_sub(deaf_for);
         if request.condition.renewal != Renewal::Fixed {

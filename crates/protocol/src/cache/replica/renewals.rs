@@ -56,12 +56,9 @@ impl Replica {
     /// Answers a delivery with a request. If a majority's `grants` came, the feed is trusted for more.
     pub(super) fn ride(&mut self, now: Moment, grants: &[Grant]) {
         let Length::Adaptive(length) = &mut self.length else { return };
-        let granted = |node: &NodeName| {
-            let grant = grants.iter().find(|it| it.node == *node && it.reply.floor.is_ok());
-            grant.map(|it| it.reply.length)
-        };
-        if let Some(granted) = self.head.membership.roster.reached_by_majority(granted) {
-            length.ride(now, granted);
+        let granted = |node: &_| grants.iter().any(|it| it.node == *node && it.reply.floor.is_ok());
+        if self.head.membership.roster.reached_by_majority(granted) {
+            length.ride(now);
         }
         self.heard_at = now;
         self.pauses.present(now);
@@ -75,7 +72,9 @@ impl Replica {
     pub(super) fn adapt(&mut self, now: Moment) {
         let Length::Adaptive(length) = &mut self.length else { return };
         let sent = |node: &NodeName| self.nodes.get(node).map_or(Moment::ZERO, Leases::answered);
-        length.renewed(now, self.head.membership.roster.reached_by_majority(sent));
+        let granted = |node: &NodeName| self.nodes.get(node)?.last_length();
+        let roster = &self.head.membership.roster;
+        length.renewed(now, roster.reached_by_majority(sent), roster.reached_by_majority(granted));
         self.turns.rescale(length.scale());
         self.pauses.rescale(length.scale());
     }
@@ -84,7 +83,7 @@ impl Replica {
         let riding = now < self.riding_until();
         let mut first = None;
         if self.turns.begin(now, &self.head.membership.roster) {
-            self.review_feeder(now);
+            self.review_feeder(now, riding);
             self.pursue_the_rest(now, riding);
             // The next review judges the feeder by its reply.
             first = self.feeders.current();
@@ -112,7 +111,14 @@ impl Replica {
         }
     }
 
-    fn review_feeder(&mut self, now: Moment) {
+    fn review_feeder(&mut self, now: Moment, riding: bool) {
+        // A late delivery repeats what the feeder said before the last review, which would make the
+        // feeder look behind. In an overloaded fleet every cache would then change feeders.
+        let feeder = self.feeders.current().and_then(|feeder| self.nodes.get(&feeder));
+        if riding && feeder.is_some_and(|it| it.answered() < self.reviewed_at) {
+            return;
+        }
+        self.reviewed_at = now;
         if self.applying.is_some() {
             self.feeders.keep_busy();
         }
@@ -131,7 +137,7 @@ impl Replica {
             self.turns.restart(now);
             self.feeders.suspect();
         }
-        self.nodes.values_mut().for_each(Leases::renew);
+        self.nodes.values_mut().filter(|leases| leases.is_ready()).for_each(Leases::renew);
     }
 
     fn rescue_at(&self) -> Option<Moment> {
