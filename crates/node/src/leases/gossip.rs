@@ -172,7 +172,8 @@ pub(crate) async fn serve_peer(
     let (sender, mut receiver) = link.split();
     let route_answers = async {
         loop {
-            leases.relays.route(peer, receiver.receive().await?);
+            let replies = receiver.receive().await?;
+            leases.relays.route(peer, replies, leases.membership().roster.majority());
         }
     };
     tokio::select! {
