@@ -177,9 +177,9 @@ impl<'a> Driver<'a> {
                 self.feed_failures = 0;
                 self.replica.range(boottime(), range);
             }
-            Some(feed_link::Event::Grants((grants, prompted))) => {
+            Some(feed_link::Event::Grants(grants)) => {
                 self.feed_failures = 0;
-                self.replica.receive_grants(boottime(), &grants, prompted);
+                self.replica.grants(boottime(), &grants);
             }
             Some(feed_link::Event::Part) => self.replica.part_arrived(),
             Some(feed_link::Event::Compacted(node)) => {

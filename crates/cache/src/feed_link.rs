@@ -27,7 +27,7 @@ const LIKELY_DELTA_BYTES: usize = 4 << 20;
 
 /// What comes from the feeder.
 pub(crate) enum Event {
-    Grants((Vec<Grant>, bool)),
+    Grants(Vec<Grant>),
     Range(Range),
     /// A long range is on its way.
     Part,
@@ -38,7 +38,7 @@ pub(crate) enum Event {
 pub(crate) struct FeedLink {
     events: mpsc::Receiver<Event>,
     /// Apart from the ranges, so that leases are renewed while a long one is being applied.
-    grants: mpsc::Receiver<(Vec<Grant>, bool)>,
+    grants: mpsc::Receiver<Vec<Grant>>,
     outbox: watch::Sender<Outbox>,
     _task: AbortOnDropHandle<()>,
 }
@@ -147,7 +147,7 @@ struct Ranges {
     link: Receiver,
     node: NodeName,
     arrived: mpsc::Sender<Event>,
-    granted: mpsc::Sender<(Vec<Grant>, bool)>,
+    granted: mpsc::Sender<Vec<Grant>>,
 }
 
 impl Ranges {
@@ -168,8 +168,7 @@ impl Ranges {
                 FromFeeder::Part(first) => {
                     return self.pass_on(Event::Part).await.map(|()| first);
                 }
-                FromFeeder::Grants(grants) => self.pass_on_grants((grants, true)),
-                FromFeeder::Granted(grants) => self.pass_on_grants((grants, false)),
+                FromFeeder::Grants(grants) => self.pass_on_grants(grants),
                 FromFeeder::Compacted => self.pass_on(Event::Compacted(self.node)).await?,
                 FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
             }
@@ -202,15 +201,14 @@ impl Ranges {
         loop {
             match self.link.receive_buffered()? {
                 Some(FromFeeder::Range(next)) if range.join(&next) => {}
-                Some(FromFeeder::Grants(grants)) => self.pass_on_grants((grants, true)),
-                Some(FromFeeder::Granted(grants)) => self.pass_on_grants((grants, false)),
+                Some(FromFeeder::Grants(grants)) => self.pass_on_grants(grants),
                 other => return Ok(other),
             }
         }
     }
 
     /// Grants pile up only while the cache is paused, and then the later ones are empty anyway.
-    fn pass_on_grants(&self, grants: (Vec<Grant>, bool)) {
+    fn pass_on_grants(&self, grants: Vec<Grant>) {
         self.granted.try_send(grants).ok();
     }
 

@@ -149,8 +149,6 @@ pub enum FromFeeder {
     Compacted,
     /// The nodes' answers to earlier requests, and a prompt for the next.
     Grants(Vec<Grant>),
-    /// A majority's answers, sent as soon as the feeder has them. They prompt no request.
-    Granted(Vec<Grant>),
 }
 
 /// A fact about a cache. It is true whoever tells it, so nodes pass reports on to each other.

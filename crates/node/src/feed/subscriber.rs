@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures_util::future::OptionFuture;
 use inforce_link::{Frame, Link, LinkError, Receiver, Sender};
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, Report, ToFeeder};
@@ -79,10 +78,6 @@ impl<'a> Subscriber<'a> {
                 tokio::select! {
                     changed = window.changed() => changed.map_err(|_| LinkError::Closed)?,
                     () = &mut heartbeat, if self.relay.is_some() => {}
-                    Some(grants) = OptionFuture::from(self.relay.as_ref().map(RelayHandle::granted)) => {
-                        let granted = FromFeeder::Granted(grants);
-                        timeout(SEND_TIMEOUT, link.send(&granted)).await.map_err(|_| LinkError::TimedOut)??;
-                    }
                 }
             } else {
                 self.reports_due.fetch_add(frames.len() as isize, Relaxed);

@@ -172,8 +172,7 @@ pub(crate) async fn serve_peer(
     let (sender, mut receiver) = link.split();
     let route_answers = async {
         loop {
-            let replies = receiver.receive().await?;
-            leases.relays.route(peer, replies, leases.membership().roster.majority());
+            leases.relays.route(peer, receiver.receive().await?);
         }
     };
     tokio::select! {

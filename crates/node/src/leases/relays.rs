@@ -8,26 +8,21 @@ use inforce_protocol::node::Relay;
 use inforce_protocol::policy::FeedLoad;
 use inforce_protocol::{CacheName, Grant, Incarnation, LeaseReply, LeaseRequest, NodeName};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use super::{Leases, qualify};
 use crate::clock;
 
 /// The relay of each cache that this node feeds, by its qualified incarnation.
 #[derive(Default)]
-pub(super) struct Relays(Mutex<HashMap<Incarnation, Arc<(Mutex<Relay>, Notify)>>>);
+pub(super) struct Relays(Mutex<HashMap<Incarnation, Arc<Mutex<Relay>>>>);
 
 impl Relays {
     /// Keeps the answers of the node that proved to be `from`, each for the cache that asked.
-    pub(super) fn route(&self, from: NodeName, replies: Vec<LeaseReply>, majority: usize) {
+    pub(super) fn route(&self, from: NodeName, replies: Vec<LeaseReply>) {
         let relays = self.0.lock();
         for reply in replies {
             if let Some(relay) = relays.get(&reply.incarnation) {
-                let mut locked = relay.0.lock();
-                locked.answer(from, reply);
-                if locked.has_majority(majority) {
-                    relay.1.notify_one();
-                }
+                relay.lock().answer(from, reply);
             }
         }
     }
@@ -40,7 +35,7 @@ pub(crate) struct RelayHandle<'a> {
     /// The name that the cache chose, and the one that nodes know it by.
     chosen: Incarnation,
     qualified: Incarnation,
-    relay: Arc<(Mutex<Relay>, Notify)>,
+    relay: Arc<Mutex<Relay>>,
 }
 
 impl<'a> RelayHandle<'a> {
@@ -53,43 +48,31 @@ impl<'a> RelayHandle<'a> {
     /// Relays the cache's request, unless it asks more often than it is prompted.
     pub(crate) fn request(&self, request: LeaseRequest, load: FeedLoad) -> bool {
         let request = LeaseRequest { incarnation: self.qualified, ..request };
-        let request = self.relay.0.lock().request(clock::now(), request, load);
+        let request = self.relay.lock().request(clock::now(), request, load);
         request.map(|request| self.put_to_all(request)).is_some()
     }
 
     /// See [`Relay::repeat`].
     pub(crate) fn repeat(&self, load: FeedLoad) {
-        let request = self.relay.0.lock().repeat(clock::now(), load);
+        let request = self.relay.lock().repeat(clock::now(), load);
         request.into_iter().for_each(|request| self.put_to_all(request));
     }
 
     /// See [`Relay::deliver`].
     pub(crate) fn deliver(&self, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
-        let mut grants = self.relay.0.lock().deliver(clock::now(), load, with_range)?;
+        let mut grants = self.relay.lock().deliver(clock::now(), load, with_range)?;
         grants.iter_mut().for_each(|grant| grant.reply.incarnation = self.chosen);
         Some(grants)
     }
 
-    /// Waits until a majority has answered, and returns the answers.
-    pub(crate) async fn granted(&self) -> Vec<Grant> {
-        loop {
-            self.relay.1.notified().await;
-            let majority = self.leases.membership().roster.majority();
-            if let Some(mut grants) = self.relay.0.lock().take_majority(majority) {
-                grants.iter_mut().for_each(|grant| grant.reply.incarnation = self.chosen);
-                return grants;
-            }
-        }
-    }
-
     pub(crate) fn until_heartbeat(&self, load: FeedLoad) -> Duration {
-        self.relay.0.lock().next_heartbeat(load).since(clock::now())
+        self.relay.lock().next_heartbeat(load).since(clock::now())
     }
 
     fn put_to_all(&self, request: LeaseRequest) {
         self.leases.outbox.relay(self.server, request);
         let reply = self.leases.update(|grantor, now| grantor.request(now, self.server, request));
-        self.relay.0.lock().answer(self.leases.name, reply);
+        self.relay.lock().answer(self.leases.name, reply);
     }
 }
 

@@ -132,11 +132,6 @@ impl Replica {
 
     /// The feeder has delivered the nodes' answers, and is owed the next request (N5).
     pub fn grants(&mut self, now: Moment, grants: &[Grant]) {
-        self.receive_grants(now, grants, true);
-    }
-
-    /// The same, and the next request is owed only if it is `prompted`.
-    pub fn receive_grants(&mut self, now: Moment, grants: &[Grant], prompted: bool) {
         for &Grant { node, reply } in grants {
             if self.admit(now, &reply)
                 && let Some(sent) = self.relayed.sent_at(reply.id)
@@ -147,7 +142,7 @@ impl Replica {
         if !self.left {
             self.publish_deadline();
             self.adapt(now);
-            self.ride(now, grants, prompted);
+            self.ride(now, grants);
             self.tick(now);
         }
     }

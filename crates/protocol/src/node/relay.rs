@@ -63,20 +63,6 @@ impl Relay {
         self.grants.push(Grant { node, reply });
     }
 
-    /// The answers to send at once, without a prompt, if `majority` nodes have answered one request.
-    pub fn take_majority(&mut self, majority: usize) -> Option<Vec<Grant>> {
-        self.has_majority(majority).then(|| {
-            self.delivered = self.grants.iter().map(|it| it.reply.length).min();
-            std::mem::take(&mut self.grants)
-        })
-    }
-
-    /// Whether [`Self::take_majority`] would return anything.
-    pub fn has_majority(&self, majority: usize) -> bool {
-        let newest = self.grants.iter().map(|it| it.reply.id.0).max();
-        self.grants.iter().filter(|it| Some(it.reply.id.0) == newest).count() >= majority
-    }
-
     /// When to [`deliver`](Self::deliver) if no range goes out before.
     pub fn next_heartbeat(&self, load: FeedLoad) -> Moment {
         self.delivered_at + load.heartbeat(self.delivered)

@@ -58,7 +58,7 @@ impl FeedLoad {
     /// A grant waits one interval for its range, and must last until the next. The factor leaves
     /// room for both to be heartbeats.
     pub(crate) fn lengthen(self, asked: LeaseLength) -> LeaseLength {
-        let paced = (self.batch_interval * 3).min(LONGEST_ADAPTIVE);
+        let paced = (self.batch_interval * 9 / 2).min(LONGEST_ADAPTIVE);
         let burst = if self.burst { BURST_LEASE } else { Duration::ZERO };
         LeaseLength::clamped(asked.get().max(paced).max(burst))
     }
@@ -67,7 +67,7 @@ impl FeedLoad {
     /// wake the cache twice, and so undo the batching.
     /// But the lease that was last `delivered` has to be replaced in time.
     pub(crate) fn heartbeat(self, delivered: Option<LeaseLength>) -> Duration {
-        let in_time = delivered.map_or(Duration::MAX, |lease| lease.get() / 2);
+        let in_time = delivered.map_or(Duration::MAX, |lease| lease.get() / 3);
         (self.batch_interval * 3 / 2).min(in_time).max(Self::least_spacing(delivered) * 2)
     }
 

@@ -54,7 +54,7 @@ impl Replica {
     }
 
     /// Answers a delivery with a request. If a majority's `grants` came, the feed is trusted for more.
-    pub(super) fn ride(&mut self, now: Moment, grants: &[Grant], prompted: bool) {
+    pub(super) fn ride(&mut self, now: Moment, grants: &[Grant]) {
         let Length::Adaptive(length) = &mut self.length else { return };
         let granted = |node: &_| grants.iter().any(|it| it.node == *node && it.reply.floor.is_ok());
         if self.head.membership.roster.reached_by_majority(granted) {
@@ -62,9 +62,6 @@ impl Replica {
         }
         self.heard_at = now;
         self.pauses.present(now);
-        if !prompted {
-            return;
-        }
         let request = self.request(now, Renewal::Relayed);
         self.last_request = request.id;
         self.relayed.note(now, request.id);
