@@ -63,6 +63,7 @@ pub(crate) struct Args {
 enum Part {
     Index(index::Args),
     Scale(scale::Args),
+    PowerCut(scale::power_cut::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
     Servers(remote::servers::Args),
     /// Send the changes, in a benchmark that spans machines
@@ -115,6 +116,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         Some(Part::Openfga(args)) => return openfga::run(args, format),
         Some(Part::Index(args)) => measure_index(args, format)?,
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
+        Some(Part::PowerCut(args)) => runtime()?.block_on(scale::power_cut::run(args, format))?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,

@@ -4,6 +4,7 @@
 
 mod canary;
 mod phases;
+pub(super) mod power_cut;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -26,6 +27,15 @@ use crate::binaries::Build;
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  inforce-lab bench scale --grants 6000000 --requests 180000")]
 pub(crate) struct Args {
+    #[command(flatten)]
+    load: Load,
+    #[command(flatten)]
+    machine: Machine,
+}
+
+/// What the cluster is filled with.
+#[derive(Debug, clap::Args)]
+struct Load {
     /// Grants to import
     #[arg(long, default_value_t = 60_000_000, value_parser = clap::value_parser!(u64).range(1_000..))]
     grants: u64,
@@ -35,8 +45,6 @@ pub(crate) struct Args {
     /// Single requests to send. The default fills an hour's retry ids at 500 a second
     #[arg(long, default_value_t = 1_800_000)]
     requests: u64,
-    #[command(flatten)]
-    machine: Machine,
 }
 
 /// One phase.
@@ -67,8 +75,8 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     let config = Config { servers: 2, ..Config::new(inforce, disk.path()) };
     let fleet = Fleet::start(config).await?;
     fleet.write_cluster_file()?;
-    let phases = Phases::new(&fleet, Data::new(rand::random::<u32>().into(), args.grants));
-    phases.write_file(args.shuffled)?;
+    let phases = Phases::new(&fleet, Data::new(rand::random::<u32>().into(), args.load.grants));
+    phases.write_file(args.load.shuffled)?;
 
     let run = Run { fleet: &fleet, canary: Canary::new(&fleet), format };
     if let Format::Text = format {
@@ -78,7 +86,7 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     run.measure("at rest", phases.rest(Duration::from_secs(3))).await?;
     run.measure("import, killed halfway and resumed", phases.import()).await?;
     run.measure("250,000 changes in one request, and back", phases.largest_request()).await?;
-    run.measure("single requests, and the nodes' snapshots", phases.singles(args.requests)).await?;
+    run.measure("single requests, and the nodes' snapshots", phases.singles(args.load.requests)).await?;
     phases.grant_until_now().await?;
     run.measure("20,000 grants that fell due are denied", phases.expiry()).await?;
     run.measure("a killed agent answers again", phases.restart_agent()).await?;

@@ -23,6 +23,7 @@ use crate::bench::data::{Data, Key, Names, Question, SHUFFLE};
 const TIMEOUT: Duration = Duration::from_secs(1_200);
 const POLL: Duration = Duration::from_millis(10);
 const EXPIRING: u64 = 20_000;
+const BURST: u64 = 20_000;
 const LIFETIME: Duration = Duration::from_secs(3);
 const SAMPLES: usize = 1_000;
 const SINGLES_IN_FLIGHT: usize = 256;
@@ -57,23 +58,33 @@ impl<'a> Phases<'a> {
         Ok(())
     }
 
-    pub(super) async fn import(&self) -> Result<()> {
+    pub(super) fn importer(&self) -> Process {
         let (dir, binary) = (self.fleet.dir(), &self.fleet.config().binary);
         let [binary, file, cluster] = [binary, &self.file, dir].map(|it| it.display().to_string());
         let argv = vec![binary, "import".into(), file, "--cluster".into(), cluster];
-        let import = Process::new(argv, dir.join("import.log"));
+        Process::new(argv, dir.join("import.log"))
+    }
+
+    /// Runs `import` to its end, and removes the file.
+    pub(super) async fn finish_import(&self, import: &Process) -> Result<()> {
+        import.start()?;
+        let status = import.ended_by(Instant::now() + TIMEOUT).await;
+        ensure!(status.is_some_and(|it| it.success()), "{}", import.log_tail());
+        let file = self.file.clone();
+        spawn_blocking(|| fs::remove_file(file));
+        Ok(())
+    }
+
+    pub(super) async fn import(&self) -> Result<()> {
+        let import = self.importer();
         import.start()?;
         let worker = Cache::open(&self.fleet.server(0).cache);
         until(|| !import.is_running() || self.share_allowed(&worker) >= 0.5).await?;
         import.kill();
         if self.share_allowed(&worker) < 1.0 {
             import.edit_argv(|argv| argv.push("--resume".into()));
-            import.start()?;
-            let status = import.ended_by(Instant::now() + TIMEOUT).await;
-            ensure!(status.is_some_and(|it| it.success()), "{}", import.log_tail());
+            self.finish_import(&import).await?;
         }
-        let file = self.file.clone();
-        spawn_blocking(|| fs::remove_file(file));
         self.await_answers(&self.fleet.server(0)).await
     }
 
@@ -89,6 +100,17 @@ impl<'a> Phases<'a> {
             spawn(write).await??;
         }
         self.await_answers(&self.fleet.server(0)).await
+    }
+
+    /// Requests of 20,000 grants that come and go, on subjects all over the index, for ever.
+    pub(super) async fn bursts(&self) -> Result<()> {
+        for first in (0..).step_by(BURST as usize) {
+            for change in [Grant::grant, Grant::revoke] {
+                let changes = (first..first + BURST).map(|row| change(self.visit(row))).collect();
+                self.client.write(&WriteRequest::new(changes)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Grants that come and go, each under an id of its own.
@@ -232,7 +254,7 @@ fn grant(data: Data, key: Key) -> Grant {
     Grant::new(&subject, action, &resource).expect("the data's names are valid")
 }
 
-async fn until(condition: impl Fn() -> bool) -> Result<()> {
+pub(super) async fn until(condition: impl Fn() -> bool) -> Result<()> {
     let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         ensure!(Instant::now() < deadline, "nothing happened for {TIMEOUT:?}");
