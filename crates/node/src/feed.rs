@@ -2,23 +2,26 @@
 
 mod batcher;
 mod pacing;
+mod saved;
 mod snapshots;
 mod subscriber;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use inforce_link::Frame;
-use inforce_protocol::Position;
 use inforce_protocol::node::Window;
 use inforce_protocol::policy::{FeedLoad, FleetLag};
+use inforce_protocol::{FromFeeder, Position, Range};
 use tokio::sync::watch;
 
 pub(crate) use self::batcher::Batcher;
 use self::pacing::{LONGEST_INTERVAL, Pacing};
+use self::saved::SavedRanges;
 pub(crate) use self::snapshots::Snapshots;
 pub(crate) use self::subscriber::Subscriber;
 
@@ -28,11 +31,34 @@ const WINDOW_BYTES: usize = 256 << 20;
 /// Long deltas and snapshots go in parts of this size.
 const PART_BYTES: usize = 64 << 10;
 
+/// What keeping a range costs besides its frames.
+const RANGE_OVERHEAD: usize = 192;
+
 /// One range, ready to be sent.
 struct EncodedRange {
     at: Instant,
     /// Its parts, if it is long, and then the range itself.
     frames: Box<[Frame]>,
+}
+
+impl EncodedRange {
+    fn new(mut range: Range) -> Self {
+        let mut frames = Vec::new();
+        while range.delta.len() > PART_BYTES {
+            frames.push(Frame::encode(&FromFeeder::Part(range.delta.split_to(PART_BYTES))));
+        }
+        frames.push(Frame::encode(&FromFeeder::Range(range)));
+        Self { at: Instant::now(), frames: frames.into() }
+    }
+
+    fn bytes(&self) -> usize {
+        RANGE_OVERHEAD + self.frames.iter().map(Frame::size).sum::<usize>()
+    }
+
+    fn push_to(self, window: &mut Window<Self>, upto: Position) {
+        let bytes = self.bytes();
+        window.push(upto, self, bytes);
+    }
 }
 
 /// The recent ranges. Every subscriber watches them.
@@ -48,6 +74,7 @@ pub(crate) struct Feed {
 impl Feed {
     /// An empty feed, and the batcher that fills it.
     pub(crate) fn start(
+        data: &Path,
         in_force: watch::Receiver<Position>,
         fleet_lag: watch::Receiver<FleetLag>,
     ) -> io::Result<(Arc<Self>, Batcher)> {
@@ -59,7 +86,7 @@ impl Feed {
             fleet_lag,
             burst_upto: 0.into(),
         });
-        Ok((Arc::clone(&feed), Batcher::start(feed)?))
+        Ok((Arc::clone(&feed), Batcher::start(feed, SavedRanges::new(data))?))
     }
 
     /// A large range up to `upto` is coming. Subscribers are woken, to get long leases ahead of it.

@@ -68,7 +68,11 @@ impl inforce_log::Machine for Machine {
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {
-        self.state.lock().snapshot(self.trail_writer.copy())
+        let state = self.state.lock();
+        let write = state.snapshot(self.trail_writer.copy());
+        let save_ranges = self.batcher.pin(state.head.history.clone());
+        // Last, since the previous snapshot's ranges are needed until this one replaces it.
+        Box::new(move |out| write(out).map(|()| save_ranges()))
     }
 
     fn restore(&mut self, from: &mut dyn Read, founding: Option<Founding>) -> io::Result<()> {

@@ -103,7 +103,8 @@ impl Node {
         let rights = SharedRights::new(state.applied_rights());
         let state = Arc::new(Mutex::new(state));
         let leases = leases::start(name, dialer.clone(), &runtimes.vouches);
-        let (feed, batcher) = Feed::start(leases.watch_in_force(), leases.watch_fleet_lag())?;
+        let (feed, batcher) =
+            Feed::start(&data, leases.watch_in_force(), leases.watch_fleet_lag())?;
         let audit_directory = data.join(AUDIT_DIRECTORY);
         let (trail_writer, archive) = TrailWriter::start(&audit_directory)?;
         let audit = Arc::new(Audit { archive, missing: 0.into() });

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, reader};
+use crate::harness::{Cluster, Worker, eventually, reader};
 
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
@@ -49,6 +49,35 @@ async fn a_worker_rides_out_its_agents_absence_and_restarts() {
         server.start().unwrap();
         assert_eq!(worker.check_waiting(&ana).await, Deny, "{ending}");
     }
+}
+
+#[tokio::test]
+async fn a_checkpoint_from_before_the_nodes_snapshots_is_still_of_use_after_a_power_cut() {
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.node_args) = (1, vec!["--snapshot-every=50".into()]);
+    })
+    .await;
+    let (server, ana) = (cluster.server(0), reader("ana"));
+    eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
+    cluster.write([ana.clone().grant()]).await;
+    for _ in 0..50 {
+        cluster.write([]).await;
+    }
+    for node in cluster.nodes() {
+        let dirs = || std::fs::read_dir(&node.data).unwrap().flatten();
+        let exists = async || dirs().any(|dir| dir.path().join("snapshot").exists());
+        eventually("there is a snapshot", exists).await;
+    }
+
+    server.kill();
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    server.start().unwrap();
+    cluster.wait_for_servers(&cluster.servers()).await.unwrap();
+    cluster.write([]).await;
+    assert_eq!(cluster.worker(0).check_waiting(&ana).await, Allow);
+    let log = std::fs::read_to_string(server.log()).unwrap();
+    assert_eq!(log.matches("downloaded a snapshot").count(), 1, "{log}");
 }
 
 #[tokio::test]

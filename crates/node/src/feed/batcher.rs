@@ -10,12 +10,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inforce_index::Delta;
-use inforce_link::Frame;
 use inforce_protocol::node::Window;
-use inforce_protocol::{FromFeeder, Head, Position, Range};
+use inforce_protocol::{Head, History, Position};
 
 use super::pacing::LONGEST_INTERVAL;
-use super::{EncodedRange, Feed, PART_BYTES, WINDOW_BYTES};
+use super::{EncodedRange, Feed, SavedRanges};
 
 /// No write after a range of this size can be in force before that range is. Until then, more
 /// ranges would only take time and bandwidth from the caches that are still busy with it.
@@ -30,24 +29,24 @@ const LOOK_AGAIN: Duration = Duration::from_millis(2);
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
 const QUEUE: usize = 1024;
 
-/// What keeping a range costs besides its frames.
-const RANGE_OVERHEAD: usize = 192;
-
 enum Step {
     /// The state has advanced to this head, by this delta.
     Applied(Head, Delta),
-    /// The state has jumped to this head, by a snapshot.
-    Restored(Head),
+    /// The state has jumped to this head, by a snapshot, and these ranges lead up to it.
+    Restored(Head, Window<EncodedRange>),
+    /// A snapshot is taken here, so a range must end here. The sender is dropped once one does.
+    Pinned(SyncSender<()>),
 }
 
 /// The way into the feed, whose ranges are cut and encoded on a thread of its own.
 pub(crate) struct Batcher {
     steps: SyncSender<Step>,
     feed: Arc<Feed>,
+    saved: SavedRanges,
 }
 
 impl Batcher {
-    pub(super) fn start(feed: Arc<Feed>) -> io::Result<Self> {
+    pub(super) fn start(feed: Arc<Feed>, saved: SavedRanges) -> io::Result<Self> {
         let (steps, queue) = sync_channel(QUEUE);
         let pending = Pending {
             feed: Arc::clone(&feed),
@@ -59,7 +58,7 @@ impl Batcher {
             timed: (Position::ZERO, Instant::now()),
         };
         thread::Builder::new().name("batcher".into()).spawn(move || pending.run(&queue))?;
-        Ok(Self { steps, feed })
+        Ok(Self { steps, feed, saved })
     }
 
     /// Commands of this many `bytes` are about to be applied, up to `upto`. Applying a burst takes
@@ -71,11 +70,29 @@ impl Batcher {
     }
 
     pub(crate) fn add(&self, head: Head, delta: Delta) {
-        self.steps.send(Step::Applied(head, delta)).expect("the batcher outlives its queue");
+        self.send(Step::Applied(head, delta));
     }
 
     pub(crate) fn restart(&self, head: Head) {
-        self.steps.send(Step::Restored(head)).expect("the batcher outlives its queue");
+        let window = self.saved.load(&head.history);
+        self.send(Step::Restored(head, window));
+    }
+
+    /// A snapshot is being taken at the end of `history`. The function saves the ranges before it.
+    pub(crate) fn pin(&self, history: History) -> impl FnOnce() + Send + use<> {
+        let (done, cut) = sync_channel(0);
+        self.send(Step::Pinned(done));
+        let (feed, saved) = (Arc::clone(&self.feed), self.saved.clone());
+        move || {
+            _ = cut.recv();
+            if let Err(error) = saved.save(&feed.window, &history) {
+                tracing::warn!(%error, "could not save the last ranges: a restart may take longer");
+            }
+        }
+    }
+
+    fn send(&self, step: Step) {
+        self.steps.send(step).expect("the batcher outlives its queue");
     }
 }
 
@@ -121,8 +138,9 @@ impl Pending {
                 self.upto = head;
                 self.delta.merge(delta);
             }
-            Step::Restored(head) => {
-                self.feed.window.send_replace(Window::new(head.history.position(), WINDOW_BYTES));
+            Step::Pinned(_done) => self.cut(),
+            Step::Restored(head, window) => {
+                self.feed.window.send_replace(window);
                 (self.from, self.upto, self.delta) = (head.clone(), head, Delta::default());
             }
         }
@@ -134,28 +152,17 @@ impl Pending {
             // Freeing a large delta takes longer than encoding it, so it lives until it is sent.
             let taken = std::mem::take(&mut self.delta);
             let delta = Bytes::from(taken.encode());
-            let frames = frames(self.upto.range_since(&self.from, delta));
-            let bytes = RANGE_OVERHEAD + frames.iter().map(Frame::size).sum::<usize>();
-            if bytes > BURST_BYTES {
+            let range = EncodedRange::new(self.upto.range_since(&self.from, delta));
+            if range.bytes() > BURST_BYTES {
                 self.burst_upto = upto;
                 self.feed.announce_burst(upto);
             }
-            self.cut_at = Instant::now();
+            self.cut_at = range.at;
             if self.feed.fleet_lag().has_reached(self.timed.0) {
                 self.timed = (upto, self.cut_at);
             }
-            let cut = EncodedRange { at: self.cut_at, frames };
-            self.feed.window.send_modify(|window| window.push(upto, cut, bytes));
+            self.feed.window.send_modify(|window| range.push_to(window, upto));
             self.from = self.upto.clone();
         }
     }
-}
-
-fn frames(mut range: Range) -> Box<[Frame]> {
-    let mut frames = Vec::new();
-    while range.delta.len() > PART_BYTES {
-        frames.push(Frame::encode(&FromFeeder::Part(range.delta.split_to(PART_BYTES))));
-    }
-    frames.push(Frame::encode(&FromFeeder::Range(range)));
-    frames.into()
 }

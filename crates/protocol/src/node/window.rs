@@ -39,6 +39,17 @@ impl<T> Window<T> {
         self.ranges.push_back(Kept { upto, bytes, range });
     }
 
+    /// The lowest position from which the ranges up to `end` take at most `bytes`.
+    pub fn start_of_last(&self, bytes: usize, end: Position) -> Position {
+        let mut total = 0;
+        let mut earlier = self.ranges.iter().rev().skip_while(|kept| kept.upto > end);
+        let left_out = earlier.find(|kept| {
+            total += kept.bytes;
+            total > bytes
+        });
+        left_out.map_or(self.start, |kept| kept.upto)
+    }
+
     /// The ranges that a cache at `applied` lacks, each with the position that it leads to.
     /// `None` if some are gone: skipping them would lose a revocation.
     pub fn after(&self, applied: Position) -> Option<impl Iterator<Item = (Position, &T)>> {
@@ -65,5 +76,7 @@ mod tests {
         assert_eq!(after(3).as_deref(), Some("bc"));
         assert_eq!(after(7).as_deref(), Some("c"));
         assert_eq!(after(12).as_deref(), Some(""));
+        let start_of_last = |bytes, end| window.start_of_last(bytes, Position(end)).0;
+        assert_eq!([start_of_last(9, 9), start_of_last(19, 9), start_of_last(10, 6)], [9, 6, 3]);
     }
 }

@@ -86,7 +86,8 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     run.measure("at rest", phases.rest(Duration::from_secs(3))).await?;
     run.measure("import, killed halfway and resumed", phases.import()).await?;
     run.measure("250,000 changes in one request, and back", phases.largest_request()).await?;
-    run.measure("single requests, and the nodes' snapshots", phases.singles(args.load.requests)).await?;
+    run.measure("single requests, and the nodes' snapshots", phases.singles(args.load.requests))
+        .await?;
     phases.grant_until_now().await?;
     run.measure("20,000 grants that fell due are denied", phases.expiry()).await?;
     run.measure("a killed agent answers again", phases.restart_agent()).await?;

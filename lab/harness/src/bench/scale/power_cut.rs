@@ -177,6 +177,7 @@ async fn await_denial(server: &Server, revoked: &Grant) -> Result<()> {
 }
 
 fn downloads(fleet: &Fleet) -> Result<usize> {
-    let count = |server: &Server| Ok(fs::read_to_string(server.log())?.matches("downloaded").count());
+    let count =
+        |server: &Server| Ok(fs::read_to_string(server.log())?.matches("downloaded").count());
     fleet.servers().iter().map(|server| count(server)).sum()
 }
