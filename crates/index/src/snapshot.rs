@@ -20,6 +20,7 @@ use std::io::Write;
 use arrayvec::ArrayVec;
 
 use self::frames::FrameWriter;
+pub use self::frames::read_snapshot;
 pub(crate) use self::load::load;
 pub use self::load::no_room_for;
 use crate::edge::{IdLimits, Key};

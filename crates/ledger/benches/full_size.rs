@@ -88,7 +88,7 @@ impl Bench {
     fn snapshot(&mut self) {
         repeat("pin", || self.ledger.pin());
         let mut file = tempfile::tempfile().unwrap();
-        let write = timed(|| self.ledger.pin().write_snapshot(BufWriter::new(&file)).unwrap());
+        let write = timed(|| self.ledger.snapshot().write(BufWriter::new(&file)).unwrap());
         let megabytes = file.stream_position().unwrap() / 1_000_000;
         report(&format!("write a snapshot of {megabytes} MB"), vec![write]);
         let export = timed(|| self.ledger.pin().each_grant(|_, _, _| Ok::<_, ()>(())));

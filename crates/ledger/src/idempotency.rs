@@ -100,8 +100,20 @@ pub(crate) struct IdempotencyTable {
 
 impl IdempotencyTable {
     pub(crate) fn new() -> Self {
-        let numbers = vec![HashTable::new(); SHARDS];
-        Self { attempts: Attempts::new(), oldest: 0, numbers, hasher: RandomState::default() }
+        Self::of(Attempts::new())
+    }
+
+    /// Indexes a snapshot's attempts. Growing a shard would look each of its keys up again.
+    pub(crate) fn of(attempts: Attempts) -> Self {
+        let room = attempts.len() / SHARDS * 9 / 8;
+        let mut numbers: Vec<_> = (0..SHARDS).map(|_| HashTable::with_capacity(room)).collect();
+        let hasher = RandomState::default();
+        for (number, attempt) in (0..).zip(&attempts) {
+            let hash = hasher.hash_one(attempt.key);
+            let rehash = |&number: &u32| hasher.hash_one(attempts[number as usize].key);
+            numbers[shard(hash)].insert_unique(hash, number, rehash);
+        }
+        Self { attempts, oldest: 0, numbers, hasher }
     }
 
     pub(crate) fn attempts(&self) -> &Attempts {

@@ -17,7 +17,8 @@ use crate::region::new_region;
 use crate::request::{Condition, Request, Triple};
 use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
-use crate::{Edition, Effects, Objection, Pin, snapshot};
+use crate::snapshot::OwnPart;
+use crate::{Edition, Effects, Objection, Pin, Snapshot};
 
 /// The grants that expire at one position. Their names then fit in a request however long they are,
 /// which bounds the audit entry that every watcher reads.
@@ -84,22 +85,31 @@ impl Ledger {
         })
     }
 
-    /// Reads what [`Pin::write_snapshot`] wrote, and not a byte more.
+    /// Reads what [`Snapshot::write`] wrote, and not a byte more. After a power cut every check
+    /// waits for this, so all that the index does not need is done beside it or afterwards.
     pub fn restore(mut from: impl Read) -> Result<Self, Error> {
-        let mut ledger = Self::new()?;
-        (ledger.position, ledger.clock) = snapshot::read_header(&mut from)?;
-        snapshot::read_expiries(&mut from, &mut ledger.expiries)?;
-        snapshot::read_attempts(&mut from, &mut ledger.idempotency)?;
-        ledger.index.load(&mut from, ledger.position)?;
-        let view = ledger.index.view();
-        ledger.search_cache.follow(view, &Delta::default());
+        let OwnPart { position, clock, expiries, attempts, mentions } = OwnPart::read(&mut from)?;
         thread::scope(|scope| {
-            let counting = scope.spawn(move || Names::of(view));
-            let reverse = Reverse::load(from);
-            ledger.names = counting.join().expect("the index names every id that it mentions");
-            reverse.map(|reverse| ledger.reverse = reverse)
-        })?;
-        Ok(ledger)
+            let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
+            let mut index = new_region()?;
+            index.load(&mut from, position)?;
+            let reverse = Reverse::load(from)?;
+            let names = Names::of(mentions.unwrap_or_else(|| Names::count(index.view())));
+            let idempotency = indexing.join().expect("indexing the keys cannot fail");
+            let (mut search_cache, effects) = (SearchCache::default(), Effects::default());
+            search_cache.follow(index.view(), &Delta::default());
+            Ok(Self {
+                position,
+                index,
+                reverse,
+                names,
+                search_cache,
+                expiries,
+                clock,
+                idempotency,
+                effects,
+            })
+        })
     }
 
     /// The last position applied.
@@ -193,9 +203,13 @@ impl Ledger {
             reverse: self.reverse.pin(),
             search_cache: self.search_cache.clone(),
             expiries: self.expiries.by_grant().clone(),
-            clock: self.clock,
-            attempts: self.idempotency.attempts().clone(),
         }
+    }
+
+    /// A pin, and the rest of the ledger. Taking one copies 4 bytes for each name.
+    pub fn snapshot(&self) -> Snapshot {
+        let (attempts, mentions) = (self.idempotency.attempts().clone(), self.names.mentions());
+        Snapshot { pin: self.pin(), clock: self.clock, attempts, mentions }
     }
 
     /// Decides the request's outcome, and stores it under the idempotency key. The outcome is

@@ -35,6 +35,7 @@ pub use lockouts::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;
 pub use request::{BadRequest, Condition, Op, Request, Triple};
+pub use snapshot::Snapshot;
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 

@@ -8,6 +8,9 @@ use std::collections::BinaryHeap;
 
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+/// For each space, how many times edges mention each id.
+pub(crate) type Mentions = [Vec<u32>; Space::ALL.len()];
+
 #[derive(Default)]
 pub(crate) struct Names([Ids; Space::ALL.len()]);
 
@@ -19,20 +22,29 @@ struct Ids {
 }
 
 impl Names {
-    /// Counts the mentions in a state that was loaded from a snapshot.
-    pub(crate) fn of(view: View<'_>) -> Self {
-        let mut names = Self::default();
-        for space in Space::ALL {
-            names.ids(space).mentions.resize(view.id_limit(space) as usize, 0);
-        }
+    pub(crate) fn of(mentions: Mentions) -> Self {
+        Self(mentions.map(|mentions| {
+            let unused = (0..).zip(&mentions).filter(|&(_, &count)| count == 0);
+            Ids { free: unused.map(|(id, _)| Reverse(Id(id))).collect(), mentions }
+        }))
+    }
+
+    /// For a snapshot that lacks the mentions. At full size it takes longer than loading the rest.
+    pub(crate) fn count(view: View<'_>) -> Mentions {
+        let mut mentions = Space::ALL.map(|space| vec![0; view.id_limit(space) as usize]);
         for relation in Relation::ALL.into_iter().filter(|relation| relation.is_forward()) {
-            view.all_edges(relation).for_each(|edge| names.mention_all(edge));
+            let ids = view.all_edges(relation).flat_map(mentioned_by);
+            ids.for_each(|(space, id)| mentions[space as usize][id.0 as usize] += 1);
         }
-        for Ids { mentions, free } in &mut names.0 {
-            let unused = (0..).zip(&*mentions).filter(|&(_, &count)| count == 0);
-            free.extend(unused.map(|(id, _)| Reverse(Id(id))));
-        }
-        names
+        mentions
+    }
+
+    /// A copy, up to the last id in use, so that it is the same on every node.
+    pub(crate) fn mentions(&self) -> Mentions {
+        self.0.each_ref().map(|Ids { mentions, .. }| {
+            let end = mentions.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
+            mentions[..end].to_vec()
+        })
     }
 
     /// Takes the lowest unused id. The taker holds one mention of it, and must release that.

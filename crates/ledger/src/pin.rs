@@ -1,15 +1,13 @@
-//! A read-only view of the ledger at one position (MVCC), for slow work such as snapshots.
+//! A read-only view of the ledger at one position (MVCC), for slow work such as queries.
 
 use std::io::{self, Write};
 
 use inforce_index::{Id, Pinned, Relation, Space, View, WriteError};
 use inforce_protocol::Position;
 
-use crate::clock::LogClock;
+use crate::STRIDE;
 use crate::expiries::ExpiryByGrant;
-use crate::idempotency::Attempts;
 use crate::search_cache::SearchCache;
-use crate::{STRIDE, snapshot};
 
 /// The state at one position. While it lives, the ledger cannot reuse the memory that it frees.
 #[derive(Clone)]
@@ -19,23 +17,12 @@ pub struct Pin {
     pub(crate) reverse: Pinned,
     pub(crate) search_cache: SearchCache,
     pub(crate) expiries: ExpiryByGrant,
-    pub(crate) clock: LogClock,
-    pub(crate) attempts: Attempts,
 }
 
 impl Pin {
     /// The position.
     pub fn position(&self) -> Position {
         self.position
-    }
-
-    /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
-    pub fn write_snapshot(&self, mut to: impl Write) -> io::Result<()> {
-        snapshot::write_header(&mut to, self.position, self.clock)?;
-        snapshot::write_expiries(&mut to, &self.expiries)?;
-        snapshot::write_attempts(&mut to, &self.attempts)?;
-        self.write_cache_snapshot(&mut to)?;
-        self.reverse.write_snapshot(to).map_err(io_error)
     }
 
     /// Writes only what a cache needs, for [`Writer::load`](inforce_index::Writer::load).
@@ -80,6 +67,6 @@ pub(crate) fn name_of(view: View<'_>, space: Space, id: Id) -> String {
     view.name(space, id).expect("a name lasts as long as an edge mentions it")
 }
 
-fn io_error(error: WriteError) -> io::Error {
+pub(crate) fn io_error(error: WriteError) -> io::Error {
     if let WriteError::Io(error) = error { error } else { io::Error::other(error) }
 }

@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use inforce_index::{Delta, Edge, Pinned, WriteError, Writer};
+use inforce_index::{Delta, Edge, Pinned, WriteError, Writer, read_snapshot};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -26,27 +26,30 @@ struct Lagging {
     /// `None` while the thread in `working` owns it.
     writer: Option<Writer>,
     working: Option<JoinHandle<Result<Writer, WriteError>>>,
+    /// Whether that thread is loading a snapshot. Meanwhile the backlog grows past its limit.
+    loading: bool,
 }
 
 impl Reverse {
     pub(crate) fn new() -> Result<Self, WriteError> {
-        new_region().map(Self::of)
+        Ok(Self(Mutex::new(Lagging { writer: Some(new_region()?), ..Lagging::default() })))
     }
 
+    /// Only copies and verifies the bytes. The thread loads them while the log is replayed.
     pub(crate) fn load(snapshot: impl Read) -> Result<Self, WriteError> {
-        let mut writer = new_region()?;
-        writer.load(snapshot, Position(1))?;
-        Ok(Self::of(writer))
+        let (bytes, mut writer) = (read_snapshot(snapshot)?, new_region()?);
+        let working = Some(spawn(move || writer.load(&bytes[..], Position(1)).map(|()| writer))?);
+        Ok(Self(Mutex::new(Lagging { working, loading: true, ..Lagging::default() })))
     }
 
     /// Waits only if the thread has not finished the last backlog yet.
     pub(crate) fn follow(&mut self, delta: &Delta) -> Result<(), WriteError> {
         let this = self.0.get_mut();
         this.backlog.extend(delta.edges());
-        if this.backlog.len() >= BACKLOG {
+        this.loading &= this.working.as_ref().is_some_and(|thread| !thread.is_finished());
+        if this.backlog.len() >= BACKLOG && !this.loading {
             let (writer, backlog) = (this.take_writer()?, std::mem::take(&mut this.backlog));
-            let thread = thread::Builder::new().name("reverse".into());
-            this.working = Some(thread.spawn(move || apply(writer, backlog))?);
+            this.working = Some(spawn(move || apply(writer, backlog))?);
         }
         Ok(())
     }
@@ -66,7 +69,7 @@ impl Reverse {
         // Shared, so that the state comes back if no thread can be started.
         let earlier = Arc::new(Mutex::new(std::mem::take(&mut *this)));
         let moved = earlier.clone();
-        let thread = thread::Builder::new().name("reverse".into()).spawn(move || {
+        let thread = spawn(move || {
             let mut earlier = std::mem::take(&mut *moved.lock());
             let writer = apply(earlier.take_writer()?, earlier.backlog)?;
             _ = pinned.send(writer.pin());
@@ -74,10 +77,6 @@ impl Reverse {
         });
         this.working = Some(thread.inspect_err(|_| *this = std::mem::take(&mut earlier.lock()))?);
         Ok(pin)
-    }
-
-    fn of(writer: Writer) -> Self {
-        Self(Mutex::new(Lagging { backlog: Vec::new(), writer: Some(writer), working: None }))
     }
 }
 
@@ -88,6 +87,12 @@ impl Lagging {
             None => self.writer.take().ok_or(WriteError::Poisoned),
         }
     }
+}
+
+fn spawn<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    thread::Builder::new().name("reverse".into()).spawn(work)
 }
 
 /// The region counts its own batches, since one may span many positions of the log.

@@ -1,57 +1,79 @@
-//! The ledger's own part of a snapshot, which comes before those of its two regions.
+//! A node's snapshot of the ledger: the ledger's own part, and then those of its two regions.
 //!
 //! After the format's tag come frames: a length, that many bytes of postcard, and their checksum.
 //! A list is a run of frames that ends with an empty one, so neither side ever holds it twice.
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use inforce_index::{Edge, Id};
+use inforce_index::{Edge, Id, Space};
 use inforce_protocol::Position;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::LogClock;
-use crate::expiries::{Expiries, ExpiryByGrant};
-use crate::idempotency::{Attempts, IdempotencyTable};
+use crate::expiries::Expiries;
+use crate::idempotency::Attempts;
+use crate::names::Mentions;
+use crate::pin::{Pin, io_error};
 
-const TAG: &[u8; 8] = b"ledger\0\x02";
+const TAG: &[u8; 8] = b"ledger\0\x03";
+/// The first release's format, which lacks the mentions.
+const FIRST_TAG: &[u8; 8] = b"ledger\0\x02";
 const ITEMS_PER_FRAME: usize = 4_096;
 const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 
-pub(crate) fn write_header(to: &mut impl Write, at: Position, clock: LogClock) -> io::Result<()> {
-    to.write_all(TAG)?;
-    write_frame(to, &(at, clock))
+/// The whole ledger at one position, to be written out at leisure.
+pub struct Snapshot {
+    pub(crate) pin: Pin,
+    pub(crate) clock: LogClock,
+    pub(crate) attempts: Attempts,
+    pub(crate) mentions: Mentions,
 }
 
-pub(crate) fn read_header(from: &mut impl Read) -> io::Result<(Position, LogClock)> {
-    if read_array(from)? != *TAG {
-        return Err(damaged("it is damaged, or in a format that this version does not know"));
+impl Snapshot {
+    /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
+    pub fn write(&self, mut to: impl Write) -> io::Result<()> {
+        let Self { pin, clock, attempts, mentions } = self;
+        to.write_all(TAG)?;
+        write_frame(&mut to, &(pin.position, clock))?;
+        let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
+        write_list(&mut to, pin.expiries.iter().map(|(grant, unix_ms)| (ids(grant), unix_ms)))?;
+        write_list(&mut to, attempts.iter())?;
+        mentions.iter().try_for_each(|counts| write_list(&mut to, counts.iter()))?;
+        pin.write_cache_snapshot(&mut to)?;
+        pin.reverse.write_snapshot(to).map_err(io_error)
     }
-    read_frame(from)
 }
 
-pub(crate) fn write_expiries(to: &mut impl Write, expiries: &ExpiryByGrant) -> io::Result<()> {
-    let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
-    write_list(to, expiries.iter().map(|(grant, unix_ms)| (ids(grant), unix_ms)))
+/// What comes before the regions.
+pub(crate) struct OwnPart {
+    pub(crate) position: Position,
+    pub(crate) clock: LogClock,
+    pub(crate) expiries: Expiries,
+    pub(crate) attempts: Attempts,
+    pub(crate) mentions: Option<Mentions>,
 }
 
-pub(crate) fn read_expiries(from: &mut impl Read, expiries: &mut Expiries) -> io::Result<()> {
-    read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
-        let [subject, action, resource] = ids.map(Id);
-        expiries.set(Edge::grant(subject, action, resource), Some(unix_ms));
-    })
-}
-
-pub(crate) fn write_attempts(to: &mut impl Write, attempts: &Attempts) -> io::Result<()> {
-    write_list(to, attempts.iter())
-}
-
-pub(crate) fn read_attempts(
-    from: &mut impl Read,
-    idempotency: &mut IdempotencyTable,
-) -> io::Result<()> {
-    read_list(from, |attempt| idempotency.remember(attempt))
+impl OwnPart {
+    pub(crate) fn read(from: &mut impl Read) -> io::Result<Self> {
+        let tag = &read_array(from)?;
+        if tag != TAG && tag != FIRST_TAG {
+            return Err(damaged("it is damaged, or in a format that this version does not know"));
+        }
+        let (position, clock) = read_frame(from)?;
+        let (mut expiries, mut attempts) = (Expiries::default(), Attempts::new());
+        read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
+            let [subject, action, resource] = ids.map(Id);
+            expiries.set(Edge::grant(subject, action, resource), Some(unix_ms));
+        })?;
+        read_list(from, |attempt| attempts.push_back(attempt))?;
+        let mut mentions = (tag == TAG).then(|| Space::ALL.map(|_| Vec::new()));
+        for counts in mentions.iter_mut().flatten() {
+            read_list(from, |count| counts.push(count))?;
+        }
+        Ok(Self { position, clock, expiries, attempts, mentions })
+    }
 }
 
 fn write_list(to: &mut impl Write, mut items: impl Iterator<Item: Serialize>) -> io::Result<()> {

@@ -126,6 +126,21 @@ impl<R: Read> FrameReader<R> {
     }
 }
 
+/// Verifies the snapshot that `input` starts with, and returns its bytes, to be loaded later.
+pub fn read_snapshot(input: impl Read) -> Result<Vec<u8>, WriteError> {
+    struct Copying<'a, R>(R, &'a mut Vec<u8>);
+    impl<R: Read> Read for Copying<'_, R> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0.read(buffer).inspect(|&count| self.1.extend_from_slice(&buffer[..count]))
+        }
+    }
+    let mut bytes = Vec::new();
+    let mut frames = FrameReader::start(Copying(input, &mut bytes))?;
+    frames.receive()?;
+    frames.finish()?;
+    Ok(bytes)
+}
+
 pub(super) fn malformed() -> WriteError {
     WriteError::BadSnapshot("it is malformed")
 }

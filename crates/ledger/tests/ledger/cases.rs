@@ -135,7 +135,7 @@ fn a_snapshot_is_read_to_its_exact_end_and_any_damage_is_noticed() {
     send(&mut ledger, NOON, "id", vec![Op::Grant { grant: ANA, expires_unix_ms: Some(NOON + 1) }]);
     ledger.pass(Position(7));
     let mut snapshot = Vec::new();
-    ledger.pin().write_snapshot(&mut snapshot).unwrap();
+    ledger.snapshot().write(&mut snapshot).unwrap();
 
     let followed = [&snapshot[..], b"more"].concat();
     let mut rest = &followed[..];

@@ -91,7 +91,7 @@ impl History {
         self.cache.apply(&merged, self.ledger.position());
         if self.random.random_ratio(1, 5) {
             let mut snapshot = Vec::new();
-            self.restored.pin().write_snapshot(&mut snapshot).unwrap();
+            self.restored.snapshot().write(&mut snapshot).unwrap();
             self.restored = Ledger::restore(&snapshot[..]).unwrap();
         }
     }

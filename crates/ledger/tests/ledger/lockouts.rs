@@ -115,7 +115,7 @@ fn an_id_keeps_its_first_outcome_across_a_snapshot() {
     ledger.apply(first, 0, &applied).unwrap();
 
     let mut snapshot = Vec::new();
-    ledger.pin().write_snapshot(&mut snapshot).unwrap();
+    ledger.snapshot().write(&mut snapshot).unwrap();
     let mut ledger = Ledger::restore(&snapshot[..]).unwrap();
     let late = ledger.apply(ledger.position().next(), 0, &refused).unwrap().0;
     assert_eq!(late, Outcome::Refused(objection));

@@ -12,13 +12,16 @@ use crate::types::Types;
 /// About 8 minutes of 500 changes a second, which a start replays in a moment.
 const SNAPSHOT_EVERY_ENTRIES: u64 = 250_000;
 
-/// The log is held in memory, so its bytes count as well.
-const SNAPSHOT_EVERY_BYTES: usize = 256 << 20;
+/// About 1 million changes in large requests, which take about as long to replay.
+const SNAPSHOT_EVERY_BYTES: usize = 48 << 20;
+
+/// The log is held in memory, so this much at most is kept for nodes that fall behind.
+const KEPT_BYTES: usize = 128 << 20;
 
 /// Dropping entries takes Raft's thread, so it is done a little at a time.
 const MAX_PURGE_ENTRIES: u64 = 4096;
 
-/// Snapshots after so many entries or bytes, and keeps half as many for nodes that fall behind.
+/// Snapshots after so many entries or bytes, and keeps half as many entries for nodes that fall behind.
 pub(super) struct Compaction {
     every: u64,
 }
@@ -55,7 +58,7 @@ impl Compaction {
     fn purge_due(&self, log: &Contents) -> Option<u64> {
         let (start, end) = (log.purged().next_index(), log.last().next_index());
         let keep_from = end.saturating_sub(self.every / 2);
-        let keep_from = keep_from.max(log.start_of_last(SNAPSHOT_EVERY_BYTES / 2));
+        let keep_from = keep_from.max(log.start_of_last(KEPT_BYTES));
         let keep_from = keep_from.min(log.snapshot().last.next_index());
         (keep_from > start).then(|| keep_from.min(start + MAX_PURGE_ENTRIES) - 1)
     }

@@ -17,7 +17,7 @@ impl State {
         &self,
         trail: impl FnOnce() -> io::Result<Trail> + Send + 'static,
     ) -> WriteSnapshot {
-        let ledger = self.ledger.pin();
+        let ledger = self.ledger.snapshot();
         let mut additions = self.additions.clone();
         additions.issuers = self.administrators.issuers.clone();
         let Membership { nodes, roster, .. } = &*self.head.membership;
@@ -30,7 +30,7 @@ impl State {
             self.mode,
         );
         Box::new(move |out| {
-            ledger.write_snapshot(&mut *out)?;
+            ledger.write(&mut *out)?;
             trail()?.write(&mut *out)?;
             postcard::to_io(&rest, out).map(drop).map_err(io::Error::other)
         })

@@ -34,7 +34,7 @@ impl Ledger for ProductLedger {
     }
 
     fn save(&self) -> Bytes {
-        written(|out| self.0.pin().write_snapshot(out))
+        written(|out| self.0.snapshot().write(out))
     }
 
     fn apply<'a>(&mut self, entries: impl Iterator<Item = (Position, Option<&'a [u8]>)>) -> Bytes {
