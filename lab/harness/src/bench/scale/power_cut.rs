@@ -101,6 +101,9 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
 
 /// Lets `writes` run until a node begins its next snapshot, when the log is at its longest.
 async fn fill_log(fleet: &Fleet, writes: impl Future<Output = Result<()>>) -> Result<()> {
+    for node in 0..fleet.nodes().len() {
+        fleet.wait_for_node(node).await?;
+    }
     until(|| !is_writing_snapshot(fleet)).await?;
     tokio::select! {
         ended = writes => ended,
