@@ -69,7 +69,8 @@ pub(crate) async fn start(
         ..openraft::Config::default()
     };
     let config = Arc::new(config.validate().map_err(failed)?);
-    let applier = Applier::start(machine, disk.clone(), marker).map_err(failed)?;
+    let mut applier = Applier::start(machine, disk.clone(), marker).map_err(failed)?;
+    applier.load().await.map_err(failed)?;
     Raft::new(run.name, config, Network::new(run.clone(), disk.clone()), disk, applier)
         .await
         .map_err(failed)
@@ -83,6 +84,8 @@ pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
 
 async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
     let compaction = Compaction::new(run.config.snapshot_every);
+    // After a power cut there is no leader to wait for. If there is one, the pre-vote fails.
+    raft.trigger().elect(true).await?;
     let mut changes = raft.server_metrics();
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);

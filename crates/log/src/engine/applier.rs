@@ -3,12 +3,14 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use openraft::LogIdOptionExt;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use tokio::sync::oneshot;
 
 use crate::disk::{Disk, Header, Snapshot, off_thread};
+use crate::net::BATCH_BYTES;
 use crate::poison::Marker;
 use crate::types::{LogId, Types, committed};
 use crate::{Machine, WriteSnapshot};
@@ -36,6 +38,24 @@ impl Applier {
             .name("log-machine".into())
             .spawn(move || queue.into_iter().for_each(|job| job(&mut *machine)))?;
         Ok(Self { jobs, disk, marker, applied: Header::default() })
+    }
+
+    /// Loads the snapshot and replays the committed log. openraft would do both by itself, but 64
+    /// entries at a time, with a wait for each of two threads in between.
+    pub(super) async fn load(&mut self) -> io::Result<()> {
+        if let Some(current) = self.get_current_snapshot().await? {
+            self.install_snapshot(&current.meta, current.snapshot).await?;
+        }
+        loop {
+            let batch = {
+                let log = self.disk.contents();
+                log.batch(self.applied.last.next_index()..log.committed().next_index(), BATCH_BYTES)
+            };
+            if batch.is_empty() {
+                return Ok(());
+            }
+            self.apply(stream::iter(batch).map(|entry| Ok((entry, None)))).await?;
+        }
     }
 
     async fn run<T: Send + 'static>(

@@ -9,11 +9,11 @@ use super::applier::Raft;
 use crate::disk::{Contents, Disk};
 use crate::types::Types;
 
-/// About 8 minutes of 500 changes a second, which a start replays in a moment.
-const SNAPSHOT_EVERY_ENTRIES: u64 = 250_000;
+/// About 4 minutes of 500 changes a second. After a power cut, checks wait while these are replayed.
+const SNAPSHOT_EVERY_ENTRIES: u64 = 125_000;
 
-/// About 1 million changes in large requests, which take about as long to replay.
-const SNAPSHOT_EVERY_BYTES: usize = 48 << 20;
+/// About 700,000 changes in large requests, which take about as long to replay.
+const SNAPSHOT_EVERY_BYTES: usize = 32 << 20;
 
 /// The log is held in memory, so this much at most is kept for nodes that fall behind.
 const KEPT_BYTES: usize = 128 << 20;
@@ -21,14 +21,18 @@ const KEPT_BYTES: usize = 128 << 20;
 /// Dropping entries takes Raft's thread, so it is done a little at a time.
 const MAX_PURGE_ENTRIES: u64 = 4096;
 
-/// Snapshots after so many entries or bytes, and keeps half as many entries for nodes that fall behind.
+/// Snapshots after so many entries or bytes, and keeps some for nodes that fall behind.
 pub(super) struct Compaction {
     every: u64,
+    kept: u64,
 }
 
 impl Compaction {
     pub(super) fn new(every: Option<NonZeroU64>) -> Self {
-        Self { every: every.map_or(SNAPSHOT_EVERY_ENTRIES, NonZeroU64::get) }
+        match every {
+            Some(every) => Self { every: every.get(), kept: every.get() / 2 },
+            None => Self { every: SNAPSHOT_EVERY_ENTRIES, kept: SNAPSHOT_EVERY_ENTRIES },
+        }
     }
 
     /// Asks Raft for whatever is due. Raft ignores a request for a snapshot while it builds one.
@@ -57,7 +61,7 @@ impl Compaction {
 
     fn purge_due(&self, log: &Contents) -> Option<u64> {
         let (start, end) = (log.purged().next_index(), log.last().next_index());
-        let keep_from = end.saturating_sub(self.every / 2);
+        let keep_from = end.saturating_sub(self.kept);
         let keep_from = keep_from.max(log.start_of_last(KEPT_BYTES));
         let keep_from = keep_from.min(log.snapshot().last.next_index());
         (keep_from > start).then(|| keep_from.min(start + MAX_PURGE_ENTRIES) - 1)
