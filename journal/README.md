@@ -31,6 +31,7 @@ and trials that preceded the project, and is not in this repository.
 | [Walks with no bound](unbounded-walks.md) | How does a check stay quick among 10,000 roles, whatever a ward's administrator does? |
 | [The ledger](ledger.md) | How do all nodes arrive at the same ids, and remember an hour of retries? |
 | [Bounded entries](bounded-entries.md) | What stops one request from costing every node too much? |
+| [Starting](starting.md) | Where does the time go after a power cut, and why do leases wait for the ledger? |
 | [The log's engine](log-engine.md) | Which Raft, and which files? |
 | [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
 | [Admission control](admission-control.md) | How are silent connections and a stolen certificate kept from hurting the rest? |

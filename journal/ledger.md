@@ -7,8 +7,8 @@ that other work had oversubscribed about twice. Compare them with each other rat
 
 Caches take deltas from any node and merge them, so an id has to mean the same on all of them, including one that started
 from a snapshot. A free list would have to be in the snapshot, in order. Instead a new name takes *the lowest id that no
-edge mentions*, which is a function of the edges alone. Counts of mentions and the heap of free ids are rebuilt on a
-restore, and a pin need not copy them. The price is one pass over all edges at each start.
+edge mentions*, which is a function of the edges alone. A snapshot holds the counts of mentions, since
+[counting them again was most of a start](starting.md). The heap of free ids is rebuilt from the counts.
 
 Ids are freed only at the end of a batch, after every new mention has been counted. Five million pairs of new names came
 and went, and resident memory did not move by a kilobyte. The random-history test runs two ledgers, keeps replacing one by

@@ -55,7 +55,7 @@ whatever arrives during one sync shares the next. The study had needed a 100 µs
 to get groups at all; this needs none.
 
 **The log is in memory too.** Moving the writes away leaves reads waiting for the same lock. Compaction
-bounds the log anyway (a snapshot every 250,000 entries or 256 MiB, and half as much kept behind it),
+bounds the log anyway (a snapshot every 125,000 entries or 32 MiB, and at most as many entries or 128 MiB kept behind it),
 so we hold all of it and read the files only at a start. Nothing then blocks, and the repair can be
 simulated on the very structure that production uses. Old entries are dropped 4,096 at a time.
 

@@ -18,7 +18,7 @@ use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Kind, Operation};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::admission::{Admission, Charge, Permit};
 use crate::audit::Stamper;
@@ -27,6 +27,10 @@ use crate::state::command::{Command, Provision};
 
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
 const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
+
+/// How long a node that is still starting holds a request, before the client tries another that may
+/// be ready. With no wait at all, retries would take the CPU from loading.
+const START_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A request, encoded for the log.
 #[derive(Clone, Debug)]
@@ -199,6 +203,10 @@ impl Writer {
     ) -> Result<Permit, WriteError> {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
+        }
+        if !self.leases.is_granting() {
+            sleep(START_TIMEOUT).await;
+            self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?;
         }
         let permit = self.admission.acquire(*changes, self.leases.leaseholders(), charge.as_ref());
         permit.await.ok_or(WriteError::Overloaded)

@@ -128,6 +128,18 @@ async fn power_cuts_that_drop_every_unsynced_byte_lose_nothing_acknowledged() {
     assert!(dropped > 0, "no cut found a write in progress");
 }
 
+/// After a power cut the nodes are ready one by one, and a write must not wait for the last.
+#[tokio::test]
+async fn a_node_that_is_still_starting_soon_sends_a_write_elsewhere() {
+    let cluster = Cluster::start(0).await;
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes()[0].start().unwrap();
+    waits_for(&cluster, 0, "node-2").await;
+    let client = cluster.client().with_timeout(std::time::Duration::from_secs(4));
+    let error = client.write_once(0, &WriteRequest::new(Vec::new())).await.unwrap_err();
+    assert_eq!(error.outcome(), inforce_api::Outcome::NotApplied, "{error}");
+}
+
 #[tokio::test]
 async fn a_failed_sync_stops_its_node_and_acknowledges_nothing() {
     let cluster = Cluster::start(1).await;
