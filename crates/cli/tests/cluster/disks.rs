@@ -134,8 +134,8 @@ async fn a_node_that_is_still_starting_soon_sends_a_write_elsewhere() {
     let cluster = Cluster::start(0).await;
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes()[0].start().unwrap();
-    waits_for(&cluster, 0, "node-2").await;
     let client = cluster.client().with_timeout(std::time::Duration::from_secs(4));
+    eventually("it listens", async || client.only(0).status().await.is_ok()).await;
     let error = client.write_once(0, &WriteRequest::new(Vec::new())).await.unwrap_err();
     assert_eq!(error.outcome(), inforce_api::Outcome::NotApplied, "{error}");
 }
