@@ -126,3 +126,32 @@ fn read_array<const N: usize>(from: &mut impl Read) -> io::Result<[u8; N]> {
 fn damaged(why: &'static str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, why)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Ledger, Op, Request, Triple};
+
+    #[test]
+    fn the_mentions_that_the_first_format_lacks_are_counted() {
+        let mut ledger = Ledger::new().unwrap();
+        let reader = |subject| Triple { subject, action: "read", resource: "ward/4" };
+        let grants = ["ana", "bo", "cy", "di"]
+            .map(|name| Op::Grant { grant: reader(name), expires_unix_ms: None });
+        let revocations = ["bo", "di"].map(|name| Op::Revoke { grant: reader(name) });
+        for (id, changes) in [("1", grants.to_vec()), ("2", revocations.to_vec())] {
+            let request = Request { id, actor: "a", reason: None, preconditions: vec![], changes };
+            ledger.apply(ledger.position().next(), 0, &request).unwrap();
+        }
+        let Snapshot { pin, clock, attempts, mentions } = ledger.snapshot();
+        let mut first = FIRST_TAG.to_vec();
+        write_frame(&mut first, &(pin.position, clock)).unwrap();
+        write_list(&mut first, std::iter::empty::<u64>()).unwrap();
+        write_list(&mut first, attempts.iter()).unwrap();
+        pin.write_cache_snapshot(&mut first).unwrap();
+        pin.reverse.write_snapshot(&mut first).unwrap();
+
+        assert_eq!(mentions[Space::Subject as usize], [1, 0, 1]);
+        assert_eq!(Ledger::restore(&first[..]).unwrap().snapshot().mentions, mentions);
+    }
+}
