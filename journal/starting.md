@@ -1,0 +1,52 @@
+# Starting after a power cut
+
+Every second that a node spends starting is a second without charts. At 60 million grants, checks were back 7.3 s after the processes had started, on a quiet machine.
+The target is 4 s with the longest log, and the usual wait 2 s later. `inforce-lab bench power-cut` measures both.
+
+## Granting leases without the ledger: rejected
+
+A grantor needs only the history, the roster and a read index, and those load in milliseconds. But a lease is of no use until its cache has applied the floor, which is at least the read index (N2, N4).
+A checkpoint is minutes behind that, so every cache needs ranges, and a range is in ids, which only the ledger can give. A lower floor is not allowed, since the node has forgotten its vouches.
+Nodes could write every range to disk and feed from there, but the file could not be trusted past its last sync, and a second log to sync would slow every write.
+Writes would wait for the ledger in any case. So no rule changed, and the start was made shorter instead.
+
+## Where the time went
+
+Measured with `perf` and timers on a machine that was busy with other work, so the figures are rough.
+
+| step | took | now |
+| --- | --- | --- |
+| counting each name's mentions, over 60 million edges | 2.4 s, and over 4 s when other processes took the CPU's caches | a snapshot holds the counts. Taking one copies 4 bytes a name |
+| reading and indexing the idempotency keys | 0.7 s for 750,000 | tables are sized once, on a thread beside the index's load |
+| loading the index | 1.3 s | the same |
+| loading the reverse index | 0.9 s | on a thread, during the replay |
+| replaying the log | 250,000 entries or 256 MiB, 64 entries at a time | 125,000 entries or 32 MiB, 1 MiB at a time |
+| waiting for a leader that cannot exist | up to 0.7 s | a node begins with a pre-vote |
+
+The shorter log doubles the snapshots at 500 changes a second, and an import writes up to 8 times as many.
+A snapshot of the first release lacks the counts, so the start after an upgrade is still slow.
+
+## Two things that the benchmark found
+
+**A cut soon after a snapshot made servers download the state.** A node's ranges began at its snapshot, and checkpoints from before that were useless.
+A node now saves its last 32 MiB of ranges with each snapshot. They are in a file of their own, because a snapshot is also a backup, and must outlive the wire's format.
+
+**Writes waited for the slowest node.** We had blamed a backlog of retries, but the thousands of writes that queue during a cut of 5 s are through within about 0.3 s of the first checks.
+In one run, a majority served after 6 s and writes waited until 14 s: a node that was still loading held each of them for 5 s. Now it holds them for 250 ms.
+
+## Figures
+
+One run of each build, with 5 nodes, 2 servers, 60 million grants, 1.8 million idempotency keys and a cut of 5 s, on tmpfs.
+Other work kept the machine's load at 65 to 110 on 32 cores, and identical nodes differed by up to 2 s. Seconds from the start of the processes:
+
+| the log at the cut | `b708eb6`: checks | usual wait | now: checks | usual wait |
+| --- | --- | --- | --- | --- |
+| longest, of single changes | 7.1 | 9.1 | 4.4 | 4.4 |
+| longest, of requests of 20,000 changes | 21.1 | 22.5 | 5.3 | 5.1 |
+| just after a snapshot | 10.1, with a download | 10.0 | 4.3 | 4.3 |
+
+So on that machine the usual wait met its target, and the checks missed theirs. Under heavier load, `b708eb6` took 13 to 41 s, and this build 4.1 to 7.7 s.
+The next step would be to load the snapshot while the log is read and repaired, which takes 0.6 s.
+
+The page cache survives these cuts. After a real one, a node first reads 0.6 GB from its disk, and an agent 0.3 GB.
+An agent loads its checkpoint at a low priority. With the machine's load above 100, that 1.1 s of CPU took up to 13 s.
