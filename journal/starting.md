@@ -36,14 +36,14 @@ In one run, a majority served after 6 s and writes waited until 14 s: a node tha
 
 ## Figures
 
-One run of each build, with 5 nodes, 2 servers, 60 million grants, 1.8 million idempotency keys and a cut of 5 s, on tmpfs.
+One run of the old build and two of the new, with 5 nodes, 2 servers, 60 million grants, 1.8 million idempotency keys and a cut of 5 s, on tmpfs.
 Other work kept the machine's load at 65 to 110 on 32 cores, and identical nodes differed by up to 2 s. Seconds from the start of the processes:
 
 | the log at the cut | `b708eb6`: checks | usual wait | now: checks | usual wait |
 | --- | --- | --- | --- | --- |
-| longest, of single changes | 7.1 | 9.1 | 4.4 | 4.4 |
-| longest, of requests of 20,000 changes | 21.1 | 22.5 | 5.3 | 5.1 |
-| just after a snapshot | 10.1, with a download | 10.0 | 4.3 | 4.3 |
+| longest, of single changes | 7.1 | 9.1 | 4.4, 4.7 | 4.4, 4.5 |
+| longest, of requests of 20,000 changes | 21.1 | 22.5 | 5.3, 5.4 | 5.1, 5.4 |
+| just after a snapshot | 10.1, with a download | 10.0 | 4.3, 3.5 | 4.3, 3.6 |
 
 So on that machine the usual wait met its target, and the checks missed theirs. Under heavier load, `b708eb6` took 13 to 41 s, and this build 4.1 to 7.7 s.
 The next step would be to load the snapshot while the log is read and repaired, which takes 0.6 s.
