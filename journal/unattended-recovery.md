@@ -38,6 +38,19 @@ differ, and D5 may stay closed to them.
 
 **openraft cannot be told to step down.** A lapsed leader's calls return a vote in the next term, for the peer that was called.
 
+## Elections on slow disks
+
+We feared that D7's 2 s would be too short for an election, which takes 3 or 4 syncs. The test found an older flaw instead: with or without D7,
+Raft timed out and campaigned again before each vote was synced. A node now sends no pre-vote for 3 times as long as its last vote took to sync.
+These are the times from killing the leader to the next commit, in a debug build on a crowded machine, given up after 15 s:
+
+| each sync | before D7 | with D7 | with D7 and that wait |
+| --- | --- | --- | --- |
+| 200 ms | 11.1 s | none | 1.3 s |
+| 300 ms | not run | not run | 2.4, 2.4 and 2.5 s |
+| 400 ms | none | none | 2.3, 2.6, 6.3 and 8.3 s, and once none |
+| 800 ms | none | none | none: the term lapses before the first heartbeat is answered |
+
 ## Where the watermark lives
 
 | place | why not, or why |

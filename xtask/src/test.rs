@@ -145,5 +145,5 @@ fn verify() -> Result<()> {
     sh(&format!("{small} --lease 500ms --duration 390s"))?;
     sh(&format!("{small} --lease 500ms --duration 160s --nodes 5 --layout private"))?;
     sh(&format!("{small} --duration 220s"))?;
-    sh(&format!("{small} --duration 30s --absences --nodes 5"))
+    sh(&format!("{small} --duration 35s --absences --nodes 5"))
 }

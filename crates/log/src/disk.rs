@@ -15,6 +15,7 @@ mod watermark;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -27,7 +28,7 @@ use self::wal::{Synced, Wal};
 pub(crate) use self::watermark::{Integrity, Watermark};
 use crate::Stopped;
 use crate::error::Halt;
-use crate::types::LogId;
+use crate::types::{LogId, Vote};
 
 const WAL_DIR: &str = "wal";
 const SNAPSHOT_FILE: &str = "snapshot";
@@ -43,6 +44,8 @@ struct Open {
     halt: Halt,
     /// Held while the snapshot file is replaced, so that an older one never wins.
     publishing: Mutex<()>,
+    /// When the last vote was synced, and how long that took.
+    voted: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Disk {
@@ -57,7 +60,8 @@ impl Disk {
         let (wal, contents) = Wal::open(&path.join(WAL_DIR), header, halt.clone())?;
         inforce_files::sync_dir(&path)?;
         let contents = Mutex::new(contents);
-        Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing: Mutex::default() })))
+        let (publishing, voted) = Default::default();
+        Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing, voted })))
     }
 
     /// What the log holds, unsynced edits included.
@@ -98,6 +102,20 @@ impl Disk {
             Ok(()) => Ok(()),
             Err(_) => Err(io::Error::other(self.0.halt.stopped().await)),
         }
+    }
+
+    /// Records a vote, durably.
+    pub(crate) async fn vote(&self, vote: Vote) -> io::Result<()> {
+        let began = Instant::now();
+        self.write(Edit::Vote(vote));
+        self.sync().await?;
+        *self.0.voted.lock() = Some((Instant::now(), began.elapsed()));
+        Ok(())
+    }
+
+    /// How long ago the last vote was synced, and how long that took.
+    pub(crate) fn last_vote(&self) -> Option<(Duration, Duration)> {
+        self.0.voted.lock().map(|(at, took)| (at.elapsed(), took))
     }
 
     /// From the next sync on, tells `sink` the watermark before any write counts as durable (D5).

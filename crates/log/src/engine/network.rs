@@ -22,7 +22,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::check_quorum::{CheckQuorum, Sent};
+use super::check_quorum::{CheckQuorum, QUORUM_TIMEOUT, Sent};
 use crate::clock::since_boot;
 use crate::disk::{Disk, Snapshot};
 use crate::net::{CallError, Reply, Request, RpcClient};
@@ -35,6 +35,9 @@ const WINDOW: usize = 16 << 10;
 
 /// A message takes one slot for itself and one for each of these, so the window holds 64 MiB.
 const SLOT_BYTES: usize = 4 << 10;
+
+/// After the candidate's own: the voter's, and the winner's and the voter's of the result.
+const SYNCS_PER_ELECTION: u32 = 3;
 
 type Outcome<T> = Result<T, RPCError<Types>>;
 
@@ -162,6 +165,11 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
+        // On slow disks, Raft would time out and begin the next election before each one ends.
+        let is_pending = |(ago, sync)| ago < QUORUM_TIMEOUT.min(sync * SYNCS_PER_ELECTION);
+        if self.shared.disk.last_vote().is_some_and(is_pending) {
+            return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
+        }
         Ok(ballot(self.client.call(Request::PreVote(request)).await)?)
     }
 

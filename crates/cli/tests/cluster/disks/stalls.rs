@@ -58,11 +58,21 @@ async fn a_hang_of_the_log_alone_and_a_deleted_directory_show_too() {
     shows(1, deleted.data.to_str().unwrap()).await;
 }
 
+/// Such an election outlasts Raft's timeout, and must still end within D7's 2 s.
+#[tokio::test]
+async fn a_leader_is_elected_although_syncs_take_300_ms() {
+    let cluster = Cluster::start(1).await;
+    syncs::watch(&cluster).await;
+    cluster.nodes().iter().for_each(|node| syncs::slow_down(node, 300));
+    cluster.leader().await.unwrap().kill();
+    cluster.write([reader("ana").grant()]).await;
+}
+
 #[tokio::test]
 async fn syncs_of_800_ms_are_no_stall() {
     let cluster = Cluster::start(1).await;
     syncs::watch(&cluster).await;
-    cluster.nodes().iter().for_each(|node| syncs::slow_down(node));
+    cluster.nodes().iter().for_each(|node| syncs::slow_down(node, 800));
     let started = Instant::now();
     while started.elapsed() < Duration::from_secs(6) {
         cluster.write([reader("ana").grant()]).await;
@@ -79,7 +89,7 @@ async fn writes_through_a_follower_do_not_wait_for_its_slow_disk() {
     syncs::watch(&cluster).await;
     let leader = cluster.leader().await.unwrap();
     let index = cluster.nodes().iter().position(|node| node.name != leader.name).unwrap();
-    syncs::slow_down(&cluster.nodes()[index]);
+    syncs::slow_down(&cluster.nodes()[index], 800);
     let (follower, mut waited) = (cluster.client.only(index), 0);
     for subject in 0..200 {
         let reply = follower.write(&WriteRequest::new(vec![reader(subject).grant()])).await;

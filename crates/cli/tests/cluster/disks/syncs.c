@@ -2,7 +2,7 @@
 //
 // After each sync, $SYNCS/INODE holds the length that the file had before it. While $SYNCS/fail
 // exists, every sync fails. While $SYNCS/hang exists, the syncs of files under the directory that it
-// links to hang. While $SYNCS/slow exists, every sync takes 800 ms.
+// links to hang. While $SYNCS/slow exists, every sync takes 1 ms for each byte of it.
 
 #include <errno.h>
 #include <fcntl.h>
@@ -17,8 +17,6 @@
 // As slow as a modest disk, so that a cut is sure to find a sync in progress.
 #define SYNC_MICROSECONDS 5000
 
-#define SLOW_SYNC_MICROSECONDS 800000
-
 static int hangs(int fd) {
     char link[4096], dir[4096] = {0}, file[4096] = {0};
     snprintf(link, sizeof link, "%s/hang", getenv("SYNCS"));
@@ -29,7 +27,7 @@ static int hangs(int fd) {
 
 static int sync_and_note(long call, int fd) {
     char path[4096];
-    struct stat before;
+    struct stat before, slow;
     snprintf(path, sizeof path, "%s/fail", getenv("SYNCS"));
     if (access(path, F_OK) == 0) {
         errno = EIO;
@@ -38,7 +36,7 @@ static int sync_and_note(long call, int fd) {
     if (fstat(fd, &before) != 0) return -1;
     while (hangs(fd)) usleep(SYNC_MICROSECONDS);
     snprintf(path, sizeof path, "%s/slow", getenv("SYNCS"));
-    usleep(access(path, F_OK) == 0 ? SLOW_SYNC_MICROSECONDS : SYNC_MICROSECONDS);
+    usleep(stat(path, &slow) == 0 ? slow.st_size * 1000 : SYNC_MICROSECONDS);
     if (syscall(call, fd) != 0) return -1;
 
     uint64_t length = before.st_size;

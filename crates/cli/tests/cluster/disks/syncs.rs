@@ -44,8 +44,8 @@ pub(super) fn set_hanging(node: &Node, dir: Option<&Path>) {
     }
 }
 
-pub(super) fn slow_down(node: &Node) {
-    fs::write(notes(node).join("slow"), "").unwrap();
+pub(super) fn slow_down(node: &Node, milliseconds: usize) {
+    fs::write(notes(node).join("slow"), vec![0; milliseconds]).unwrap();
 }
 
 /// Cuts each of a dead node's files back to what was synced, and returns how many bytes went.
