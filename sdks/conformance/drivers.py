@@ -7,6 +7,8 @@ words, between tabs, with one line. A WAIT_MS of 0 leaves waiting to the SDK.
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
     write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN
+    receipt dry|real BEARER URL S        as JSON, the receipt of: revoke S read ward/4,
+                                         suspend S/firm, join S/new S/firm, suspend S/nobody
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took

@@ -1,5 +1,6 @@
 """Conformance tests of writes, run against every language's SDK."""
 
+import json
 import ssl
 import subprocess
 import time
@@ -48,6 +49,42 @@ def test_a_write_is_refused_for_the_mistakes_that_it_names(sdk, cluster, ana):
         {"op": "join", "subject": f"new {ana}", "group": firm}, {"op": "suspend", "subject": firm}
     )
     assert sdk.write(cluster.urls, cluster.token, firm, empty) == ["not_applied", "lifts_lockout"]
+
+
+def test_a_dry_run_and_its_write_say_what_happened(sdk, cluster, ana):
+    team, firm = f"{ana}/team", f"{ana}/firm"
+    held = {"subject": team, "action": "read", "resource": "ward/4"}
+    held["expires_at"] = "2100-01-01T00:00:00Z"
+    cluster.write(
+        {"op": "grant", **held},
+        {"op": "join", "subject": ana, "group": team},
+        {"op": "join", "subject": f"{ana}/old", "group": firm},
+    )
+    check = {"subject": ana, "action": "read", "resource": "ward/4"}
+    granted = {"kind": "granted", "grant": held, "groups": [team]}
+    suspended = {"kind": "suspended", "suspended": firm, "groups": [firm]}
+    expected = {
+        "changed": 3,
+        "unchanged": [0],
+        "still_allowed": [{"change": 0, "check": check, "because": granted}],
+        "still_denied": [{"change": 2, "because": suspended}],
+        "people_reached": 2,
+        "reached_nobody": [3],
+    }
+    for mode in ("dry", "real"):
+        receipt = json.loads(sdk.ask("receipt", mode, cluster.token, cluster.urls[0], ana))
+        assert plain(receipt) == plain({**expected, "dry_run": mode == "dry"})
+
+
+def plain(value):
+    """Without a language's spelling of keys, its empty values, and what differs from run to run."""
+    if isinstance(value, list):
+        return [plain(it) for it in value]
+    if not isinstance(value, dict):
+        return value
+    spelt = {key.lower().replace("_", ""): plain(it) for key, it in value.items() if it}
+    varying = {"position", "token", "waitedms", "caches", "fenced"}
+    return {key: it for key, it in spelt.items() if key not in varying}
 
 
 def test_it_passes_over_a_dead_node_and_a_frozen_one(sdk, cluster, ana):

@@ -67,7 +67,9 @@ type Request struct {
 	// Reason is kept in the audit trail.
 	Reason string
 	// Refuse names the mistakes for which the whole write fails.
-	Refuse  []Safeguard
+	Refuse []Safeguard
+	// DryRun gives the same receipt or error, applies nothing and uses up no ID.
+	DryRun  bool
 	Changes []Change
 }
 
@@ -80,13 +82,6 @@ const (
 	// LiftsLockout is lifting a lock-out as a side effect.
 	LiftsLockout Safeguard = "lifts_lockout"
 )
-
-// Receipt says that every check that starts from now on reflects a write, or is refused.
-type Receipt struct {
-	Position uint64 `json:"position"`
-	Token    Token  `json:"token"`
-	WaitedMS uint64 `json:"waited_ms"`
-}
 
 // NewAdmin checks the settings. It connects only when it first writes.
 func NewAdmin(config AdminConfig) (*Admin, error) {
@@ -118,8 +113,9 @@ func (a *Admin) Write(ctx context.Context, request Request) (Receipt, error) {
 		ID      exact       `json:"id"`
 		Reason  string      `json:"reason,omitempty"`
 		Refuse  []Safeguard `json:"refuse,omitempty"`
+		DryRun  bool        `json:"dry_run,omitempty"`
 		Changes []Change    `json:"changes"`
-	}{exact(id), request.Reason, request.Refuse, append([]Change{}, request.Changes...)})
+	}{exact(id), request.Reason, request.Refuse, request.DryRun, append([]Change{}, request.Changes...)})
 	if err != nil {
 		return Receipt{}, &Error{Kind: ErrNotApplied, Reason: "bad_request", Message: err.Error(), ID: id}
 	}

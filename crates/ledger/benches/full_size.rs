@@ -26,6 +26,7 @@ fn main() {
     let grants = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(60_000_000);
     let mut bench = Bench { ledger: Ledger::new().unwrap(), random: rand::make_rng(), grants };
     bench.import();
+    bench.receipts();
     bench.lopsided();
     bench.questions();
     bench.new_names();
@@ -41,6 +42,27 @@ impl Bench {
         });
         report("import 250,000 in random order", batches.collect());
         self.singles("one grant or revocation", SINGLES, Self::row);
+    }
+
+    /// The log waits only for the baseline. The receipt is worked out while the request applies.
+    fn receipts(&mut self) {
+        for (size, rounds) in [(1, 10_000), (20_000, 20)] {
+            let mut times = [(); 3].map(|()| Vec::new());
+            for _ in 0..rounds {
+                let rows: Vec<_> = (0..size).map(|_| self.row()).collect();
+                let above: Vec<_> = rows.iter().map(|row| [units(&row.0), units(&row.2)]).collect();
+                let links = rows.iter().zip(&above).flat_map(|(row, above)| links(row, above));
+                self.send(rows.iter().map(grant).chain(links).collect());
+                let changes: Vec<_> = rows.iter().map(revoke).collect();
+                let mut baseline = None;
+                times[0].push(timed(|| baseline = Some(self.ledger.baseline(&changes))));
+                times[1].push(self.send(changes.clone()));
+                times[2].push(timed(|| baseline.unwrap().receipt(&changes, 0)));
+            }
+            for (what, times) in ["baseline", "apply", "receipt"].into_iter().zip(times) {
+                report(&format!("revoke {size}, under 3 groups and 3 parents: {what}"), times);
+            }
+        }
     }
 
     fn lopsided(&mut self) {
@@ -133,6 +155,18 @@ fn grant((subject, action, resource): &Row) -> Op<'_> {
 
 fn revoke((subject, action, resource): &Row) -> Op<'_> {
     Op::Revoke { grant: Triple { subject, action, resource } }
+}
+
+/// The team, department and hospital of a name that ends in digits.
+fn units(name: &str) -> [String; 3] {
+    [3, 2, 1].map(|digits| format!("unit:{}", &name[name.len() - digits..]))
+}
+
+fn links<'a>(row: &'a Row, [groups, parents]: &'a [[String; 3]; 2]) -> Vec<Op<'a>> {
+    let chain = |start, above: &'a [String; 3]| std::iter::once(start).chain(above).zip(above);
+    let joins = chain(&row.0, groups).map(|(subject, group)| Op::Join { subject, group });
+    let moves = chain(&row.2, parents).map(|(resource, parent)| Op::SetParent { resource, parent });
+    joins.chain(moves).collect()
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> Duration {

@@ -3,6 +3,7 @@
 //! A write and its dry run therefore run the same code, and neither holds up the log. The bounds
 //! count steps and read no clock, so every node gives the same receipt.
 
+mod above;
 mod overlay;
 mod paths;
 
@@ -62,15 +63,12 @@ impl Baseline {
 
 /// Finds the access that is still allowed, and the subjects that are still locked out.
 fn follow_paths(state: &Overlay<'_>, intents: &[Intent], receipt: &mut Receipt) {
-    let mut paths = Paths::new(state);
     // A group can hold any number of grants, so leaving one must not use up the revocations' steps.
     let is_open_ended = |intent| matches!(intent, Intent::Leave { .. } | Intent::Empty(_));
     for (open_ended, steps) in [(false, STEPS + STEPS_PER_CHANGE * intents.len()), (true, STEPS)] {
         state.allow_steps(steps);
-        for (change, intent) in state.prefetched(intents) {
-            if is_open_ended(intent) != open_ended {
-                continue;
-            }
+        let mut paths = Paths::new(state);
+        for (change, intent) in state.prefetched(intents, |it| is_open_ended(it) == open_ended) {
             let (found, list) = match intent {
                 Intent::Revoke(grant) => (paths.allowing(grant), &mut receipt.still_allowed),
                 Intent::Leave { subject, group } => {
@@ -103,7 +101,7 @@ fn count_people(
     let mut seen = HashSet::<Id>::default();
     let members =
         |group| reverse.into_iter().flat_map(move |reverse| state.members(reverse.view(), group));
-    for (change, intent) in state.prefetched(intents) {
+    for (change, intent) in state.prefetched(intents, |it| matches!(it, Intent::Suspend(_))) {
         let Intent::Suspend(subject) = intent else { continue };
         let people = receipt.people_reached.get_or_insert(0);
         if !state.contains(Edge::suspension(subject)) {

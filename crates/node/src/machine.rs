@@ -63,6 +63,7 @@ impl inforce_log::Machine for Machine {
     }
 
     fn flush(&mut self) {
+        self.receipts.flush();
         // A trail writer that has failed stops the node by itself.
         _ = self.trail_writer.copy()();
     }

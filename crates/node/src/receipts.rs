@@ -91,6 +91,15 @@ impl Receipts {
         }
     }
 
+    /// Waits for every receipt that has been begun.
+    pub(crate) fn flush(&self) {
+        let slots = self.slots.lock();
+        let latest = slots.by_position.values().rev().take(BACKLOG_BYTES / LEAST_BYTES);
+        let unfinished = Vec::from_iter(latest.filter(|it| it.receipt.get().is_none()).cloned());
+        drop(slots);
+        unfinished.iter().for_each(|slot| _ = slot.finish());
+    }
+
     /// Receipts are counted in the order of their positions, so the oldest has been counted.
     fn make_room(&self, bytes: usize) {
         let mut slots = self.slots.lock();

@@ -126,10 +126,33 @@ typedef struct {
     char token[64]; /* What a check can demand with `at_least`. It ends with NUL. */
 } inforce_receipt;
 
+/* What a write did. Each list of the reply is counted here, and spelt out in `json`. */
+typedef struct {
+    bool unavailable; /* The node cannot tell what the write did, so the counts mean nothing. */
+    size_t changed, unchanged;
+    size_t still_allowed;  /* Revocations after which the subject has the access another way. */
+    size_t still_denied;   /* Grants, joins and resumes that a suspension still overrides. */
+    size_t people_reached; /* The people whom the write's suspensions lock out. */
+    size_t reached_nobody; /* Suspensions of a name that has no grant, group or member. */
+    size_t unchecked;      /* Changes that a bound kept the node from following to the end. */
+    char *json;            /* The whole reply, with indices and paths. See inforce_free_findings. */
+} inforce_findings;
+
 /* Sends `request`, the JSON body of POST /v1/changes, to node after node under one id, and
- * blocks until it is in force. Each call makes its own connections. */
+ * blocks until it is in force. With "dry_run": true it applies nothing. Each call makes its own
+ * connections. `findings` may be NULL, and is set only on success. */
+INFORCE_MUST_USE inforce_status inforce_write_with_findings(const inforce_admin *admin,
+                                                            inforce_text request,
+                                                            inforce_receipt *receipt,
+                                                            inforce_findings *findings,
+                                                            inforce_error *error);
+
+/* The same, without findings. */
 INFORCE_MUST_USE inforce_status inforce_write(const inforce_admin *admin, inforce_text request,
                                               inforce_receipt *receipt, inforce_error *error);
+
+/* Frees `findings->json`, and sets it to NULL. */
+void inforce_free_findings(inforce_findings *findings);
 
 #ifdef __cplusplus
 }

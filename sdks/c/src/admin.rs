@@ -1,10 +1,11 @@
 //! `inforce_write`. C has no HTTP client of its own, so it borrows the Rust one for a call.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, CString, c_char, c_int};
+use std::ptr::null_mut;
 use std::time::Duration;
 
 use inforce_api::client::{self, Client};
-use inforce_api::{Outcome, WriteReply, WriteRequest};
+use inforce_api::{ChangesReply, Outcome, WriteReply, WriteRequest};
 use inforce_edge::{Kind, catch_panic};
 
 use crate::{Error, OK, Text, items, put, string, terminated};
@@ -28,6 +29,19 @@ struct Receipt {
     token: [u8; 64],
 }
 
+#[repr(C)]
+struct Findings {
+    unavailable: bool,
+    changed: usize,
+    unchanged: usize,
+    still_allowed: usize,
+    still_denied: usize,
+    people_reached: usize,
+    reached_nobody: usize,
+    unchecked: usize,
+    json: *mut c_char,
+}
+
 struct Failed {
     status: c_int,
     reason: String,
@@ -41,10 +55,36 @@ unsafe extern "C" fn inforce_write(
     receipt: *mut Receipt,
     error: *mut Error,
 ) -> c_int {
+    // SAFETY: the caller promises the same.
+    unsafe { inforce_write_with_findings(admin, request, receipt, null_mut(), error) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_free_findings(findings: &mut Findings) {
+    let json = std::mem::replace(&mut findings.json, null_mut());
+    if !json.is_null() {
+        // SAFETY: `Findings::of` made it with `into_raw`, and the caller's copy is now null.
+        drop(unsafe { CString::from_raw(json) });
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_write_with_findings(
+    admin: &Admin,
+    request: Text,
+    receipt: *mut Receipt,
+    findings: *mut Findings,
+    error: *mut Error,
+) -> c_int {
     let outcome = catch_panic(|| Ok(write(admin, &request)))
         .unwrap_or_else(|bug| Err(Failed::new(UNKNOWN, bug.reason, bug.message)));
     match outcome {
-        Ok(WriteReply { position, token, waited_ms, .. }) => {
+        Ok(reply) => {
+            let WriteReply { position, token, waited_ms, .. } = reply.write;
+            if !findings.is_null() {
+                // SAFETY: the caller gives room for it.
+                unsafe { put(findings, Findings::of(reply)) };
+            }
             let token = terminated(&token.to_string());
             // SAFETY: the caller gives room for it, or null.
             unsafe { put(receipt, Receipt { position: position.0, waited_ms, token }) };
@@ -59,7 +99,7 @@ unsafe extern "C" fn inforce_write(
 }
 
 /// The runtime lives on the caller's thread and ends with the call, so a fork has nothing to break.
-fn write(admin: &Admin, request: &Text) -> Result<WriteReply, Failed> {
+fn write(admin: &Admin, request: &Text) -> Result<ChangesReply, Failed> {
     let client =
         admin.client().map_err(|it| Failed::new(Kind::BadArgument as _, "bad_config", it))?;
     let malformed = |why: String| Failed::new(NOT_APPLIED, "bad_request", why);
@@ -68,7 +108,7 @@ fn write(admin: &Admin, request: &Text) -> Result<WriteReply, Failed> {
         serde_json::from_str(request).map_err(|it| malformed(it.to_string()))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(|it| Failed::new(NOT_APPLIED, "internal", it))?;
-    Ok(runtime.block_on(client.write(&request))?)
+    Ok(runtime.block_on(client.write_with_receipt(&request))?)
 }
 
 impl Admin {
@@ -84,6 +124,25 @@ impl Admin {
             0 => client,
             timeout => client.with_timeout(Duration::from_millis(timeout.into())),
         })
+    }
+}
+
+impl Findings {
+    fn of(reply: ChangesReply) -> Self {
+        // JSON escapes every NUL.
+        let json = CString::new(serde_json::json!(reply).to_string()).unwrap_or_default();
+        let receipt = reply.receipt.unwrap_or_default();
+        Self {
+            unavailable: reply.receipt_unavailable,
+            changed: receipt.changed as usize,
+            unchanged: receipt.unchanged.len(),
+            still_allowed: receipt.still_allowed.len(),
+            still_denied: receipt.still_denied.len(),
+            people_reached: receipt.people_reached.unwrap_or(0) as usize,
+            reached_nobody: receipt.reached_nobody.len(),
+            unchecked: receipt.unchecked.len(),
+            json: json.into_raw(),
+        }
     }
 }
 

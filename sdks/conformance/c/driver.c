@@ -94,6 +94,25 @@ static void write_changes(void) {
     free(body);
 }
 
+static void receipt(void) {
+    inforce_admin admin = {.urls = &words[3].bytes, .url_count = 1, .token = words[2].bytes};
+    char body[2000];
+    snprintf(body, sizeof body,
+             "{\"id\":\"%1$s\",\"dry_run\":%2$s,\"changes\":["
+             "{\"op\":\"revoke\",\"subject\":\"%1$s\",\"action\":\"read\",\"resource\":\"ward/4\"},"
+             "{\"op\":\"suspend\",\"subject\":\"%1$s/firm\"},"
+             "{\"op\":\"join\",\"subject\":\"%1$s/new\",\"group\":\"%1$s/firm\"},"
+             "{\"op\":\"suspend\",\"subject\":\"%1$s/nobody\"}]}",
+             words[4].bytes, is(words[1], "dry") ? "true" : "false");
+    inforce_findings it;
+    if (inforce_write_with_findings(&admin, inforce_text_of(body), NULL, &it, NULL) != INFORCE_OK)
+        return;
+    bool counted = !it.unavailable && it.changed == 3 && it.unchanged == 1 && it.still_allowed == 1 &&
+                   it.still_denied == 1 && it.people_reached == 2 && it.reached_nobody == 1 && !it.unchecked;
+    fputs(counted ? it.json : "the counts are wrong", stdout);
+    inforce_free_findings(&it);
+}
+
 static void *repeat(void *unused) {
     for (uint32_t round = number(words[1]); round > 0; round--)
         check(words + 2);
@@ -162,6 +181,8 @@ int main(int argc, char **argv) {
         split(line);
         if (is(words[0], "write"))
             write_changes();
+        else if (is(words[0], "receipt"))
+            receipt();
         else if (is(words[0], "threads"))
             threads();
         else if (is(words[0], "fork"))

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -56,6 +57,8 @@ func run(words []string) string {
 	case "write":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
+	case "receipt":
+		return receipt(words[1] == "dry", inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4])
 	case "threads":
 		return threads(number(words[1]), words[2:])
 	case "fork":
@@ -103,6 +106,21 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 		return failure(err)
 	}
 	return fmt.Sprintf("in_force %d %s", receipt.Position, receipt.Token)
+}
+
+func receipt(dryRun bool, config inforce.AdminConfig, s string) string {
+	admin, _ := inforce.NewAdmin(config)
+	receipt, err := admin.Write(context.Background(), inforce.Request{DryRun: dryRun, Changes: []inforce.Change{
+		inforce.Revoke(s, "read", "ward/4"),
+		inforce.Suspend(s + "/firm"),
+		inforce.Join(s+"/new", s+"/firm"),
+		inforce.Suspend(s + "/nobody"),
+	}})
+	if err != nil {
+		return failure(err)
+	}
+	text, _ := json.Marshal(receipt)
+	return string(text)
 }
 
 func changes(op, s, a, r string) []inforce.Change {

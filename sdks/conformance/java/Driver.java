@@ -1,6 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.gson.Gson;
 import inforce.Admin;
 import inforce.BadArgumentException;
 import inforce.Cache;
@@ -60,6 +61,7 @@ record Driver(Cache cache, String path) {
       return switch (words.get(0)) {
         case "check", "many" -> check(words);
         case "write" -> write(words);
+        case "receipt" -> receipt(words);
         case "threads" -> threads(Integer.parseInt(words.get(1)), from(words, 2));
         case "fork" -> fork();
         default -> time(Integer.parseInt(words.get(1)), triples(from(words, 2)));
@@ -97,6 +99,19 @@ record Driver(Cache cache, String path) {
     }
     Receipt receipt = admin.write(words.get(4), "conformance", made, Safeguard.values());
     return "in_force " + receipt.position() + " " + receipt.token();
+  }
+
+  static String receipt(List<String> words) throws InterruptedException {
+    var admin = new Admin(List.of(URI.create(words.get(3))), words.get(2));
+    String s = words.get(4);
+    Change[] made = {
+      Change.revoke(s, "read", "ward/4"),
+      Change.suspend(s + "/firm"),
+      Change.join(s + "/new", s + "/firm"),
+      Change.suspend(s + "/nobody")
+    };
+    boolean dry = words.get(1).equals("dry");
+    return new Gson().toJson(dry ? admin.dryRun(List.of(made)) : admin.write(made));
   }
 
   static List<Change> changes(String op, String s, String a, String r) {

@@ -30,6 +30,16 @@ const commands = {
     return `in_force ${receipt.position} ${receipt.token}`;
   },
 
+  async receipt(mode, bearer, url, s) {
+    const made = [
+      change.revoke(s, "read", "ward/4"),
+      change.suspend(`${s}/firm`),
+      change.join(`${s}/new`, `${s}/firm`),
+      change.suspend(`${s}/nobody`),
+    ];
+    return JSON.stringify(await new Admin([url], bearer).write(made, { dryRun: mode === "dry" }));
+  },
+
   async threads(...workerData) {
     const start = () => new Worker(new URL(import.meta.url), { argv: [process.argv[2]], workerData });
     const replies = await Promise.all(Array.from({ length: 4 }, () => once(start(), "message")));

@@ -1,6 +1,8 @@
 """The Python driver. ../drivers.py describes its commands."""
 
 import asyncio
+import dataclasses
+import json
 import os
 import sys
 import time
@@ -59,6 +61,17 @@ def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     return f"in_force {receipt.position} {receipt.token}"
 
 
+def receipt(mode: str, bearer: str, url: str, s: str) -> str:
+    made = [
+        change.revoke(s, "read", "ward/4"),
+        change.suspend(f"{s}/firm"),
+        change.join(f"{s}/new", f"{s}/firm"),
+        change.suspend(f"{s}/nobody"),
+    ]
+    writing = inforce.Admin([url], bearer).write_async(made, dry_run=mode == "dry")
+    return json.dumps(dataclasses.asdict(asyncio.run(writing)))
+
+
 def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
     if op == "revoke_all":
         return [change.revoke_all(s)]
@@ -111,6 +124,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "check": check,
     "many": many,
     "write": write,
+    "receipt": receipt,
     "threads": threads,
     "fork": fork,
     "time": timed,

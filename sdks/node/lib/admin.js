@@ -32,9 +32,9 @@ class Admin {
     this.#timeoutMs = timeoutMs;
   }
 
-  async write(changes, { id = randomUUID(), reason, refuse, signal } = {}) {
+  async write(changes, { id = randomUUID(), reason, refuse, dryRun, signal } = {}) {
     // A lone surrogate is sent as an escape, which the node refuses.
-    const body = JSON.stringify({ id, reason, refuse, changes });
+    const body = JSON.stringify({ id, reason, refuse, dry_run: dryRun, changes });
     const deadline = performance.now() + this.#timeoutMs;
     const [first, count] = [this.#preferred, this.#nodes.length];
     for (let attempt = 0, inDoubt = false; ; attempt++) {
@@ -90,11 +90,20 @@ class Admin {
 
 function receipt(status, reply) {
   if (status === 200 && reply.position && reply.token) {
-    return { position: reply.position, token: reply.token, waitedMs: reply.waited_ms };
+    const { caches, fenced, ...fields } = camelCased(reply);
+    return { dryRun: false, receiptUnavailable: false, ...fields };
   }
   if (reply.outcome) throw new WriteError(reply.detail, reply.type, reply.outcome);
   // A reply in any other shape comes from a proxy, which cannot know the outcome.
   throw new Error(`status ${status}`);
+}
+
+// No key of a reply is a user's name, so all of them can be respelt.
+function camelCased(value) {
+  if (Array.isArray(value)) return value.map(camelCased);
+  if (value === null || typeof value !== "object") return value;
+  const respelt = (key) => key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  return Object.fromEntries(Object.entries(value).map(([key, it]) => [respelt(key), camelCased(it)]));
 }
 
 function secure(text) {

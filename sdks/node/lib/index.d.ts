@@ -107,11 +107,56 @@ export const change: {
 };
 
 /** The changes are in force: every check that starts from now on reflects them, or is refused. */
-export interface Receipt {
+export type Receipt = {
   readonly position: number;
   /** What a check can demand with `atLeast`. */
   readonly token: string;
   readonly waitedMs: number;
+  /** Nothing was applied, and the rest says what would have happened. */
+  readonly dryRun: boolean;
+} & (Findings | { /** The node cannot tell what the write did. */ readonly receiptUnavailable: true });
+
+/** What a write did. Changes are named by their index in the request. */
+export interface Findings {
+  readonly receiptUnavailable: false;
+  readonly changed: number;
+  readonly unchanged: readonly number[];
+  /** Each revocation after which its subject has the access another way. */
+  readonly stillAllowed: readonly Finding[];
+  /** Each grant, join or resume whose subject a suspension still locks out. */
+  readonly stillDenied: readonly Finding[];
+  /** How many people the write's suspensions lock out, if it has any. */
+  readonly peopleReached?: number;
+  /** Each suspension of a name that has no grant, group or member. */
+  readonly reachedNobody: readonly number[];
+  /** The changes that a bound kept the node from following to the end. */
+  readonly unchecked: readonly number[];
+  /** The caller may not read, so paths and all that concerns suspensions are left out. */
+  readonly redacted?: true;
+}
+
+/** A change that did not have the effect that it suggests. */
+export interface Finding {
+  readonly change: number;
+  /** A check that is still allowed. */
+  readonly check?: Names;
+  /** The path, unless it is redacted or past about 1,000 paths. Each list is a chain, nearest first. */
+  readonly because?:
+    | {
+        readonly kind: "granted";
+        readonly grant: Names & { readonly expiresAt?: string };
+        readonly groups: readonly string[];
+        readonly roles: readonly string[];
+        readonly parents: readonly string[];
+      }
+    | { readonly kind: "suspended"; readonly suspended: string; readonly groups: readonly string[] };
+}
+
+/** The names of a grant or a check. */
+export interface Names {
+  readonly subject: string;
+  readonly action: string;
+  readonly resource: string;
 }
 
 export interface WriteOptions {
@@ -124,6 +169,8 @@ export interface WriteOptions {
    * nothing mentions, and lifting a lock-out as a side effect.
    */
   refuse?: readonly ("unknown_subject" | "lifts_lockout")[];
+  /** Gives the same receipt or error, applies nothing and uses up no id. */
+  dryRun?: boolean;
   signal?: AbortSignal;
 }
 

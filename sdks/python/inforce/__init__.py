@@ -6,16 +6,18 @@ if cache.check("ana", "read", "ward/4"):  # raises NotCurrent rather than guess
 """
 
 from inforce import change
-from inforce._admin import Admin, Receipt
+from inforce._admin import Admin
 from inforce._cache import Cache
 from inforce._errors import BadArgument, InforceError, NotCurrent, WriteError
 from inforce._native import Decision
+from inforce._receipt import Finding, Receipt
 
 __all__ = [
     "Admin",
     "BadArgument",
     "Cache",
     "Decision",
+    "Finding",
     "InforceError",
     "NotCurrent",
     "Receipt",

@@ -12,13 +12,13 @@ import uuid
 from collections.abc import Iterable
 from concurrent.futures import Future, wait
 from contextlib import closing
-from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from ipaddress import ip_address
 from typing import Literal
 from urllib.parse import SplitResult, urlsplit
 
 from inforce._errors import BadArgument, WriteError
+from inforce._receipt import Receipt, read_receipt
 from inforce.change import Change
 
 # One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
@@ -37,15 +37,6 @@ RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
 
 # Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
 Safeguard = Literal["unknown_subject", "lifts_lockout"]
-
-
-@dataclass(frozen=True)
-class Receipt:
-    """A write is in force: every check that starts from now on reflects it, or is refused."""
-
-    position: int
-    token: str
-    waited_ms: int
 
 
 class Admin:
@@ -79,16 +70,18 @@ class Admin:
         id: str | None = None,
         reason: str | None = None,
         refuse: Iterable[Safeguard] = (),
+        dry_run: bool = False,
     ) -> Receipt:
         """Makes the changes at one position, and returns once they are in force everywhere.
 
         `id` is the idempotency key: a repeat within 1 hour only returns the first position.
         `refuse` names the mistakes for which the whole write fails, with that `reason`.
+        `dry_run` gives the same receipt or error, applies nothing and uses up no id.
         """
         id = uuid.uuid4().hex if id is None else id
         request = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
         try:
-            return self._retry(_encode(request))
+            return self._retry(_encode(request | {"dry_run": True} if dry_run else request))
         except WriteError as error:
             error.id = id
             raise
@@ -100,9 +93,12 @@ class Admin:
         id: str | None = None,
         reason: str | None = None,
         refuse: Iterable[Safeguard] = (),
+        dry_run: bool = False,
     ) -> Receipt:
         """`write`, on another thread. Cancelling it does not stop the write."""
-        return await asyncio.to_thread(self.write, changes, id=id, reason=reason, refuse=refuse)
+        return await asyncio.to_thread(
+            self.write, changes, id=id, reason=reason, refuse=refuse, dry_run=dry_run
+        )
 
     def _retry(self, body: bytes) -> Receipt:
         deadline, in_doubt = time.monotonic() + self._timeout, False
@@ -161,7 +157,7 @@ class Admin:
                 response = connection.getresponse()
                 reply = json.load(response)
                 if response.status == 200:
-                    return Receipt(reply["position"], reply["token"], reply["waited_ms"])
+                    return read_receipt(reply)
                 raise WriteError(reply["detail"], reply["type"], reply["outcome"])
             except (OSError, HTTPException, ValueError, KeyError, TypeError) as error:
                 # A reply in any other shape comes from a proxy, which cannot know the outcome.

@@ -9,7 +9,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::start_of;
 use crate::expiries::ExpiryByGrant;
-use crate::pin::name_of;
+use crate::pin::{name_of, prefetched};
 use crate::{Op, STRIDE, Triple};
 
 /// What a change is meant to achieve, in ids.
@@ -37,8 +37,9 @@ pub(super) struct Overlay<'a> {
     fresh_ids: HashMap<(Space, &'a str), Id>,
     fresh_names: [Vec<&'a str>; Space::ALL.len()],
     deactivated: Id,
-    /// Memberships and roles are here in both directions.
-    added: BTreeMap<Edge, Expiry>,
+    /// By relation, so that an import's grants do not slow the walks. Memberships and roles are
+    /// here in both directions.
+    added: [BTreeMap<Edge, Expiry>; Relation::ALL.len()],
     /// Edges of `before` that are gone, or that `added` replaces.
     removed: HashSet<Edge>,
     /// Subjects and roles that have lost all that they had in `before`.
@@ -144,21 +145,23 @@ impl<'a> Overlay<'a> {
         for &relation in relations {
             self.emptied.insert((relation.space(), owner));
             for edge in Vec::from_iter(self.added_from(start_of(relation, owner))) {
-                both_ways(edge).for_each(|edge| _ = self.added.remove(&edge));
+                both_ways(edge)
+                    .for_each(|edge| _ = self.added[edge.relation as usize].remove(&edge));
             }
         }
     }
 
     /// Adds or removes a forward edge, and says whether that alters anything.
     fn set(&mut self, edge: Edge, presence: Option<Expiry>) -> bool {
-        if self.presence(edge) == presence {
-            return false;
+        match self.presence(edge) {
+            same if same == presence => return false,
+            Some(_) => _ = self.removed.insert(edge),
+            None => {}
         }
-        self.removed.insert(edge);
         for edge in both_ways(edge) {
             match presence {
-                Some(expiry) => self.added.insert(edge, expiry),
-                None => self.added.remove(&edge),
+                Some(expiry) => self.added[edge.relation as usize].insert(edge, expiry),
+                None => self.added[edge.relation as usize].remove(&edge),
             };
         }
         true
@@ -166,7 +169,10 @@ impl<'a> Overlay<'a> {
 
     pub(super) fn presence(&self, edge: Edge) -> Option<Expiry> {
         let old = || self.before.contains(edge) && self.survives(edge);
-        self.added.get(&edge).copied().or_else(|| old().then(|| self.expiries.get(&edge).copied()))
+        self.added[edge.relation as usize]
+            .get(&edge)
+            .copied()
+            .or_else(|| old().then(|| self.expiries.get(&edge).copied()))
     }
 
     pub(super) fn contains(&self, edge: Edge) -> bool {
@@ -204,8 +210,8 @@ impl<'a> Overlay<'a> {
     }
 
     fn added_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
-        let onward = self.added.range(first..).map(|(&edge, _)| edge);
-        onward.take_while(move |edge| (edge.relation, edge.from) == (first.relation, first.from))
+        let onward = self.added[first.relation as usize].range(first..).map(|(&edge, _)| edge);
+        onward.take_while(move |edge| edge.from == first.from)
     }
 
     /// Whether an edge of the old state, in either direction, is still there.
@@ -238,21 +244,25 @@ impl<'a> Overlay<'a> {
         self.steps.get() == 0
     }
 
-    /// Numbers `intents`, and fetches their records a stride at a time.
-    pub(super) fn prefetched(&self, intents: &[Intent]) -> impl Iterator<Item = (u32, Intent)> {
-        let records = |intent: &Intent| match *intent {
-            Intent::Revoke(grant) => {
-                [Some((Space::Subject, grant.from)), Some((Space::Resource, grant.to))]
-            }
-            Intent::Admit(subject) | Intent::Suspend(subject) => {
-                [Some((Space::Subject, subject)), None]
-            }
-            _ => [None, None],
-        };
-        let fetch = move |stride: &&[Intent]| {
-            self.before.prefetch_ids(stride.iter().flat_map(records).flatten());
-        };
-        (0..).zip(intents.chunks(STRIDE).inspect(fetch).flatten().copied())
+    /// The `wanted` intents with their indices. Their records are fetched a stride at a time.
+    pub(super) fn prefetched(
+        &self,
+        intents: &[Intent],
+        wanted: impl Fn(Intent) -> bool,
+    ) -> impl Iterator<Item = (u32, Intent)> {
+        let intents = (0..).zip(intents.iter().copied()).filter(move |&(_, it)| wanted(it));
+        let intents = prefetched(self.before, intents, |(_, intent)| match *intent {
+            Intent::Revoke(Edge { from: subject, .. })
+            | Intent::Leave { subject, .. }
+            | Intent::Empty(subject)
+            | Intent::Admit(subject)
+            | Intent::Suspend(subject) => (Space::Subject, subject),
+            Intent::Other => (Space::Subject, Id(0)),
+        });
+        prefetched(self.before, intents, |(_, intent)| match *intent {
+            Intent::Revoke(grant) => (Space::Resource, grant.to),
+            _ => (Space::Resource, Id(0)),
+        })
     }
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {

@@ -1,18 +1,19 @@
 //! Finds a path by which a check is allowed, or a subject locked out, within the overlay's budget.
 
-use std::iter::successors;
-use std::rc::Rc;
-
 use foldhash::HashMap;
 use inforce_api::{Because, Finding, Grant, HeldGrant, Name, time};
 use inforce_index::{Edge, Id, Relation, Space};
 
+use super::above::Above;
 use super::overlay::Overlay;
 use crate::queries::upward;
 
-/// The names that one receipt may spell out, each with [`NAME_OVERHEAD`] added.
+/// The names that one search may spell out, each with [`NAME_OVERHEAD`] added.
 const PATH_BYTES: usize = 256 << 10;
 const NAME_OVERHEAD: usize = 16;
+
+/// A group with at most this many grants has them copied, and a larger one is searched.
+const FEW_GRANTS: usize = 32;
 
 /// Why a check is allowed, or a subject denied.
 #[derive(Clone, Copy)]
@@ -21,69 +22,51 @@ pub(super) enum Path {
     Suspended { subject: Id, suspended: Id },
 }
 
-/// An id and all that is above it.
-#[derive(Default)]
-struct Above {
-    nearest_first: Vec<Id>,
-    /// Where each was reached from.
-    below: HashMap<Id, Option<Id>>,
-}
-
-impl Above {
-    fn of<I: Iterator<Item = Edge>>(start: Id, edges: impl Fn(Id) -> I) -> Self {
-        let mut above = Self::default();
-        above.add(start, None);
-        for place in 0.. {
-            let Some(&id) = above.nearest_first.get(place) else { break };
-            edges(id).for_each(|edge| above.add(edge.to, Some(id)));
-        }
-        above
-    }
-
-    fn add(&mut self, id: Id, from: Option<Id>) {
-        self.below.entry(id).or_insert_with(|| {
-            self.nearest_first.push(id);
-            from
-        });
-    }
-
-    fn contains(&self, id: Id) -> bool {
-        self.below.contains_key(&id)
-    }
-}
-
 pub(super) struct Paths<'a> {
     state: &'a Overlay<'a>,
-    /// The last complete walk in each space. Neighbouring changes often share names.
-    last: [Option<Rc<Above>>; Space::ALL.len()],
+    /// The last walk in each space, and its start. Neighbours often share names.
+    walks: [(Option<Id>, Above); Space::ALL.len()],
+    /// The edges of groups, roles and parents, which the changes of a burst share.
+    shared: HashMap<(Relation, Id), Vec<Edge>>,
     bytes_left: usize,
 }
 
 impl<'a> Paths<'a> {
+    /// What it remembers may be incomplete once the steps are used up, so each search needs its own.
     pub(super) fn new(state: &'a Overlay<'a>) -> Self {
-        Self { state, last: Default::default(), bytes_left: PATH_BYTES }
+        let (walks, shared) = Default::default();
+        Self { state, walks, shared, bytes_left: PATH_BYTES }
     }
 
     /// A grant of the nearest holder that allows `asked`, unless its subject is locked out.
     pub(super) fn allowing(&mut self, asked: Edge) -> Option<Path> {
-        let state = self.state;
-        let holders = self.above(Space::Subject, asked.from);
-        let roles = self.above(Space::Action, asked.action);
-        let resources = self.above(Space::Resource, asked.to);
-        let pairs = (holders.nearest_first.iter())
-            .flat_map(|&holder| resources.nearest_first.iter().map(move |&on| (holder, on)));
-        let grant = pairs.take_while(|_| !state.is_exhausted()).find_map(|(holder, on)| {
-            let first = Edge::grant(holder, Id(0), on);
-            let mut grants = state.edges_while(state.before, first, move |grant| grant.to == on);
-            grants.find(|grant| roles.contains(grant.action))
+        self.walk(Space::Subject, asked.from);
+        self.walk(Space::Action, asked.action);
+        self.walk(Space::Resource, asked.to);
+        let (state, shared) = (self.state, &mut self.shared);
+        let [holders, roles, resources] = [Space::Subject, Space::Action, Space::Resource]
+            .map(|space| &self.walks[space as usize].1);
+        let allows = |grant: &Edge| roles.contains(grant.action) && resources.contains(grant.to);
+        let grant = holders.ids().take_while(|_| state.step()).find_map(|holder| {
+            if holder != asked.from {
+                let some = || state.edges(Relation::Grants, holder).take(FEW_GRANTS + 1).collect();
+                let grants = shared.entry((Relation::Grants, holder)).or_insert_with(some);
+                if grants.len() <= FEW_GRANTS {
+                    return grants.iter().copied().find(allows);
+                }
+            }
+            resources.ids().take_while(|_| !state.is_exhausted()).find_map(|on| {
+                let first = Edge::grant(holder, Id(0), on);
+                state.edges_while(state.before, first, move |grant| grant.to == on).find(allows)
+            })
         })?;
         self.locking_out(asked.from).is_none().then_some(Path::Granted { asked, grant })
     }
 
     /// The nearest suspension above `subject`.
     pub(super) fn locking_out(&mut self, subject: Id) -> Option<Path> {
-        let (state, groups) = (self.state, self.above(Space::Subject, subject));
-        let mut groups = groups.nearest_first.iter().copied().take_while(|_| state.step());
+        let state = self.state;
+        let mut groups = self.walk(Space::Subject, subject).ids().take_while(|_| state.step());
         let suspended = groups.find(|&group| state.contains(Edge::suspension(group)))?;
         Some(Path::Suspended { subject, suspended })
     }
@@ -98,14 +81,14 @@ impl<'a> Paths<'a> {
             return None;
         }
         let old = |relation, id| state.before.edges(relation, id).take_while(|_| state.step());
-        let (lost, now) = (
-            Above::of(source, |id| old(Relation::Groups, id)),
-            self.above(Space::Subject, subject),
-        );
-        let counts =
-            |&&holder: &&Id| source == subject || holder == source || !now.contains(holder);
-        let holders = lost.nearest_first.iter().filter(counts);
-        let mut grants = holders.flat_map(|&holder| old(Relation::Grants, holder));
+        let mut lost = Above::default();
+        lost.walk(source, |lost, id, place| {
+            old(Relation::Groups, id).for_each(|it| lost.add(it.to, place))
+        });
+        let now = self.walk(Space::Subject, subject);
+        let counts = |&holder: &Id| source == subject || holder == source || !now.contains(holder);
+        let holders: Vec<_> = lost.ids().filter(counts).collect();
+        let mut grants = holders.into_iter().flat_map(|holder| old(Relation::Grants, holder));
         grants.find_map(|grant| self.allowing(Edge::grant(subject, grant.action, grant.to)))
     }
 
@@ -132,23 +115,30 @@ impl<'a> Paths<'a> {
         Some(Finding { change, check, because: Some(because) })
     }
 
-    fn above(&mut self, space: Space, id: Id) -> Rc<Above> {
-        let (state, last) = (self.state, &mut self.last[space as usize]);
-        if let Some(last) = last.as_ref().filter(|last| last.nearest_first[0] == id) {
-            return last.clone();
+    fn walk(&mut self, space: Space, start: Id) -> &Above {
+        let (state, relation, shared) = (self.state, upward(space), &mut self.shared);
+        let (walked, above) = &mut self.walks[space as usize];
+        if *walked != Some(start) {
+            above.walk(start, |above, id, place| {
+                let edges = || state.edges(relation, id);
+                if id == start {
+                    return edges().for_each(|edge| above.add(edge.to, place));
+                }
+                let edges = shared.entry((relation, id)).or_insert_with(|| edges().collect());
+                edges
+                    .iter()
+                    .take_while(|_| state.step())
+                    .for_each(|edge| above.add(edge.to, place));
+            });
+            *walked = Some(start);
         }
-        let above = Rc::new(Above::of(id, |id| state.edges(upward(space), id)));
-        *last = (!state.is_exhausted()).then(|| above.clone());
         above
     }
 
     /// The steps up from `from` to `to`, along the walk that has just found the path.
     fn chain(&mut self, space: Space, from: Id, to: Id) -> Option<Vec<Name>> {
-        let above = self.above(space, from);
-        let down = successors(Some(to), |id| above.below[id]).take_while(|&id| id != from);
-        let mut names = down.map(|id| self.name(space, id)).collect::<Option<Vec<_>>>()?;
-        names.reverse();
-        Some(names)
+        let ids = self.walk(space, from).chain_to(to);
+        ids.into_iter().map(|id| self.name(space, id)).collect()
     }
 
     fn grant(&mut self, grant: Edge) -> Option<Grant> {

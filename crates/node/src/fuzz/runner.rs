@@ -29,6 +29,9 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
 const TIME_PER_ITEM: Duration = Duration::from_micros(10);
 const SLOWDOWN: u32 = if cfg!(debug_assertions) { 3 } else { 1 };
 
+/// A receipt does not hold the log. Its searches may cost as much as this many more changes.
+const RECEIPT_ITEMS: usize = 20_000;
+
 /// What a request carries and removes.
 #[derive(Clone, Copy, Debug, Default)]
 struct Size {
@@ -77,6 +80,13 @@ impl Runner {
         let command =
             Command::Write { credential: actor.credential, in_force: InForceStamp::default() };
         let entry = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
+        let changes = Request::new(request, &actor.name).changes;
+        let baseline = self.state.ledger.baseline(&changes);
+        let started = thread_time();
+        let receipt = allocation_counter::measure(|| drop(baseline.receipt(&changes, self.now_ms)));
+        let size = Size { bytes: entry.len(), items: request.weight() + RECEIPT_ITEMS, removed: 0 };
+        let (time, memory) = (thread_time() - started, receipt.bytes_max as usize);
+        size.judge(&format!("the receipt of {what}"), time, memory);
         self.run(what, &entry, request.weight())
     }
 
@@ -159,11 +169,7 @@ impl Runner {
     }
 
     fn judge(&mut self, what: &str, size: Size, held: Duration, memory: usize) {
-        let Size { bytes, items, .. } = size;
-        let most_memory = BASE_BYTES + BYTES_PER_BYTE * bytes + BYTES_PER_ITEM * items;
-        let most_time = BASE_TIME + TIME_PER_BYTE * bytes as u32 + TIME_PER_ITEM * items as u32;
-        assert!(memory <= most_memory, "{memory} bytes, of {most_memory}, for {size:?}: {what}");
-        assert!(held <= most_time * SLOWDOWN, "{held:?} for {size:?}: {what}");
+        size.judge(what, held, memory);
         if held > self.longest.0 {
             self.longest = (held, format!("{what}, {size:?}"));
         }
@@ -171,6 +177,14 @@ impl Runner {
 }
 
 impl Size {
+    fn judge(self, what: &str, held: Duration, memory: usize) {
+        let Size { bytes, items, .. } = self;
+        let most_memory = BASE_BYTES + BYTES_PER_BYTE * bytes + BYTES_PER_ITEM * items;
+        let most_time = BASE_TIME + TIME_PER_BYTE * bytes as u32 + TIME_PER_ITEM * items as u32;
+        assert!(memory <= most_memory, "{memory} bytes, of {most_memory}, for {self:?}: {what}");
+        assert!(held <= most_time * SLOWDOWN, "{held:?} for {self:?}: {what}");
+    }
+
     /// Adds what the entry removed. An identity provider's operation also counts as the write that
     /// it amounts to, but what that write adds counts only up to the limit on a request.
     fn add(&mut self, event: &Event, is_scim: bool) {

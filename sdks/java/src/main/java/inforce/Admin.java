@@ -52,11 +52,10 @@ public final class Admin {
       new GsonBuilder().setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES).create();
 
   private record Request(
-      String id, String reason, Safeguard[] refuse, List<Map<String, Object>> changes) {}
+      String id, String reason, Safeguard[] refuse, Boolean dryRun, List<Map<String, Object>> changes) {}
 
   /** A receipt or a problem. */
-  private record Reply(
-      long position, String token, long waitedMs, String type, String detail, String outcome) {}
+  private record Reply(Receipt receipt, String type, String detail, String outcome) {}
 
   private final List<URI> nodes;
   private final String bearer;
@@ -98,8 +97,21 @@ public final class Admin {
    */
   public Receipt write(String id, String reason, List<Change> changes, Safeguard... refuse)
       throws InterruptedException {
-    var fields = changes.stream().map(Change::fields).toList();
-    String body = JSON.toJson(new Request(id, reason, refuse, fields));
+    return submit(new Request(id, reason, refuse, null, fields(changes)));
+  }
+
+  /** The receipt or the exception that {@link #write} would give. Applies nothing. */
+  public Receipt dryRun(List<Change> changes, Safeguard... refuse) throws InterruptedException {
+    return submit(new Request(UUID.randomUUID().toString(), null, refuse, true, fields(changes)));
+  }
+
+  private static List<Map<String, Object>> fields(List<Change> changes) {
+    return changes.stream().map(Change::fields).toList();
+  }
+
+  private Receipt submit(Request request) throws InterruptedException {
+    String id = request.id();
+    String body = JSON.toJson(request);
     // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
     if (!UTF_8.newEncoder().canEncode(body)) {
       throw new WriteException("bad_request", "a string is not Unicode", NOT_APPLIED, id);
@@ -119,7 +131,7 @@ public final class Admin {
       boolean hedges = rounds == 0 && nodes.size() > 1 && body.length() <= MAX_HEDGED_LENGTH;
       Reply reply = send(node, body, attemptMs, hedges);
       if (reply.outcome() == null) {
-        return new Receipt(reply.position(), reply.token(), reply.waitedMs());
+        return reply.receipt();
       }
       inDoubt |= !reply.outcome().equals("not_applied");
       if (!RETRYABLE.contains(reply.type()) || nowMs() >= deadline) {
@@ -151,7 +163,7 @@ public final class Admin {
       return read(pending.get(timeoutMs, MILLISECONDS));
     } catch (ExecutionException | TimeoutException | JsonParseException error) {
       String outcome = error.getCause() instanceof ConnectException ? "not_applied" : "unknown";
-      return new Reply(0, null, 0, "no_reply", node + " did not answer: " + error, outcome);
+      return new Reply(null, "no_reply", node + " did not answer: " + error, outcome);
     } finally {
       pending.cancel(true);
     }
@@ -168,10 +180,14 @@ public final class Admin {
   }
 
   private static Reply read(HttpResponse<String> response) {
+    if (response.statusCode() == 200) {
+      Receipt receipt = JSON.fromJson(response.body(), Receipt.class);
+      if (receipt != null && receipt.token() != null) {
+        return new Reply(receipt, null, null, null);
+      }
+    }
     Reply reply = JSON.fromJson(response.body(), Reply.class);
-    boolean isReceipt = reply != null && response.statusCode() == 200 && reply.token() != null;
-    boolean isProblem = reply != null && reply.type() != null && reply.outcome() != null;
-    if (!isReceipt && !isProblem) {
+    if (reply == null || reply.type() == null || reply.outcome() == null) {
       // A reply in any other shape comes from a proxy, which cannot know the outcome.
       throw new JsonParseException("status " + response.statusCode());
     }

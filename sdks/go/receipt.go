@@ -1,0 +1,56 @@
+package inforce
+
+import "time"
+
+// Receipt says that every check that starts from now on reflects a write, or is refused, and what
+// the write did. Changes are named by their index in the request.
+type Receipt struct {
+	Position uint64 `json:"position"`
+	Token    Token  `json:"token"`
+	WaitedMS uint64 `json:"waited_ms"`
+	// DryRun says that nothing was applied, and that the rest is what would have happened.
+	DryRun bool `json:"dry_run"`
+	// Unavailable says that the node cannot tell what the write did, so the fields below mean nothing.
+	Unavailable bool  `json:"receipt_unavailable"`
+	Changed     int   `json:"changed"`
+	Unchanged   []int `json:"unchanged"`
+	// StillAllowed has each revocation after which its subject has the access another way.
+	StillAllowed []Finding `json:"still_allowed"`
+	// StillDenied has each grant, join or resume whose subject a suspension still locks out.
+	StillDenied []Finding `json:"still_denied"`
+	// PeopleReached is how many people the write's suspensions lock out.
+	PeopleReached int `json:"people_reached"`
+	// ReachedNobody has each suspension of a name that has no grant, group or member.
+	ReachedNobody []int `json:"reached_nobody"`
+	// Unchecked has the changes that a bound kept the node from following to the end.
+	Unchecked []int `json:"unchecked"`
+	// Redacted says that the caller may not read, so paths and all that concerns suspensions are left out.
+	Redacted bool `json:"redacted"`
+}
+
+// Finding is a change that did not have the effect that it suggests.
+type Finding struct {
+	Change int `json:"change"`
+	// Check is a check that is still allowed, or nil.
+	Check *Question `json:"check"`
+	// Because is nil if the receipt is redacted, or past about 1,000 paths.
+	Because *Path `json:"because"`
+}
+
+// Path leads from a check to the Grant that allows it, or to the Suspended subject that denies it.
+type Path struct {
+	// Kind is "granted" or "suspended".
+	Kind      string     `json:"kind"`
+	Grant     *HeldGrant `json:"grant"`
+	Suspended string     `json:"suspended"`
+	// Groups, Roles and Parents are the chains above the check's names, nearest first.
+	Groups  []string `json:"groups"`
+	Roles   []string `json:"roles"`
+	Parents []string `json:"parents"`
+}
+
+// HeldGrant is a grant's names, and its expiry if it has one.
+type HeldGrant struct {
+	Question
+	ExpiresAt *time.Time `json:"expires_at"`
+}

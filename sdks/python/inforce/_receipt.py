@@ -1,0 +1,54 @@
+"""What a write did. Changes are named by their index in the request."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, fields
+from typing import Any
+
+
+@dataclass(frozen=True)
+class Finding:
+    """A change that did not have the effect that it suggests."""
+
+    change: int
+    check: dict[str, str] | None = None
+    """The subject, action and resource of a check that is still allowed."""
+    because: dict[str, Any] | None = None
+    """The path, as `/v1/explain` gives it. None if redacted, or past about 1,000 paths."""
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """A write is in force: every check that starts from now on reflects it, or is refused."""
+
+    position: int
+    token: str
+    waited_ms: int
+    dry_run: bool = False
+    """Nothing was applied, and the rest says what would have happened."""
+    receipt_unavailable: bool = False
+    """The node cannot tell what the write did, so the fields below mean nothing."""
+    changed: int = 0
+    unchanged: Sequence[int] = ()
+    still_allowed: Sequence[Finding] = ()
+    """Each revocation after which its subject has the access another way."""
+    still_denied: Sequence[Finding] = ()
+    """Each grant, join or resume whose subject a suspension still locks out."""
+    people_reached: int = 0
+    """How many people the write's suspensions lock out."""
+    reached_nobody: Sequence[int] = ()
+    """Each suspension of a name that has no grant, group or member."""
+    unchecked: Sequence[int] = ()
+    """The changes that a bound kept the node from following to the end."""
+    redacted: bool = False
+    """The caller may not read, so paths and all that concerns suspensions are left out."""
+
+
+def read_receipt(reply: dict[str, Any]) -> Receipt:
+    known = _known(Receipt, reply)
+    for name in ("still_allowed", "still_denied"):
+        known[name] = [Finding(**_known(Finding, it)) for it in reply.get(name, ())]
+    return Receipt(**known)
+
+
+def _known(kind: type, reply: dict[str, Any]) -> dict[str, Any]:
+    return {field.name: reply[field.name] for field in fields(kind) if field.name in reply}
