@@ -105,7 +105,7 @@ impl History {
                 .map(|ledger| ledger.expire(at, now, Edition::CURRENT).unwrap())
         } else {
             let request = self.request();
-            let (before, logged) = (self.model.clone(), Request::new(&request, "admin").encode());
+            let (before, logged) = (self.model.facts(), Request::new(&request, "admin").encode());
             let expected = self.model.apply(at, self.now, &request);
             let receipts = [&self.ledger, &self.restored].map(|ledger| {
                 let request = Request::decode(&logged).unwrap();

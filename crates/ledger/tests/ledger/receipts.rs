@@ -10,18 +10,11 @@ use crate::reference::{Model, above};
 
 /// Compares `receipt` with what `changes` do to the model `before`.
 pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, receipt: &Receipt) {
-    let facts = |it: &Model| {
-        (
-            it.grants.clone(),
-            it.suspended.clone(),
-            [&it.groups, &it.roles, &it.parents].map(Clone::clone),
-        )
-    };
-    let (mut after, mut unchanged) = (before.clone(), Vec::new());
+    let (mut after, mut unchanged) = (before.facts(), Vec::new());
     for (index, change) in (0..).zip(changes) {
-        let earlier = facts(&after);
+        let earlier = after.facts();
         after.change(change.clone(), now);
-        unchanged.extend((facts(&after) == earlier).then_some(index));
+        unchanged.extend((after == earlier).then_some(index));
     }
     assert_eq!(receipt.changed as usize, changes.len() - unchanged.len(), "{changes:?}");
     assert_eq!((&receipt.unchanged, &receipt.unchecked), (&unchanged, &Vec::new()), "{changes:?}");

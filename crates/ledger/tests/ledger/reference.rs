@@ -9,7 +9,7 @@ use inforce_protocol::Position;
 /// Pairs of a name and one that is directly above it.
 pub(crate) type Links = BTreeSet<(Name, Name)>;
 
-#[derive(Clone, Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct Model {
     /// With the Unix time in milliseconds at which each expires.
     pub(crate) grants: BTreeMap<Grant, Option<i64>>,
@@ -39,6 +39,13 @@ impl Model {
             request.changes.iter().for_each(|change| self.change(change.clone(), now));
         }
         failure.unwrap_or(Outcome::Applied)
+    }
+
+    /// A copy without the requests that it remembers.
+    pub(crate) fn facts(&self) -> Self {
+        let [groups, roles, parents] = [&self.groups, &self.roles, &self.parents].map(Links::clone);
+        let (grants, suspended) = (self.grants.clone(), self.suspended.clone());
+        Self { grants, suspended, groups, roles, parents, seen: BTreeMap::new() }
     }
 
     pub(crate) fn expire(&mut self, now: i64) {
