@@ -63,8 +63,15 @@ These are the times from killing the leader to the next commit, in a debug build
 ## How it is tested
 
 The repair's simulation now has time, reboots, the production D7, a scripted ambush, and a minority that never returns. Its 5,000 seeds repair 9,665 disks,
-and 9,592 repairs end with a voter absent and no leader. Some flaws show once in millions of runs, so each clause also has a test of its own.
+and 9,592 repairs end with a voter absent and no leader; a run of 100,000 seeds found no failure. Some flaws show once in millions of runs, so each clause also has a test of its own.
 Each of the study's 19 weakenings is a mutant, and so are 3 of our own.
+
+With 1 grant, in a debug build on a crowded machine, these were the times from starting the processes, in 3 runs each:
+
+| case | first check answered | first write |
+| --- | --- | --- |
+| 1 of 3 dead, and a second process restarts | 0.4 to 0.8 s | 2.0 to 2.1 s |
+| 4 of 5 return with no watermarks | 3.5 to 4.1 s | 3.5 to 4.1 s |
 
 ## Limits
 
