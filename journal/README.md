@@ -38,6 +38,7 @@ and trials that preceded the project, and is not in this repository.
 | [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
 | [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
 | [Administrators](administrators.md) | How is an operator kept from outlasting a lock-out, or erasing what he did? |
+| [Breaking the glass](break-glass.md) | How does a nurse get a chart in an emergency, and who finds out? |
 | [SCIM](scim-on-the-model.md) | How is an identity provider kept from letting somebody back in? |
 | [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
 | [Safeguards](safeguards.md) | How is a typo, or tidying up, kept from undoing a lock-out? |

@@ -132,6 +132,20 @@ groups:
           summary: "The archive missed some entries, so only the newest backups replay to its end."
           runbook: an-archive-that-is-behind
 
+      - alert: InforceGlassBroken
+        expr: time() - max(inforce_break_glass_last_timestamp_seconds > 0) < 10 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: "Somebody has given themselves emergency access."
+          runbook: somebody-broke-the-glass
+
+      - alert: InforceReviewOverdue
+        expr: time() - max(inforce_break_glass_waiting_timestamp_seconds > 0) > 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "An emergency access has waited {{ $value | humanizeDuration }} for its review."
+          runbook: somebody-broke-the-glass
+
       - alert: InforceAuditVolumesMissing
         expr: inforce_audit_volumes_missing > 0
         for: 30m

@@ -130,6 +130,25 @@ tests:
           - {labels: '{alertname="InforceArchiveBehind"}', value: 1}
           - {labels: '{alertname="InforceArchiveGap"}', value: 1}
 
+  - name: the glass is broken at 10m, and nobody reviews that
+    interval: 1m
+    input_series:
+      - {series: inforce_break_glass_last_timestamp_seconds, values: 0x9 600x1500}
+      - {series: inforce_break_glass_waiting_timestamp_seconds, values: 0x9 600x1500}
+    promql_expr_test:
+      - expr: &glass count by (alertname) (ALERTS{alertname=~"Inforce(Glass|Review).*"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *glass
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="InforceGlassBroken"}', value: 1}]
+      - expr: *glass
+        eval_time: 1h
+        exp_samples: []
+      - expr: *glass
+        eval_time: 25h
+        exp_samples: [{labels: '{alertname="InforceReviewOverdue"}', value: 1}]
+
   - name: no archiver runs
     interval: 1m
     input_series:

@@ -7,6 +7,7 @@
 
 mod archive;
 mod audit;
+mod break_glass;
 mod error;
 mod hedging;
 mod queries;

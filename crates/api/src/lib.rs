@@ -7,6 +7,7 @@ mod archive;
 mod audit;
 pub mod authzen;
 mod bounded;
+mod break_glass;
 mod change;
 mod check;
 #[cfg(feature = "client")]
@@ -32,6 +33,10 @@ pub use archive::LogQuery;
 pub use audit::{
     AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,
     Verification, VerifyQuery, WatchQuery,
+};
+pub use break_glass::{
+    BREAK_GLASS_PREFIX, BreakGlassReply, BreakGlassRequest, DEFAULT_BREAK_GLASS_SECONDS,
+    MAX_BREAK_GLASS_SECONDS, ReviewPage, ReviewQuery, ReviewRequest,
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
@@ -59,7 +64,8 @@ pub use status::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status, Waits,
 };
 pub use stored::{
-    Administration, ApiToken, AuditOutcome, FactKind, Rights, RightsChange, RosterChange, Safeguard,
+    Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, Review, Rights,
+    RightsChange, RosterChange, Safeguard,
 };
 pub use time::{time, unix_ms};
 pub use typed::{BadTypedId, DEACTIVATED, TypedId};

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{MAX_SCOPES, Name, bounded};
+use crate::{MAX_SCOPES, Name, Reason, RequestId, bounded};
 
 /// What became of a request at its position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -73,6 +73,13 @@ pub enum Administration {
     Release {},
     /// The cluster accepts no change from here on, ever.
     Seal {},
+    /// The actor took emergency access. The entry has no change if they had a longer grant already.
+    BreakGlass { action: Name, resource: Name, seconds: u32 },
+    /// The actor reviewed the emergency access at this position.
+    Review {
+        #[schema(value_type = u64)]
+        position: Position,
+    },
 }
 
 /// What an administrator may do. Every administrator may see the cluster's status.
@@ -149,4 +156,45 @@ pub enum Safeguard {
     UnknownSubject,
     /// A `leave` or `revoke_all` that frees somebody from a suspension which stays in place.
     LiftsLockout,
+}
+
+/// One breaking of the glass, in the review list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EmergencyAccess {
+    /// Its place in the log and in the audit trail.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// The request's idempotency key.
+    pub id: RequestId,
+    /// When, by the leader's clock.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    /// Who took the access.
+    pub subject: Name,
+    /// What they could do.
+    pub action: Name,
+    /// What they could do it to.
+    pub resource: Name,
+    /// Until when, unless it was revoked sooner.
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
+    /// Why, in their words.
+    pub reason: Reason,
+    /// Null while it waits for one.
+    pub review: Option<Review>,
+}
+
+/// Somebody else has looked into an emergency access.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Review {
+    /// Its place in the log and in the audit trail.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// When, by the leader's clock.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    /// The reviewer.
+    pub by: Name,
+    /// What they found.
+    pub note: Option<Reason>,
 }

@@ -81,7 +81,9 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
             Appoint { name, .. } | Dismiss { name } | RevokeToken { name, .. },
         )
         | Administration::IssueToken { name, .. } => Some(name),
+        Administration::BreakGlass { .. } => Some(record.request.actor),
         Administration::Trim { .. }
+        | Administration::Review { .. }
         | Administration::Roster(_)
         | Administration::Backup {}
         | Administration::Skip { .. }

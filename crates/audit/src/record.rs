@@ -59,6 +59,8 @@ pub enum EventKind {
     Expiry(Effects),
     /// A request about the service itself.
     Act(Box<Act>),
+    /// An act, the encoded [`Request`] that it amounted to, and what that did.
+    ActWithWrite(Box<Act>, Bytes, Effects),
 }
 
 /// The start of a record, which can be read without the rest.
@@ -103,7 +105,8 @@ impl Event {
     fn weight(&self) -> usize {
         size_of::<Self>()
             + match &self.kind {
-                EventKind::Write(request, effects) => request.len() + effects.bytes(),
+                EventKind::Write(request, effects)
+                | EventKind::ActWithWrite(_, request, effects) => request.len() + effects.bytes(),
                 EventKind::Expiry(effects) => effects.bytes(),
                 EventKind::Act(_) => size_of::<Act>(),
             }
@@ -113,6 +116,10 @@ impl Event {
         let (request, effects, administration) = match &self.kind {
             EventKind::Write(request, effects) => {
                 (Request::decode(request).expect("the ledger has read it"), Some(effects), None)
+            }
+            EventKind::ActWithWrite(act, request, effects) => {
+                let request = Request::decode(request).expect("this node has encoded it");
+                (request, Some(effects), Some(act.action.clone()))
             }
             EventKind::Expiry(effects) => (no_changes("", EXPIRY_ACTOR, None), Some(effects), None),
             EventKind::Act(act) => {

@@ -6,6 +6,7 @@ mod apply;
 mod archive;
 mod audit;
 mod backup;
+mod break_glass;
 mod cert;
 mod change;
 mod check;
@@ -50,6 +51,8 @@ pub(crate) enum Command {
     Watch(watch::Args),
     #[command(subcommand)]
     Admin(admin::Command),
+    #[command(subcommand)]
+    BreakGlass(break_glass::Command),
     Status(status::Args),
     Doctor(doctor::Args),
     Probe(probe::Args),
@@ -84,6 +87,7 @@ impl Command {
             Self::Audit(args) => block_on(audit::run(args, output))?,
             Self::Watch(args) => block_on(watch::run(args, output))?,
             Self::Admin(command) => block_on(admin::run(command, output))?,
+            Self::BreakGlass(command) => block_on(break_glass::run(command, output))?,
             Self::Status(args) => return block_on(status::run(args, output)),
             Self::Check(args) => return check::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::thread;
 
 use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES, Name};
-use inforce_index::{Delta, Edge, Space, View, WriteError, Writer};
+use inforce_index::{Delta, Edge, Space, Verdict, View, WriteError, Writer};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ use crate::expiries::Expiries;
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
 use crate::names::Names;
 use crate::region::new_region;
-use crate::request::{Condition, Request, Triple};
+use crate::request::{Condition, Op, Request, Triple};
 use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
 use crate::snapshot::OwnPart;
@@ -140,6 +140,35 @@ impl Ledger {
         batch.extend(&request.changes, unix_ms);
         let finished = batch.finish(&mut self.expiries);
         Ok((outcome, self.publish(finished)?))
+    }
+
+    /// Makes a grant last at least until `until_ms`, and returns the change that this took, if any.
+    pub fn grant_at_least<'a>(
+        &mut self,
+        position: Position,
+        unix_ms: u64,
+        grant: Triple<'a>,
+        until_ms: u64,
+    ) -> Result<(Vec<Op<'a>>, Delta), Error> {
+        self.pass(position);
+        let view = self.index.view();
+        let held = edge_of(view, grant).filter(|&edge| view.contains(edge));
+        let lasts = |edge| self.expiries.by_grant().get(&edge).is_none_or(|&end| end >= until_ms);
+        if held.is_some_and(lasts) {
+            return Ok(Default::default());
+        }
+        let changes = vec![Op::Grant { grant, expires_unix_ms: Some(until_ms) }];
+        let mut batch = Batch::new(view, &self.reverse, &mut self.names);
+        batch.extend(&changes, unix_ms);
+        let finished = batch.finish(&mut self.expiries);
+        Ok((changes, self.publish(finished)?))
+    }
+
+    /// Whether a check at this position would be allowed.
+    pub fn allows(&self, check: Triple<'_>) -> bool {
+        let view = self.index.view();
+        let verdict = edge_of(view, check).map(|it| view.decide(it.from, it.action, it.to));
+        matches!(verdict, Some(Verdict::Granted(_)))
     }
 
     /// Refuses a request for an [objection](Self::objection), unless its id has an outcome already.

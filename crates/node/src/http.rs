@@ -5,6 +5,7 @@ mod audit;
 mod auth;
 mod authzen;
 mod backup;
+mod break_glass;
 mod certificates;
 mod changes;
 mod concurrency;
@@ -132,6 +133,8 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(rights::whoami))
         .routes(routes!(rights::list, rights::change_rights))
         .routes(routes!(rights::issue_token))
+        .routes(routes!(break_glass::review_list, break_glass::break_glass))
+        .routes(routes!(break_glass::review))
         .routes(routes!(certificates::revoke_certificate))
         .merge(authzen::routes())
         .merge(scim::routes())

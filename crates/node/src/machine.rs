@@ -38,6 +38,7 @@ impl inforce_log::Machine for Machine {
         let mut consequences =
             Consequences { receipts: Some(self.receipts.clone()), ..Consequences::default() };
         let membership = state.head.membership.clone();
+        let first = state.ledger.position().next();
         let replies = entries
             .iter()
             .map(|entry| state.apply(entry, &mut consequences))
@@ -52,6 +53,10 @@ impl inforce_log::Machine for Machine {
         });
         if !Arc::ptr_eq(&membership, &state.head.membership) {
             self.revocations.add(&state.head.membership.revoked);
+        }
+        for access in state.administrators.review_list.since(first) {
+            // The resource and the reason may name a patient, so they stay in the audit trail.
+            tracing::warn!(position = %access.position, by = ?access.subject, "the glass was broken");
         }
         self.stamper.expect(consequences.last_event());
         self.leases.advance(&state.head, &state.rosters);

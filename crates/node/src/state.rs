@@ -1,6 +1,7 @@
 //! The replicated state, and what each committed entry does to it. The code here is deterministic:
 //! it reads no clock and does no I/O.
 
+mod break_glass;
 mod certificates;
 pub(crate) mod command;
 mod execute;

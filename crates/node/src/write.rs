@@ -83,6 +83,12 @@ impl Proposal {
         Self { command, changes: 0, charge: None, repeatable: false }
     }
 
+    /// The same, for an act that is idempotent and whose sender may have few rights.
+    pub(crate) fn limited_act(writer: &Writer, act: Act) -> Self {
+        let charge = Some(Charge { client: act.actor.name.clone(), is_open_ended: false });
+        Self { charge, repeatable: true, ..Self::act(writer, act) }
+    }
+
     /// Encodes an identity provider's request, which `arrived` when the log was at that position.
     pub(crate) fn provision(
         writer: &Writer,

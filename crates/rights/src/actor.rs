@@ -104,6 +104,9 @@ pub enum Refusal {
     /// The cluster that is restored from this one will take the request.
     #[error("the cluster is sealed, and accepts no change")]
     Sealed,
+    /// A review takes a second person.
+    #[error("nobody may review their own emergency access, even with a token that they issued")]
+    OwnAccess,
 }
 
 impl Refusal {
@@ -120,6 +123,7 @@ impl Refusal {
             Self::BadToken => ProblemKind::Unauthenticated,
             Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
+            Self::OwnAccess => ProblemKind::Forbidden,
             Self::Sealed => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,

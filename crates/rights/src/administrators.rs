@@ -13,7 +13,9 @@ use inforce_ledger::{Edition, Ledger, Request};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{Actor, Credential, EXPIRY_ACTOR, Need, Presented, ROOT_ACTOR, Refusal, scope};
+use crate::{
+    Actor, Credential, EXPIRY_ACTOR, Need, Presented, ROOT_ACTOR, Refusal, ReviewList, scope,
+};
 
 const MAX_ADMINISTRATORS: usize = 10_000;
 const MAX_TOKENS: usize = 10_000;
@@ -37,6 +39,9 @@ pub struct Administrators {
     /// Snapshots keep these apart from the rest, since those of the first edition lack them.
     #[serde(skip)]
     pub issuers: Issuers,
+    /// Who has broken the glass. Snapshots keep this apart too.
+    #[serde(skip)]
+    pub review_list: ReviewList,
 }
 
 /// For each token, its [`ApiToken::issued_by`].
@@ -68,7 +73,8 @@ struct Attempt {
     result: Result<Position, Refusal>,
 }
 
-/// A request that is about the service itself, as the log holds it. It needs `operate`.
+/// A request that is about the service itself, as the log holds it. It needs `operate`, unless
+/// it breaks the glass or reviews that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Act {
     /// Who asks.
@@ -245,6 +251,8 @@ impl Administrators {
                 is_root.then_some(()).ok_or(Refusal::RootOnly)
             }
             Administration::Trim { .. }
+            | Administration::BreakGlass { .. }
+            | Administration::Review { .. }
             | Administration::Roster(_)
             | Administration::Backup {}
             | Administration::Skip { .. }

@@ -6,9 +6,11 @@
 
 mod actor;
 mod administrators;
+mod review_list;
 mod scope;
 mod token;
 
 pub use actor::{Actor, Credential, EXPIRY_ACTOR, Need, ROOT_ACTOR, Refusal};
 pub use administrators::{Act, Administrators, Context, Done, Issuers};
+pub use review_list::ReviewList;
 pub use token::{ApiSecret, Presented};

@@ -235,7 +235,7 @@ impl Write {
 }
 
 /// Adds to a failure whether anything may have changed.
-fn advise<T>(sent: Result<T, client::Error>, id: &RequestId) -> Result<T> {
+pub(super) fn advise<T>(sent: Result<T, client::Error>, id: &RequestId) -> Result<T> {
     match sent {
         Err(error) if error.outcome() == Outcome::NotApplied => {
             Err(error).context("nothing was changed")
@@ -246,7 +246,7 @@ fn advise<T>(sent: Result<T, client::Error>, id: &RequestId) -> Result<T> {
     }
 }
 
-fn describe(reply: &WriteReply) -> String {
+pub(super) fn describe(reply: &WriteReply) -> String {
     let fenced = match reply.fenced {
         0 => String::new(),
         fenced => format!(", {fenced} fenced out and refusing"),

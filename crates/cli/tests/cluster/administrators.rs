@@ -9,11 +9,11 @@ use serde_json::{Value, json};
 use crate::harness::{Cluster, Ran, reader, reply};
 
 impl Cluster {
-    async fn run_as(&self, token: &str, line: &str) -> Ran {
+    pub(crate) async fn run_as(&self, token: &str, line: &str) -> Ran {
         self.inforce(line).env("INFORCE_TOKEN", token).run().await
     }
 
-    async fn token_from(&self, issuer: &str, holder: &str) -> String {
+    pub(crate) async fn token_from(&self, issuer: &str, holder: &str) -> String {
         let issued = self.run_as(issuer, &format!("admin issue-token {holder}")).await;
         issued.succeeded().trim().to_owned()
     }

@@ -10,6 +10,7 @@ mod audit;
 mod authzen;
 mod backups;
 mod bad_input;
+mod break_glass;
 mod certificates;
 mod command_line;
 mod diagnosis;

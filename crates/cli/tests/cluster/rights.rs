@@ -77,6 +77,8 @@ async fn every_endpoint_needs_a_token_and_a_right_unless_it_is_listed_here() {
         let (stranger, administrator) = match path.as_str() {
             open if OPEN.contains(&open) => (200, 200),
             any if FOR_ANY_ADMINISTRATOR.contains(&any) => (401, 200),
+            // Its right depends on the body, which is missing here.
+            "/v1/break-glass?" if method == Method::POST => (401, 400),
             _ => (401, 403),
         };
         for (token, status) in

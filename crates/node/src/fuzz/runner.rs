@@ -189,7 +189,9 @@ impl Size {
     /// it amounts to, but what that write adds counts only up to the limit on a request.
     fn add(&mut self, event: &Event, is_scim: bool) {
         let (request, effects) = match &event.kind {
-            EventKind::Write(request, effects) => (Some(request), effects),
+            EventKind::Write(request, effects) | EventKind::ActWithWrite(_, request, effects) => {
+                (Some(request), effects)
+            }
             EventKind::Expiry(effects) => (None, effects),
             EventKind::Act(_) => return,
         };

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Response;
-use inforce_api::{CacheState, LeaseLengths, LogQuery, NodeState, Status};
+use inforce_api::{
+    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, Status, unix_ms,
+};
 use inforce_http::Scrape;
-use inforce_protocol::Census;
+use inforce_protocol::{Census, Position};
+use inforce_rights::ReviewList;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
@@ -94,9 +97,30 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     scrape.add("archive_gaps", "Times that an archiver had missed entries", archive_gaps);
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
+    add_break_glass(&mut scrape, &api.node.reader.administrators().1.review_list);
     scrape.certificate(&api.node.credentials.certificate());
     add_status(&mut scrape, &api.status());
     scrape
+}
+
+/// From the replicated list, so that neither a restart nor a quick review loses an alert.
+fn add_break_glass(scrape: &mut Scrape, list: &ReviewList) {
+    let waiting = list.unreviewed().count() as u64;
+    scrape.gauge("break_glass_unreviewed", "Emergency accesses that wait for a review", waiting);
+    let time =
+        |it: Option<&EmergencyAccess>| Duration::from_millis(it.map_or(0, |it| unix_ms(it.time)));
+    let (last, oldest) =
+        (time(list.since(Position::ZERO).next_back()), time(list.unreviewed().next()));
+    scrape.seconds(
+        "break_glass_last_timestamp_seconds",
+        "When the glass was last broken, or 0",
+        last,
+    );
+    scrape.seconds(
+        "break_glass_waiting_timestamp_seconds",
+        "Since when a review has been due, or 0",
+        oldest,
+    );
 }
 
 fn add_status(scrape: &mut Scrape, status: &Status) {

@@ -4,11 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_api::{AuditOutcome, Safeguard};
+use inforce_api::{Administration, AuditOutcome, Safeguard};
 use inforce_audit::{Event, EventKind, TrailInput};
 use inforce_ledger::{Edition, Objection, Outcome, Request};
 use inforce_protocol::Position;
-use inforce_rights::{Context, Credential, Done, Refusal};
+use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
 use super::command::Command;
@@ -35,16 +35,9 @@ impl State {
                 (outcome, kind, in_force)
             }
             Command::Act(act, in_force) => {
-                let min_retention = postcard::from_bytes(rest).unwrap_or_default();
-                let locked_out = &|it: &str| self.ledger.locks_out(it);
-                let context = Context { edition, now_ms: unix_ms, locked_out };
-                let administrators = Arc::make_mut(&mut self.administrators);
-                let done = (self.mode.admit_act(&act.action))
-                    .and_then(|()| administrators.apply(position, &act, min_retention, context));
-                let done =
-                    done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
-                let done = done.inspect(|_| self.change_mode(&act.action));
-                (done.map(outcome_of), EventKind::Act(act), in_force)
+                let (done, kind) =
+                    self.act((position, unix_ms), edition, act, rest, consequences)?;
+                (done.map(outcome_of), kind, in_force)
             }
             Command::Expire => {
                 let expired =
@@ -89,6 +82,34 @@ impl State {
             );
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
+    }
+
+    fn act(
+        &mut self,
+        at @ (position, now_ms): (Position, u64),
+        edition: Edition,
+        act: Box<Act>,
+        rest: &[u8],
+        consequences: &mut Consequences,
+    ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
+        let done = match act.action {
+            Administration::BreakGlass { .. } => {
+                return self.break_glass(at, edition, act, &mut consequences.delta);
+            }
+            Administration::Review { position: of } => self.review(at, edition, &act, of),
+            _ => {
+                let min_retention = postcard::from_bytes(rest).unwrap_or_default();
+                let locked_out = &|it: &str| self.ledger.locks_out(it);
+                let context = Context { edition, now_ms, locked_out };
+                let administrators = Arc::make_mut(&mut self.administrators);
+                let done = (self.mode.admit_act(&act.action))
+                    .and_then(|()| administrators.apply(position, &act, min_retention, context));
+                let done =
+                    done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
+                done.inspect(|_| self.change_mode(&act.action))
+            }
+        };
+        Ok((done, EventKind::Act(act)))
     }
 
     fn write(

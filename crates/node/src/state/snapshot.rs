@@ -28,6 +28,7 @@ impl State {
             self.directory.clone(),
             additions,
             self.mode,
+            self.administrators.review_list.clone(),
         );
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -49,12 +50,14 @@ impl State {
         let (((history, nodes, roster), rosters, administrators, directory), rest) =
             postcard::take_from_bytes(&rest).map_err(io::Error::other)?;
         let (additions, rest) = take_or_default::<Additions>(rest)?;
-        let (mode, _) = take_or_default(rest)?;
+        let (mode, rest) = take_or_default(rest)?;
+        let (review_list, _) = take_or_default(rest)?;
 
         let head = Head { history, ..Head::default() };
         let mut state = Self { ledger, head, rosters, administrators, directory, additions, mode };
-        Arc::make_mut(&mut state.administrators).issuers =
-            std::mem::take(&mut state.additions.issuers);
+        let administrators = Arc::make_mut(&mut state.administrators);
+        administrators.issuers = std::mem::take(&mut state.additions.issuers);
+        administrators.review_list = review_list;
         state.set_membership(nodes, roster);
         if let Some(founding) = founding {
             state.begin_anew(founding);

@@ -142,6 +142,10 @@ fn administration(action: &Administration) -> String {
             format!("restore{}", if *held { " --hold" } else { "" })
         }
         Administration::Release {} => "release".to_owned(),
+        Administration::BreakGlass { action, resource, seconds } => {
+            format!("{} --for {seconds}s", phrase("break-glass open", [action, resource]))
+        }
+        Administration::Review { position } => format!("break-glass review {position}"),
         Administration::Seal {} => "seal".to_owned(),
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }

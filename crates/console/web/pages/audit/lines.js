@@ -57,6 +57,12 @@ function administered(action, { text, resource, time }) {
   if (action.restore) return [`Restore the cluster${action.restore.held ? ", and hold it" : ""}`];
   if (action.release) return ["Release the cluster, so that servers answer again"];
   if (action.seal) return ["Seal the cluster against every further change"];
+  if (action.review) return [`Review the emergency access at position ${action.review.position}`];
+  if (action.break_glass) {
+    const { action: what, resource: where, seconds } = action.break_glass;
+    const minutes = Math.ceil(seconds / 60);
+    return ["Break the glass: ", text(what), " on ", resource(where), ` for ${minutes} min`];
+  }
   if (backup) return ["Back up the cluster"];
   if (action.revoke_certificate) {
     return ["Revoke a certificate of ", text(action.revoke_certificate.holder)];

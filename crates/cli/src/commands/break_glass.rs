@@ -1,0 +1,111 @@
+//! `inforce break-glass`: emergency access, and its review.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use inforce_api::{
+    BreakGlassRequest, EmergencyAccess, Name, Reason, RequestId, ReviewQuery, ReviewRequest,
+};
+use inforce_protocol::Position;
+use serde_json::json;
+
+use super::change::{advise, describe};
+use crate::connection::Connection;
+use crate::output::{Output, harmless, table};
+
+/// Give yourself a short access in an emergency, or review those who did
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Give yourself a short access, which raises an alert and is reviewed
+    ///
+    /// You must be allowed the action `break-glass:ACTION` on the resource.
+    #[command(after_help = "Example:
+  inforce break-glass open read chart/17 --reason unconscious --token-file ana.token --cluster demo")]
+    Open {
+        /// What you need to do.
+        action: Name,
+        /// What you need to do it to.
+        resource: Name,
+        /// Why, for the reviewer.
+        #[arg(long)]
+        reason: Reason,
+        /// For how long, such as 30m: 1h unless given, and 4h at most.
+        #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+        length: Option<Duration>,
+        /// An idempotency key: a request that is sent again with it applies only once.
+        #[arg(long)]
+        id: Option<RequestId>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the emergency accesses that wait for a review, newest first
+    #[command(after_help = "Example:\n  inforce break-glass list --cluster demo")]
+    List {
+        /// List those that have been reviewed instead.
+        #[arg(long)]
+        reviewed: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Mark somebody else's emergency access as reviewed
+    #[command(
+        after_help = "Example:\n  inforce break-glass review 17 --note justified --cluster demo"
+    )]
+    Review {
+        /// Its position, as `list` shows it.
+        position: u64,
+        /// What you found.
+        #[arg(long)]
+        note: Option<Reason>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Open { action, resource, reason, length, id, connection } => {
+            let seconds = length.map(|it| it.as_secs().try_into().unwrap_or(u32::MAX));
+            let id = id.unwrap_or_else(RequestId::random);
+            let request = BreakGlassRequest { id, action, resource, reason, seconds };
+            let reply = advise(connection.client()?.break_glass(&request).await, &request.id)?;
+            let (heading, end) = (describe(&reply.write), reply.expires_at);
+            let text = format!("{heading}\nthe access ends at {end:.0}, and will be reviewed");
+            output.show(&reply, text)
+        }
+        Command::List { reviewed, connection } => {
+            let (client, mut accesses) = (connection.client()?, Vec::new());
+            let mut query = ReviewQuery { reviewed, ..ReviewQuery::default() };
+            loop {
+                let page = client.review_list(&query).await?;
+                accesses.extend(page.accesses);
+                query.after = page.next;
+                if query.after.is_none() {
+                    return output.show(&json!({"accesses": accesses}), tabulate(&accesses));
+                }
+            }
+        }
+        Command::Review { position, note, connection } => {
+            let request = ReviewRequest { position: Position(position), note };
+            let reply = connection.client()?.review(&request).await?;
+            output.show(&reply, format!("reviewed at position {}", reply.position))
+        }
+    }
+}
+
+fn tabulate(accesses: &[EmergencyAccess]) -> String {
+    let row = |it: &EmergencyAccess| {
+        let review = it.review.as_ref().map(|review| {
+            format!("{} {:?}", harmless(&review.by), review.note.as_deref().unwrap_or_default())
+        });
+        [
+            it.position.to_string(),
+            format!("{:.0}", it.time),
+            [&it.subject, &it.action, &it.resource].map(|name| harmless(name)).join(" "),
+            format!("{:.0}", it.expires_at),
+            format!("{:?}", it.reason),
+            review.unwrap_or_else(|| "waiting".to_owned()),
+        ]
+    };
+    table(["POSITION", "TIME", "ACCESS", "UNTIL", "REASON", "REVIEW"], accesses.iter().map(row))
+}

@@ -1,0 +1,91 @@
+//! Routes that give the caller emergency access, and that list and review such accesses.
+
+use std::time::Instant;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use inforce_api::{
+    Administration, BreakGlassReply, BreakGlassRequest, DEFAULT_BREAK_GLASS_SECONDS, Problem,
+    ReviewPage, ReviewQuery, ReviewRequest, WriteReply,
+};
+use inforce_http::{Failures, Query};
+use inforce_rights::{Act, Need};
+
+use super::auth::Caller;
+use super::{Api, Shared};
+use crate::write::{Proposal, WriteError};
+
+/// Break the glass: give yourself a short access in an emergency
+///
+/// You must be allowed the action `break-glass:ACTION` on the resource. It raises an alert, and
+/// somebody else reviews it. It never overrides a suspension, or shortens a grant of yours.
+#[utoipa::path(
+    post,
+    path = "/v1/break-glass",
+    request_body = BreakGlassRequest,
+    responses((status = OK, description = "In force everywhere.", body = BreakGlassReply), Failures)
+)]
+pub(super) async fn break_glass(
+    State(api): Shared,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<BreakGlassReply>, Problem> {
+    api.admit(&caller, Need::Nothing).await?;
+    let (BreakGlassRequest { id, action, resource, reason, seconds }, _memory) =
+        api.bodies.json(body).await?;
+    let seconds = seconds.unwrap_or(DEFAULT_BREAK_GLASS_SECONDS);
+    let action = Administration::BreakGlass { action, resource, seconds };
+    let (actor, id, reason) = (caller.0, Some(id), Some(reason));
+    let write = api.limited_act(Act { actor, id, reason, action, secret_hash: None }).await?;
+    api.node.reader.apply_through(write.position).await?;
+    let (_, administrators) = api.node.reader.administrators();
+    let access = administrators.review_list.get(write.position);
+    let expires_at = access.ok_or(WriteError::NotInForce(write.position))?.expires_at;
+    Ok(Json(BreakGlassReply { write, expires_at }))
+}
+
+/// List the emergency accesses that wait for a review, or that have had one
+///
+/// Needs the right `read`.
+#[utoipa::path(
+    get,
+    path = "/v1/break-glass",
+    params(ReviewQuery),
+    responses((status = OK, description = "One page.", body = ReviewPage), Failures)
+)]
+pub(super) async fn review_list(
+    State(api): Shared,
+    caller: Caller,
+    Query(query): Query<ReviewQuery>,
+) -> Result<Json<ReviewPage>, Problem> {
+    api.read(&caller).await?;
+    Ok(Json(api.node.reader.administrators().1.review_list.page(&query)))
+}
+
+/// Mark somebody else's emergency access as reviewed
+///
+/// Needs the right `read`. It does not end the access: a revocation does.
+#[utoipa::path(
+    post,
+    path = "/v1/break-glass/reviews",
+    request_body = ReviewRequest,
+    responses((status = OK, description = "Recorded.", body = WriteReply), Failures)
+)]
+pub(super) async fn review(
+    State(api): Shared,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    api.admit(&caller, Need::Read).await?;
+    let (ReviewRequest { position, note }, _memory) = api.bodies.json(body).await?;
+    let action = Administration::Review { position };
+    let act = Act { actor: caller.0, id: None, reason: note, action, secret_hash: None };
+    api.limited_act(act).await.map(Json)
+}
+
+impl Api {
+    async fn limited_act(&self, act: Act) -> Result<WriteReply, Problem> {
+        self.commit(Proposal::limited_act(&self.node.writer, act), Instant::now(), |_| ()).await
+    }
+}
