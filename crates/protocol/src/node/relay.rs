@@ -52,7 +52,7 @@ impl Relay {
     pub fn repeat(&self, now: Moment, load: FeedLoad) -> Option<LeaseRequest> {
         let (came, mut request) = self.last?;
         let age = now.since(came);
-        request.condition.unheard_for += age;
+        request.condition.unheard_for = request.condition.unheard_for.saturating_add(age);
         (age <= 2 * load.heartbeat(self.delivered))
             .then(|| LeaseRequest { length: load.lengthen(request.length), ..request })
     }

@@ -1,9 +1,12 @@
 //! Damaged messages. Members are assumed not to lie, so a message that still decodes may mislead;
 //! but it must never crash its receiver, take a position back, or stand in for a majority.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use inforce_protocol::cache::Replica;
-use inforce_protocol::node::Collector;
+use inforce_protocol::node::{Collector, Relay};
+use inforce_protocol::policy::FeedLoad;
 use inforce_protocol::{
     Author, FromFeeder, Gossip, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Position,
     Report, Rosters, ToFeeder, ToGrantor, Token, Vouch,
@@ -110,6 +113,17 @@ fn garble_for_node(stage: &mut Stage, collector: &mut Collector, damage: &[Damag
     let mut rosters = Rosters::default();
     rosters.change(Position(1), roster(0..3));
     assert_eq!(collector.in_force(history, &rosters).position, Position::ZERO);
+}
+
+/// Every node that fed such a cache would crash at the next burst.
+#[test]
+fn a_feeder_survives_repeating_a_request_that_claims_the_longest_silence() {
+    let (stage, mut relay, load) = (Stage::new(), Relay::default(), FeedLoad::default());
+    let mut request = request(1, stage.cache.head().history.mark(), LeaseLength::DEFAULT);
+    request.condition.unheard_for = Duration::MAX;
+    relay.deliver(stage.now + MAX_LEASE, load, true).unwrap();
+    relay.request(stage.now + MAX_LEASE, request, load).unwrap();
+    assert!(relay.repeat(stage.now + MAX_LEASE + Duration::from_millis(1), load).is_some());
 }
 
 proptest! {
