@@ -87,7 +87,11 @@ impl Cluster {
 
     /// A new worker process on the server at this index in `servers()`.
     pub(crate) fn worker(&self, server: usize) -> Worker {
-        Worker::shared(&self.server(server).cache)
+        let cache = &self.server(server).cache;
+        match self.config().server.lease {
+            Some(_) => Worker::shared(cache),
+            None => Worker::with_grace(cache),
+        }
     }
 
     /// A request to the node at this index in `nodes()`, with the token.

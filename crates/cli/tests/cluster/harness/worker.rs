@@ -27,8 +27,14 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    /// One that reads the region at `cache`.
+    /// One that reads the region at `cache`. It waits for no renewal, since a fixed lease must not
+    /// lapse at all.
     pub(crate) fn shared(cache: &Path) -> Self {
+        Self::start(inforce("check --stdin --wait 0s --cache").arg(cache))
+    }
+
+    /// The same, with the default grace period, on which short adaptive leases rely.
+    pub(crate) fn with_grace(cache: &Path) -> Self {
         Self::start(inforce("check --stdin --cache").arg(cache))
     }
 
@@ -41,7 +47,7 @@ impl Worker {
     pub(crate) fn private(fleet: &Fleet, server: &Server) -> Self {
         let nodes: Vec<String> = fleet.node_addresses().iter().map(ToString::to_string).collect();
         let (nodes, lease) = (nodes.join(","), LEASE.as_millis());
-        let line = format!("check --stdin --lease {lease}ms --node {nodes} --tls");
+        let line = format!("check --stdin --wait 0s --lease {lease}ms --node {nodes} --tls");
         Self::start(inforce(&line).arg(&server.tls))
     }
 
