@@ -226,11 +226,13 @@ impl<I: Index> Process<I> {
                 self.tell_feeder(env, host, first);
             }
             Effect::Report(report) => {
-                // A renewal may leave while the next range is being published, and says nothing of it.
-                let position = self.region.state().position();
-                if !matches!(report, ToFeeder::Renew(it) if it.applied.position < position) {
-                    self.check_roster(env, host)?;
-                }
+                // A renewal may leave while the next range is being published, and reports the last.
+                let state = self.region.state();
+                let is_earlier = matches!(
+                    report,
+                    ToFeeder::Renew(it) if it.applied.position == self.earlier.position()
+                );
+                self.check_roster(env, host, if is_earlier { &self.earlier } else { &state })?;
                 self.tell_feeder(env, host, report);
             }
             Effect::Reload(why) => {
@@ -259,10 +261,10 @@ impl<I: Index> Process<I> {
     }
 
     /// R2: by the time of a report, the deadline rests on the roster of the state that it reports.
-    fn check_roster(&self, env: &Env, host: &Host) -> Verdict {
-        let (until, state) = (host.clock.reaches(self.region.deadline()), self.region.state());
+    fn check_roster(&self, env: &Env, host: &Host, state: &Entry) -> Verdict {
+        let until = host.clock.reaches(self.region.deadline());
         require!(
-            until <= env.now || env.judge.backs(self.region.incarnation, &state, until),
+            until <= env.now || env.judge.backs(self.region.incarnation, state, until),
             Unproven,
             "{} reports {} with a deadline that rests on an earlier roster",
             host.id,
