@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::history::{Event, Leases, Moment, Server, Span, Stage};
 
-/// No lease is longer, whatever a node says.
-pub(crate) const MAX_LEASE: Duration = Duration::from_secs(2);
+/// No adaptive lease is longer, whatever a node says, or leaves unsaid when it dies.
+const LONGEST: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub(crate) struct Lengths<'a> {
@@ -77,7 +77,7 @@ impl<'a> Lengths<'a> {
 
 /// The looks whose leases may have been running at some time in `span`.
 fn bearing_on<'a, 'b>(looks: &'b [Look<'a>], span: Span) -> &'b [Look<'a>] {
-    let later = &looks[looks.partition_point(|it| it.leases.span.to + MAX_LEASE < span.from)..];
+    let later = &looks[looks.partition_point(|it| it.leases.span.to + LONGEST < span.from)..];
     &later[..later.partition_point(|it| it.leases.span.from <= span.to)]
 }
 
@@ -85,16 +85,16 @@ impl Look<'_> {
     fn left(&self, servers: &[Server]) -> Duration {
         let of_servers = |all: &Vec<u16>| servers.iter().map(|&server| all[server]).max();
         let left_ms = self.leases.left_ms.as_ref().and_then(of_servers).or(self.most_left_ms);
-        left_ms.map_or(MAX_LEASE, |ms| Duration::from_millis(ms.into()))
+        left_ms.map_or(LONGEST, |ms| Duration::from_millis(ms.into()))
     }
 
     fn length(&self, servers: &[Server]) -> Duration {
-        (self.leases.span.length() + self.left(servers)).min(MAX_LEASE)
+        (self.leases.span.length() + self.left(servers)).min(LONGEST)
     }
 
     /// When its leases have ended, if they were all asked for by `asked_by`.
     fn end(&self, servers: &[Server], asked_by: Moment) -> Moment {
-        let left = self.left(servers).min(MAX_LEASE);
+        let left = self.left(servers).min(LONGEST);
         (self.leases.span.to + left).min(asked_by + self.length(servers))
     }
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 use crate::{
     Checker, Count, Report, Rule,
     history::{Fault, Reach, Server, Span},
-    leases::MAX_LEASE,
     requests::Fate,
 };
 
+/// The longest that any cache may delay a write, whatever it does.
+const MAX_LEASE: Duration = Duration::from_secs(2);
 /// What a write may take when no cache delays it. The promise bounds the delay on top of that.
 const UNDELAYED: Duration = Duration::from_millis(250);
 /// For the report alone, to show how closely adaptive leases were judged.

@@ -55,8 +55,8 @@ fn a_lease_that_is_granted_later_excuses_no_earlier_answer() {
 }
 
 #[test]
-fn no_node_can_excuse_more_than_two_seconds() {
-    must_refuse_from(silenced(|_, _, _| 5_000), 12_000);
+fn no_node_can_excuse_more_than_the_longest_adaptive_lease() {
+    must_refuse_from(silenced(|_, _, _| 5_000), 11_500);
 }
 
 #[test]
