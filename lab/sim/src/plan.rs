@@ -24,9 +24,21 @@ pub(crate) enum Regime {
     Fixed,
     /// Most servers' leases ride on the feed, and adapt.
     Adaptive,
-    /// The same, but the nodes grant any length, or withhold, at random. Nothing need make progress, but every
-    /// promise must hold: that shows that none of them rests on the policy.
-    RandomPolicy,
+    /// Fixed leases, but the nodes grant any length, or withhold, at random. Nothing need make
+    /// progress, but every promise must hold: that shows that none of them rests on the policy.
+    FixedWithRandomPolicy,
+    /// The same with adaptive leases.
+    AdaptiveWithRandomPolicy,
+}
+
+impl Regime {
+    fn has_fixed_leases(self) -> bool {
+        matches!(self, Self::Fixed | Self::FixedWithRandomPolicy)
+    }
+
+    pub(crate) fn has_random_policy(self) -> bool {
+        matches!(self, Self::FixedWithRandomPolicy | Self::AdaptiveWithRandomPolicy)
+    }
 }
 
 /// One run's cluster and faults.
@@ -107,7 +119,7 @@ impl Plan {
         let mut lease = || {
             let length =
                 LeaseLength::clamped(ms(if mixed { dice.pick(&LEASES_MS) } else { usual }));
-            (regime == Regime::Fixed || mixed && dice.chance(0.5)).then_some(length)
+            (regime.has_fixed_leases() || mixed && dice.chance(0.5)).then_some(length)
         };
         let leases = (0..servers).map(|_| lease()).collect();
         let mut faults = vec![Fault::Election];

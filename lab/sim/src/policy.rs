@@ -9,7 +9,6 @@ use inforce_protocol::{
 
 use crate::dice::Dice;
 use crate::env::Env;
-use crate::plan::Regime;
 
 /// With dice, it overrules every decision of the product's policy.
 pub(crate) struct SimPolicy {
@@ -19,7 +18,7 @@ pub(crate) struct SimPolicy {
 
 impl SimPolicy {
     pub(crate) fn new(env: &mut Env) -> Self {
-        let dice = (env.regime == Regime::RandomPolicy).then(|| Dice::new(env.dice.word()));
+        let dice = env.regime.has_random_policy().then(|| Dice::new(env.dice.word()));
         Self { usual: Suppression::default(), dice }
     }
 }

@@ -90,7 +90,7 @@ impl<M: Model> World<M> {
         self.env.after(Duration::ZERO, Event::Write);
 
         self.storm(plan)?;
-        if plan.regime == Regime::RandomPolicy {
+        if plan.regime.has_random_policy() {
             self.env.tally.count(Count::StormsWithARandomPolicy);
         } else {
             self.recover(plan)?;
