@@ -10,6 +10,7 @@ and trials that preceded the project, and is not in this repository.
 | [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
 | [The length of a lease](lease-length.md) | Why 500 ms? |
 | [Renewing in turn](renewing-in-turn.md) | How can a write wait less than a lease, at no cost to a check? |
+| [The decision log](decision-log.md) | How is every check recorded without slowing or blocking one? |
 | [Waiting and neighbours](waiting-and-neighbours.md) | How does a check get answered when its own cache must refuse? |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Packet loss](packet-loss.md) | Why did 1% of lost packets cost every write 200 ms? |

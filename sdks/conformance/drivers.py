@@ -1,8 +1,8 @@
 """Each language has a driver: a program that calls its SDK as lines on its input tell it to.
 
 A driver is given the path of a cache, which may be empty, and reads its settings from the variables
-GRACE_MS, FALLBACK (URLs between commas), FALLBACK_TOKEN and FALLBACK_CA. It answers each line of
-words, between tabs, with one line. A WAIT_MS of 0 leaves waiting to the SDK.
+GRACE_MS, FALLBACK (URLs between commas), FALLBACK_TOKEN, FALLBACK_CA and DECISION_LOG. It answers
+each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting to the SDK.
 
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
@@ -55,6 +55,11 @@ class Driver:
         reply = self._process.stdout.readline()
         assert reply, "the driver died"
         return reply.removesuffix("\n")
+
+    def finish(self):
+        """Lets the driver end normally."""
+        self._process.stdin.close()
+        assert self._process.wait(TIMEOUT) == 0
 
     def check(self, subject, action="read", resource="ward/4", *, token="", wait_ms=0):
         return self.ask("check", token, wait_ms, subject, action, resource).split()

@@ -1,10 +1,11 @@
-"""What each SDK adds to a check in Rust. `cargo xtask overhead` builds everything and runs this.
+"""What each SDK, and the decision log, adds to a check in Rust. `cargo xtask overhead` runs this.
 
 The languages take turns at the same questions, so that a busy moment falls on all alike. Half of
 the questions are allowed, and every run must allow exactly that half.
 """
 
 import random
+import shutil
 import statistics
 from contextlib import ExitStack
 
@@ -19,7 +20,9 @@ SHAPES = {
     "three names of 256 bytes": ("s{:0255}", "a" * 256, "r{:0255}"),
 }
 BASELINE = ROOT / "target/release/examples/baseline"
-PROGRAMS = {"rust": [BASELINE], **DRIVERS, "java": [*JAVA, "Driver"]}
+LOG = ROOT / "target/sdks/decision-log"
+LOGGING = ["env", f"INFORCE_DECISION_LOG={LOG}", BASELINE]
+PROGRAMS = {"rust": [BASELINE], "rust, log": LOGGING, **DRIVERS, "java": [*JAVA, "Driver"]}
 
 
 def nanoseconds(driver, questions):
@@ -63,6 +66,7 @@ def main():
         for title, shape in SHAPES.items():
             print(f"\n{title}")
             report(measure(cluster, drivers, shape))
+    shutil.rmtree(LOG)
 
 
 if __name__ == "__main__":

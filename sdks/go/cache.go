@@ -70,6 +70,8 @@ type Options struct {
 	Token, CAFile string
 	// Timeout is the longest that one of them may take: 250 ms.
 	Timeout time.Duration
+	// DecisionLog is the directory in which to record every check: $INFORCE_DECISION_LOG. See [Flush].
+	DecisionLog string
 }
 
 // Open returns a handle on the cache that an agent keeps at path. Checks are refused until the
@@ -90,6 +92,7 @@ func OpenWith(path string, options Options) (*Cache, error) {
 		token:          pin(&pinner, options.Token),
 		ca_file:        pin(&pinner, options.CAFile),
 		timeout_ms:     milliseconds(max(options.Timeout, 0)),
+		decision_log:   pin(&pinner, options.DecisionLog),
 	}
 	urls := make([]C.inforce_text, len(options.Fallback)+1)
 	for i, url := range options.Fallback {
@@ -102,6 +105,12 @@ func OpenWith(path string, options Options) (*Cache, error) {
 		return own(handle), nil
 	}
 	return nil, checkError(C.INFORCE_BAD_ARGUMENT, failure)
+}
+
+// Flush writes out every handle's decision log. Go runs no hook when a program ends, so call it
+// then, or the last 100 ms of checks go unrecorded.
+func Flush() {
+	C.inforce_flush()
 }
 
 func own(handle *C.inforce_cache) *Cache {
@@ -186,12 +195,13 @@ func first(decisions []Decision, err error) (Decision, error) {
 
 // CheckManyWaiting is [Cache.CheckMany], waiting as [Cache.CheckWaiting] does.
 func (c *Cache) CheckManyWaiting(ctx context.Context, atLeast Token, questions ...Question) ([]Decision, error) {
-	for {
-		decisions, err := c.ask(atLeast, questions, C.INFORCE_NO_WAIT)
-		if !errors.Is(err, ErrNotCurrent) || !sleep(ctx, pollInterval) {
+	for again := ctx.Err() == nil; again; again = sleep(ctx, pollInterval) {
+		decisions, err := c.ask(atLeast, questions, C.INFORCE_POLLING)
+		if !errors.Is(err, ErrNotCurrent) {
 			return decisions, err
 		}
 	}
+	return c.ask(atLeast, questions, C.INFORCE_NO_WAIT)
 }
 
 // sleep reports whether it slept to the end.

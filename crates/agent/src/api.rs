@@ -9,7 +9,7 @@ use inforce_api::{Problem, ProblemKind};
 use inforce_cache::Progress;
 use inforce_http::{Bodies, Secret};
 use inforce_link::Credentials;
-use inforce_worker::{Cache, Refusal};
+use inforce_worker::{Cache, Decisions, Refusal};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::sync::{Semaphore, watch};
@@ -26,6 +26,8 @@ const MAX_WAITING: usize = 1_024;
 pub(crate) struct Api {
     pub(crate) cache: Cache,
     place: PathBuf,
+    /// Kept apart from the handle, which sees each attempt of a check that waits.
+    pub(crate) decisions: Option<Decisions>,
     pub(crate) progress: watch::Receiver<Progress>,
     pub(crate) credentials: Credentials,
     pub(crate) bodies: Bodies,
@@ -45,10 +47,11 @@ impl Api {
         place: PathBuf,
         progress: watch::Receiver<Progress>,
         credentials: Credentials,
-        Http { token, search_url, .. }: Http,
+        Http { token, search_url, decision_log, .. }: Http,
     ) -> Self {
         Self {
-            cache: Cache::open(&place),
+            cache: Cache::open(&place).with_decision_log(None),
+            decisions: decision_log.map(Decisions::new),
             place,
             progress,
             credentials,

@@ -5,12 +5,13 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use inforce_api::{
     CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind, Verdict,
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
-use inforce_worker::{CheckError, Demand, Question, Wait};
+use inforce_worker::{Answered, CheckError, Demand, FALLBACK_HEADER, Question, Wait};
 use tokio::time::{Instant, sleep};
 
 use crate::api::{Api, Caller, Shared};
@@ -50,20 +51,34 @@ pub(crate) async fn one(
 pub(crate) async fn many(
     State(api): Shared,
     _: Caller,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<ChecksReply>, Problem> {
     let (request, _memory) = api.bodies.json(body).await?;
-    api.decide(&request).await.map(Json)
+    // The worker that falls back records the check. No header may hide a request altogether.
+    let event = if headers.contains_key(FALLBACK_HEADER) { "fallback" } else { "check" };
+    api.decide_as(event, &request).await.map(Json)
 }
 
 impl Api {
     /// Answers every check at one position, or none.
     pub(crate) async fn decide(&self, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
+        self.decide_as("check", request).await
+    }
+
+    async fn decide_as(
+        &self,
+        event: &str,
+        request: &ChecksRequest,
+    ) -> Result<ChecksReply, Problem> {
         let questions: Vec<_> = request.checks.iter().map(question).collect();
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
-        let token = asked.map_err(|error| {
+        if let Some(decisions) = &self.decisions {
+            decisions.record(event, &questions, &allowed, &asked);
+        }
+        let Answered { token, .. } = asked.map_err(|error| {
             self.count(if error.is_retryable() { "refused" } else { "error" }, questions.len());
             problem(error)
         })?;
@@ -86,11 +101,11 @@ impl Api {
         allowed: &mut [bool],
         at_least: Option<Token>,
         wait: Option<Duration>,
-    ) -> Result<Token, CheckError> {
+    ) -> Result<Answered, CheckError> {
         let (began, demand) = (Instant::now(), Demand { at_least, wait: Wait::NonBlocking });
         let (mut waited, mut place) = (false, None);
         loop {
-            let answer = self.cache.check_many(questions, allowed, demand).map(|it| it.token);
+            let answer = self.cache.check_many(questions, allowed, demand);
             let Err(CheckError::NotCurrent(refusal)) = answer else {
                 self.waited.inc_by(if waited { questions.len() as u64 } else { 0 });
                 return answer;

@@ -58,5 +58,12 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
         "Checks over HTTP answered after a wait",
         api.waited.get(),
     );
+    if let Some(decisions) = &api.decisions {
+        scrape.counter(
+            "decision_log_dropped",
+            "Lines of its decision log lost",
+            decisions.dropped(),
+        );
+    }
     scrape
 }

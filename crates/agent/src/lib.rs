@@ -48,6 +48,8 @@ pub struct Http {
     pub token: Option<Secret>,
     /// The URL of the nodes, which AuthZEN's discovery gives for the searches.
     pub search_url: Option<String>,
+    /// The directory in which to record the checks that this port answers, if any.
+    pub decision_log: Option<PathBuf>,
 }
 
 /// Why an agent stopped, or never started.
@@ -82,7 +84,10 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
         () = cache.stopped() => {}
         never = serve => match never {},
     }
-    Ok(cache.leave()?)
+    let left = cache.leave();
+    // Open connections still hold the log.
+    inforce_worker::flush_decision_logs();
+    Ok(left?)
 }
 
 impl Http {

@@ -1,10 +1,12 @@
 //! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each until it times out.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::ConnectInfo;
 use axum::{Extension, Router};
 use http_body_util::BodyExt;
 use hyper::Request;
@@ -74,6 +76,7 @@ impl Server {
 
     async fn handshake(&self, stream: Either<TcpStream, UnixStream>, tls: Option<TlsAcceptor>) {
         let activity = Activity::new();
+        let peer = if let Either::Left(tcp) = &stream { tcp.peer_addr().ok() } else { None };
         let first_bytes = async {
             if let Either::Left(tcp) = &stream {
                 tcp.peek(&mut [0]).await.ok();
@@ -87,23 +90,26 @@ impl Server {
             }
             () = activity.expired(&self.pool) => return,
         }
-        let Some(tls) = tls else { return self.serve_http(stream, &activity).await };
+        let Some(tls) = tls else { return self.serve_http(stream, peer, &activity).await };
         let stream = tokio::select! {
             stream = tls.accept(stream) => stream,
             () = activity.expired(&self.pool) => return,
         };
         if let Ok(stream) = stream {
-            self.serve_http(stream, &activity).await;
+            self.serve_http(stream, peer, &activity).await;
         }
     }
 
     /// A client's failures are not logged, or anyone could fill the log.
-    async fn serve_http<S>(&self, stream: S, activity: &Activity)
+    async fn serve_http<S>(&self, stream: S, peer: Option<SocketAddr>, activity: &Activity)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(activity.clone());
+            if let Some(peer) = peer {
+                request.extensions_mut().insert(ConnectInfo(peer));
+            }
             let (in_flight, activity) = (activity.handle(request.version()), activity.clone());
             let reply = self.router.call(request);
             async move {

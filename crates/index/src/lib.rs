@@ -43,6 +43,7 @@ pub use gate::Gate;
 pub use inforce_protocol::Reason;
 pub use reader::Reader;
 pub use region::clock::boottime;
+pub use region::mapping::UnforkedFlag;
 pub use region::place::{close_abandoned, is_abandoned};
 pub use snapshot::{no_room_for, read_snapshot};
 pub use view::{Pinned, View};

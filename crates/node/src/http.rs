@@ -17,6 +17,7 @@ mod metrics;
 mod oidc;
 mod problems;
 mod questions;
+mod request_log;
 mod rights;
 mod roster;
 mod scim;
@@ -38,6 +39,7 @@ use self::auth::RateLimiter;
 use self::concurrency::ConcurrencyLimit;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
+use self::request_log::RequestLog;
 use self::scim::StallDetector;
 use crate::leases::Leases;
 use crate::node::Node;
@@ -71,6 +73,7 @@ struct Api {
     searches: ConcurrencyLimit,
     watchers: Arc<Semaphore>,
     metrics: Metrics,
+    request_log: Option<RequestLog>,
     stalls: Arc<StallDetector>,
 }
 
@@ -92,6 +95,7 @@ pub fn router(node: Node, access: Access) -> Router {
     let api = Arc::new(Api {
         leases: node.reader.leases.clone(),
         node,
+        request_log: access.decision_log.as_deref().map(RequestLog::new),
         access,
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
         documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES).free_form(),
@@ -144,5 +148,9 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(health::ready))
         .routes(routes!(metrics::scrape));
     let count = middleware::map_response_with_state(api.clone(), metrics::count);
-    inforce_http::finish(routes).layer(count).with_state(api)
+    let mut router = inforce_http::finish(routes);
+    if api.request_log.is_some() {
+        router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
+    }
+    router.layer(count).with_state(api)
 }

@@ -10,6 +10,7 @@ use arc_swap::ArcSwapOption;
 use inforce_index::{Question, Reader, Reason, is_abandoned};
 use inforce_protocol::Token;
 
+use crate::decisions::Decisions;
 use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via};
 use crate::error::{CheckError, Refusal, validate};
 use crate::floors::{Floor, Floors};
@@ -22,6 +23,7 @@ pub struct Cache {
     floors: Floors,
     grace: Duration,
     neighbours: Neighbours,
+    decisions: Option<Decisions>,
 }
 
 /// The region that a handle reads at present.
@@ -53,6 +55,7 @@ impl Cache {
             floors: Floors::default(),
             grace: DEFAULT_GRACE,
             neighbours: Neighbours::default(),
+            decisions: Decisions::from_environment(),
         }
     }
 
@@ -66,6 +69,13 @@ impl Cache {
     #[must_use]
     pub fn with_neighbours(self, neighbours: Vec<Box<dyn Neighbour>>) -> Self {
         Self { neighbours: Neighbours::new(neighbours), ..self }
+    }
+
+    /// Records every check in `directory`, or nowhere, whatever `INFORCE_DECISION_LOG` says.
+    /// Dropping the handle flushes the log.
+    #[must_use]
+    pub fn with_decision_log(self, directory: Option<PathBuf>) -> Self {
+        Self { decisions: directory.map(Decisions::new), ..self }
     }
 
     /// Answers from `reader` from now on. This is how a private cache serves the handle.
@@ -106,6 +116,37 @@ impl Cache {
     /// # Panics
     /// If the two slices differ in length.
     pub fn check_many(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        demand: Demand,
+    ) -> Result<Answered, CheckError> {
+        let outcome = self.decide(questions, allowed, demand);
+        self.record(questions, allowed, &outcome);
+        outcome
+    }
+
+    /// Like [`check_many`](Self::check_many), for a caller that will ask again after a refusal. The
+    /// decision log leaves that refusal out, and so has each check once.
+    pub fn attempt(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        demand: Demand,
+    ) -> Result<Answered, CheckError> {
+        let outcome = self.decide(questions, allowed, demand);
+        outcome.inspect(|_| self.record(questions, allowed, &outcome))
+    }
+
+    #[inline]
+    fn record(&self, questions: &[Question], allowed: &[bool], of: &Result<Answered, CheckError>) {
+        if let Some(decisions) = &self.decisions {
+            decisions.record("check", questions, allowed, of);
+        }
+    }
+
+    #[inline]
+    fn decide(
         &self,
         questions: &[Question],
         allowed: &mut [bool],

@@ -18,7 +18,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
-use crate::{Cache, Neighbour};
+use crate::{Cache, FALLBACK_HEADER, Neighbour};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -166,7 +166,8 @@ impl Agent {
             json!({ "subject": subject, "action": action, "resource": resource })
         };
         let body = json!({ "checks": Value::from_iter(questions.iter().map(check)), "wait_ms": 0 });
-        let mut request = self.pool().client.post(&self.uri).content_type("application/json");
+        let request = self.pool().client.post(&self.uri).content_type("application/json");
+        let mut request = request.header(FALLBACK_HEADER, "true");
         if let Some(bearer) = &self.bearer {
             request = request.header(header::AUTHORIZATION, bearer);
         }

@@ -18,6 +18,7 @@
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 
 mod cache;
+mod decisions;
 mod demand;
 mod error;
 #[cfg(feature = "fallback")]
@@ -28,12 +29,17 @@ mod neighbours;
 mod private;
 
 pub use cache::Cache;
+pub use decisions::Decisions;
 pub use demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
 #[cfg(feature = "fallback")]
 pub use fallback::{BadFallback, Fallback};
+pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};
 pub use neighbours::Neighbour;
 #[cfg(feature = "private")]
 pub use private::{PrivateCache, PrivateConfig, PrivateError};
+
+/// Marks a request to a neighbour, whose decision log then does not count the check a second time.
+pub const FALLBACK_HEADER: &str = "inforce-fallback";

@@ -56,6 +56,9 @@ typedef struct {
 #define INFORCE_NO_WAIT UINT32_MAX
 /* For `wait_ms`: ask no neighbour either, and so never block, as an event loop's thread must. */
 #define INFORCE_NON_BLOCKING (UINT32_MAX - 1)
+/* For `wait_ms`: like INFORCE_NO_WAIT, for a caller that polls. After a refusal with this or with
+ * INFORCE_NON_BLOCKING the caller is taken to ask again, so the decision log leaves that one out. */
+#define INFORCE_POLLING (UINT32_MAX - 2)
 
 /* What a check may ask for beyond being current. With NULL, or all zeroes, a check blocks only if
  * the lease has just lapsed: until the renewal, or until 300 ms after the lapse. */
@@ -85,6 +88,7 @@ typedef struct {
     inforce_text token;   /* Their bearer token. */
     inforce_text ca_file; /* The authorities to trust, instead of the system's. */
     uint32_t timeout_ms;  /* The longest that one of them may take. 0: 250 ms. */
+    inforce_text decision_log; /* Where to record every check. Default: $INFORCE_DECISION_LOG. */
 } inforce_options;
 
 /* Like `inforce_open`. If a setting cannot be used, it fills in `error` and returns NULL. */
@@ -92,6 +96,9 @@ inforce_cache *inforce_open_with(const inforce_options *options, inforce_error *
 
 /* Frees a handle that no thread is using any more. NULL is harmless. */
 void inforce_close(inforce_cache *cache);
+
+/* Writes out every handle's decision log. `inforce_close` and `exit` do so too, but `_exit` does not. */
+void inforce_flush(void);
 
 /* Answers `count` questions at one position. After a failure, `allowed` is all false. */
 INFORCE_MUST_USE inforce_status inforce_check_many(const inforce_cache *cache,

@@ -50,6 +50,7 @@ struct Settings {
     token: Text,
     ca_file: Text,
     timeout_ms: u32,
+    decision_log: Text,
 }
 
 impl Settings {
@@ -67,6 +68,7 @@ impl Settings {
             token: self.token.given().map(string).transpose()?,
             ca_file: path(&self.ca_file),
             timeout_ms: self.timeout_ms,
+            decision_log: path(&self.decision_log),
         })
     }
 }
@@ -87,6 +89,7 @@ impl Error {
 unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
     // SAFETY: the caller gives a C string or null.
     let Some(path) = (unsafe { string(path) }) else { return ptr::null_mut() };
+    inforce_edge::flush_at_exit();
     let opened = catch_panic(|| Ok(Cache::open(OsStr::from_bytes(path.to_bytes()))));
     opened.map_or(ptr::null_mut(), |cache| Box::into_raw(Box::new(cache)))
 }
@@ -105,6 +108,11 @@ unsafe extern "C" fn inforce_open_with(
 #[unsafe(no_mangle)]
 extern "C" fn inforce_close(cache: Option<Box<Cache>>) {
     drop(cache);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn inforce_flush() {
+    inforce_edge::flush();
 }
 
 #[unsafe(no_mangle)]

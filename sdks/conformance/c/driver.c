@@ -167,7 +167,8 @@ static inforce_cache *open_cache(const char *path) {
                                .grace_ms = getenv("GRACE_MS") ? atoi(getenv("GRACE_MS")) : 0,
                                .fallback = urls,
                                .token = inforce_text_of(getenv("FALLBACK_TOKEN")),
-                               .ca_file = inforce_text_of(getenv("FALLBACK_CA"))};
+                               .ca_file = inforce_text_of(getenv("FALLBACK_CA")),
+                               .decision_log = inforce_text_of(getenv("DECISION_LOG"))};
     for (char *rest = getenv("FALLBACK"); rest;)
         urls[options.fallback_count++] = inforce_text_of(strsep(&rest, ","));
     return inforce_open_with(&options, NULL);

@@ -25,6 +25,8 @@ var cache = func() *inforce.Cache {
 		Fallback: strings.Fields(strings.ReplaceAll(os.Getenv("FALLBACK"), ",", " ")),
 		Token:    os.Getenv("FALLBACK_TOKEN"),
 		CAFile:   os.Getenv("FALLBACK_CA"),
+
+		DecisionLog: os.Getenv("DECISION_LOG"),
 	})
 	if err != nil {
 		panic(err)
@@ -40,6 +42,7 @@ var kinds = map[error]string{
 }
 
 func main() {
+	defer inforce.Flush()
 	if len(os.Args) > 2 {
 		fmt.Println("child")
 	}

@@ -38,6 +38,7 @@ record Driver(Cache cache, String path) {
         Options.DEFAULT
             .withGrace(env("GRACE_MS").map(Long::valueOf).map(Duration::ofMillis).orElse(null))
             .withFallback(env("FALLBACK").map(it -> List.of(it.split(","))).orElse(List.of()))
+            .withDecisionLog(env("DECISION_LOG").map(Path::of).orElse(null))
             .withCredentials(
                 System.getenv("FALLBACK_TOKEN"), env("FALLBACK_CA").map(Path::of).orElse(null));
     Path path = args[0].isEmpty() ? null : Path.of(args[0]);

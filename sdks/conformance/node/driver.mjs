@@ -6,9 +6,9 @@ import { createInterface } from "node:readline";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
 import { Admin, BadArgument, Cache, NotCurrent, WriteError, change } from "inforce";
 
-const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile } = process.env;
+const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile, DECISION_LOG: decisionLog } = process.env;
 const settings = { graceMs: Number(GRACE_MS) || undefined, fallback: FALLBACK?.split(","), token, caFile };
-const cache = Cache.open(process.argv[2] || null, settings);
+const cache = Cache.open(process.argv[2] || null, { ...settings, decisionLog });
 
 /** @type {Record<string, (...words: string[]) => string | Promise<string>>} */
 const commands = {

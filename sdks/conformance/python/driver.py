@@ -24,6 +24,7 @@ cache = inforce.Cache.open(
     fallback=[url for url in os.getenv("FALLBACK", "").split(",") if url],
     token=os.getenv("FALLBACK_TOKEN"),
     ca_file=os.getenv("FALLBACK_CA"),
+    decision_log=os.getenv("DECISION_LOG"),
 )
 
 

@@ -11,6 +11,7 @@ mod name;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 pub use inforce_worker::{Cache, Question};
@@ -25,6 +26,9 @@ pub const GRACE: u32 = 0;
 pub const NO_WAIT: u32 = u32::MAX;
 /// As `wait_ms`, asks no neighbour either, and so never blocks the thread.
 pub const NON_BLOCKING: u32 = u32::MAX - 1;
+/// As `wait_ms`, does not wait. The caller will ask again after a refusal, as after [`NON_BLOCKING`],
+/// so the decision log leaves that refusal out.
+pub const POLLING: u32 = u32::MAX - 2;
 
 /// A handle's settings. Zero, or nothing, stands for each one's default.
 #[derive(Default)]
@@ -41,11 +45,14 @@ pub struct Options {
     pub ca_file: Option<PathBuf>,
     /// The longest that one of them may take.
     pub timeout_ms: u32,
+    /// The directory in which to record every check. By default `INFORCE_DECISION_LOG` names it.
+    pub decision_log: Option<PathBuf>,
 }
 
 /// A handle. Neither the agent nor the neighbours need be running yet.
 pub fn open(options: Options) -> Result<Cache, Failure> {
-    let Options { path, grace_ms, fallback: urls, token, ca_file, timeout_ms } = options;
+    let Options { path, grace_ms, fallback: urls, token, ca_file, timeout_ms, decision_log } =
+        options;
     if path.is_none() && urls.is_empty() {
         return Err(Failure::bad_setting("give the path of a cache, or agents to fall back to"));
     }
@@ -55,14 +62,33 @@ pub fn open(options: Options) -> Result<Cache, Failure> {
         _ => Duration::from_millis(grace_ms.into()),
     };
     let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
-    let cache = path.map_or_else(Cache::detached, Cache::open).with_grace(grace);
+    let mut cache = path.map_or_else(Cache::detached, Cache::open).with_grace(grace);
+    if decision_log.is_some() {
+        cache = cache.with_decision_log(decision_log);
+    }
+    flush_at_exit();
     cache.with_fallback(&Fallback { urls, token, ca_file, timeout }).map_err(Failure::bad_setting)
+}
+
+/// Writes out the decision log of every handle in this process.
+pub extern "C" fn flush() {
+    _ = catch_unwind(inforce_worker::flush_decision_logs);
+}
+
+/// A garbage collector frees no handle when its program ends.
+#[expect(unsafe_code, reason = "Rust has no hook of its own for a process's exit")]
+pub fn flush_at_exit() {
+    static IS_REGISTERED: AtomicBool = AtomicBool::new(false);
+    if !IS_REGISTERED.swap(true, Relaxed) {
+        // SAFETY: `flush` does not unwind, and the C library calls it before unloading this one.
+        unsafe { libc::atexit(flush) };
+    }
 }
 
 /// Answers `questions` at one position, no older than the token `at_least`, and returns it.
 ///
 /// Waiting blocks the thread, and the host language cannot interrupt it. So for a wait of the
-/// caller's choice, a binding that has its own cancellable sleep polls with [`NO_WAIT`].
+/// caller's choice, a binding that has its own cancellable sleep polls with [`POLLING`].
 #[inline]
 pub fn check(
     cache: &Cache,
@@ -75,11 +101,14 @@ pub fn check(
         at_least.map(str::parse::<Token>).transpose().map_err(|_| Failure::bad_token())?;
     let wait = match wait_ms {
         GRACE => Wait::Grace,
-        NO_WAIT => Wait::For(Duration::ZERO),
+        NO_WAIT | POLLING => Wait::For(Duration::ZERO),
         NON_BLOCKING => Wait::NonBlocking,
         _ => Wait::For(Duration::from_millis(wait_ms.into())),
     };
-    let answered = cache.check_many(questions, allowed, Demand { at_least, wait });
+    let answered = match wait_ms {
+        NON_BLOCKING | POLLING => cache.attempt(questions, allowed, Demand { at_least, wait }),
+        _ => cache.check_many(questions, allowed, Demand { at_least, wait }),
+    };
     Ok(answered.map_err(|error| Failure::of(cache, error))?.token.position.0)
 }
 

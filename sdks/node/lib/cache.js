@@ -9,13 +9,13 @@ const native = require("./inforce.node");
 const POLL_INTERVAL_MS = 2;
 
 // The ways of waiting, numbered as in inforce.h.
-const [GRACE, NO_WAIT, NON_BLOCKING] = [0, 2 ** 32 - 1, 2 ** 32 - 2];
+const [GRACE, NO_WAIT, NON_BLOCKING, POLLING] = [0, 2 ** 32 - 1, 2 ** 32 - 2, 2 ** 32 - 3];
 
 class Cache {
   #handle;
 
-  constructor(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0 } = {}) {
-    const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs };
+  constructor(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0, decisionLog } = {}) {
+    const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs, decisionLog };
     this.#handle = native.open(settings);
     if (this.#handle.class) throw error(this.#handle);
   }
@@ -47,7 +47,8 @@ class Cache {
     let packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING);
     while (packed.class === "NotCurrent") {
       const isLast = !(performance.now() < deadline);
-      packed = await native.checkManyAsync(this.#handle, questions, atLeast, waitMs == null ? GRACE : NO_WAIT);
+      const last = waitMs == null ? GRACE : NO_WAIT;
+      packed = await native.checkManyAsync(this.#handle, questions, atLeast, isLast ? last : POLLING);
       if (isLast || Array.isArray(packed)) break;
       await sleep(POLL_INTERVAL_MS, undefined, { signal });
     }
@@ -57,7 +58,7 @@ class Cache {
 
 function encode(waitMs) {
   if (waitMs == null) return GRACE;
-  return waitMs > 0 ? Math.min(Math.ceil(waitMs), NON_BLOCKING - 1) : NO_WAIT;
+  return waitMs > 0 ? Math.min(Math.ceil(waitMs), POLLING - 1) : NO_WAIT;
 }
 
 function unpack(packed) {

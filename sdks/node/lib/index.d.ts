@@ -31,6 +31,8 @@ export interface CacheOptions {
   caFile?: string;
   /** The longest that one of them may take, by default 250 ms. */
   timeoutMs?: number;
+  /** The directory in which to record every check, by default `$INFORCE_DECISION_LOG`. */
+  decisionLog?: string;
 }
 
 /**

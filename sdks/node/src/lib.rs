@@ -32,14 +32,16 @@ pub struct Settings {
     pub token: Option<String>,
     pub ca_file: Option<String>,
     pub timeout_ms: u32,
+    pub decision_log: Option<String>,
 }
 
 /// A handle, which the garbage collector frees.
 #[napi]
 pub fn open(settings: Settings) -> Either<External<Arc<Cache>>, Thrown> {
-    let Settings { path, grace_ms, fallback, token, ca_file, timeout_ms } = settings;
+    let Settings { path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log } = settings;
     let (path, ca_file) = (path.map(Into::into), ca_file.map(Into::into));
-    let options = Options { path, grace_ms, fallback, token, ca_file, timeout_ms };
+    let decision_log = decision_log.map(Into::into);
+    let options = Options { path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log };
     returning(|| Ok(External::new(Arc::new(inforce_edge::open(options)?))))
 }
 

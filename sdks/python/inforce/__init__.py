@@ -9,7 +9,7 @@ from inforce import change
 from inforce._admin import Admin
 from inforce._cache import Cache
 from inforce._errors import BadArgument, InforceError, NotCurrent, WriteError
-from inforce._native import Decision
+from inforce._native import Decision, flush
 from inforce._receipt import Finding, Receipt
 
 __all__ = [
@@ -23,4 +23,5 @@ __all__ = [
     "Receipt",
     "WriteError",
     "change",
+    "flush",
 ]

@@ -18,7 +18,7 @@ T = TypeVar("T")
 POLL_INTERVAL = 0.002
 
 # The ways of waiting, numbered as in inforce.h.
-GRACE, NO_WAIT, NON_BLOCKING = 0, 2**32 - 1, 2**32 - 2
+GRACE, NO_WAIT, NON_BLOCKING, POLLING = 0, 2**32 - 1, 2**32 - 2, 2**32 - 3
 
 
 class Cache:
@@ -46,6 +46,7 @@ class Cache:
         token: str | None = None,
         ca_file: Path | None = None,
         timeout: float | None = None,
+        decision_log: Path | None = None,
     ) -> "Cache":
         """Checks are refused until an agent keeps a cache at `path`, and follow its restarts.
 
@@ -53,10 +54,14 @@ class Cache:
         lists agents to ask first: https, except on loopback. Each is sent the bearer `token`, is
         verified against `ca_file` or the system's authorities, and may take `timeout` seconds, by
         default 0.25. With no `path`, they answer every check.
+
+        Every check is recorded in the directory `decision_log`, by default $INFORCE_DECISION_LOG.
         """
         grace_ms = 0 if grace is None else _milliseconds(grace) or NO_WAIT
-        path, ca_file = (None if it is None else os.fspath(it) for it in (path, ca_file))
-        return cls(Handle(path, grace_ms, fallback, token, ca_file, _milliseconds(timeout or 0)))
+        files = (path, ca_file, decision_log)
+        path, ca_file, decision_log = (None if it is None else os.fspath(it) for it in files)
+        timeout_ms = _milliseconds(timeout or 0)
+        return cls(Handle(path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log))
 
     def check(
         self,
@@ -112,7 +117,7 @@ class Cache:
             deadline = time.monotonic() + (wait or 0)
         while time.monotonic() < deadline:
             try:
-                return await asyncio.to_thread(ask, questions, at_least, NO_WAIT)
+                return await asyncio.to_thread(ask, questions, at_least, POLLING)
             except NotCurrent:
                 await asyncio.sleep(POLL_INTERVAL)
         return await asyncio.to_thread(ask, questions, at_least, GRACE if wait is None else NO_WAIT)
@@ -122,7 +127,7 @@ def _waiting(wait: float, ask: Callable[..., T], *arguments: object) -> T:
     deadline = time.monotonic() + wait
     while time.monotonic() < deadline:
         try:
-            return ask(*arguments, NO_WAIT)
+            return ask(*arguments, POLLING)
         except NotCurrent:
             time.sleep(POLL_INTERVAL)
     return ask(*arguments, NO_WAIT)

@@ -1,6 +1,8 @@
 from collections.abc import Sequence
 from typing import final
 
+def flush() -> None: ...
+
 @final
 class Decision:
     @property
@@ -19,6 +21,7 @@ class Handle:
         token: str | None,
         ca_file: str | None,
         timeout_ms: int,
+        decision_log: str | None,
     ) -> Handle: ...
     def check(
         self, subject: str, action: str, resource: str, at_least: str | None, wait_ms: int

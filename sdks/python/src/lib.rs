@@ -40,16 +40,17 @@ struct Handle(Cache);
 impl Handle {
     #[new]
     fn new(
-        py: Python,
         path: Option<PathBuf>,
         grace_ms: u32,
         fallback: Vec<String>,
         token: Option<String>,
         ca_file: Option<PathBuf>,
         timeout_ms: u32,
+        decision_log: Option<PathBuf>,
     ) -> PyResult<Self> {
-        let options = Options { path, grace_ms, fallback, token, ca_file, timeout_ms };
-        raising(py, || open(options).map(Self))
+        let options =
+            Options { path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log };
+        Python::attach(|py| raising(py, || open(options).map(Self)))
     }
 
     fn check(
@@ -124,8 +125,14 @@ fn raising<T>(py: Python, call: impl FnOnce() -> Result<T, Failure>) -> PyResult
     })
 }
 
+/// Writes out every handle's decision log. A normal exit does so too, but `os._exit` does not.
+#[pyfunction]
+fn flush(py: Python) {
+    py.detach(|| inforce_edge::flush());
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Decision, Handle};
+    use super::{Decision, Handle, flush};
 }

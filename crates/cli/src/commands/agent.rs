@@ -56,6 +56,9 @@ pub(crate) struct Args {
     /// The URL of the nodes, for AuthZEN's discovery to give as the place of the searches.
     #[arg(long, value_name = "URL", requires = "http")]
     search_url: Option<String>,
+    /// Record each check over HTTP in this directory, as JSON lines. Workers keep their own log.
+    #[arg(long, value_name = "DIR")]
+    decision_log: Option<PathBuf>,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
@@ -66,6 +69,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(endpoint) = &http {
         wait_for_port(endpoint).await;
     }
-    let http = http.map(|endpoint| Http { endpoint, tls: https.files(), token, search_url });
+    let (tls, decision_log) = (https.files(), args.decision_log);
+    let http = http.map(|endpoint| Http { endpoint, tls, token, search_url, decision_log });
     Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, share, http }, stop).await?)
 }

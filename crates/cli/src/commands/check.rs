@@ -58,6 +58,9 @@ pub(crate) struct Args {
     /// until 300 ms after the lease lapsed]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
+    /// Record each check in this directory, as JSON lines.
+    #[arg(long, value_name = "DIR")]
+    decision_log: Option<PathBuf>,
     /// Without --cache: run a private cache in this process, with these credentials.
     #[arg(long, value_name = "DIR", help_heading = PRIVATE)]
     tls: Option<PathBuf>,
@@ -124,6 +127,7 @@ struct Worker<'a> {
 
 pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
     let cache = args.cache.as_ref().map_or_else(Cache::detached, Cache::open);
+    let cache = cache.with_decision_log(args.decision_log.clone());
     let cache = args.neighbours.serve(cache).context(BadInput)?;
     match (&args.cache, &args.tls) {
         (None, Some(tls)) if !args.nodes.is_empty() => {

@@ -98,6 +98,9 @@ struct Admission {
     /// The requests that each administrator but root may send a second, with bursts of 10 times that.
     #[arg(long, value_name = "N", default_value = "5000")]
     requests_per_second: NonZeroU32,
+    /// Record exports, questions and failed sign-ins in this directory, as JSON lines.
+    #[arg(long, value_name = "DIR")]
+    decision_log: Option<PathBuf>,
 }
 
 fn parameter(text: &str) -> Result<(String, String), &'static str> {
@@ -120,12 +123,12 @@ impl Admission {
     }
 
     fn load(self) -> Result<Access> {
-        let Self { oidc_name_claim: name_claim, requests_per_second, .. } = self;
+        let Self { oidc_name_claim: name_claim, requests_per_second, decision_log, .. } = self;
         let provider = self.oidc_issuer.zip(self.oidc_audience).map(|(issuer, audience)| {
             Provider::new(ProviderConfig { issuer, audience, name_claim })
         });
         let root = Secret::load(&self.token_file)?;
-        Ok(Access { root, provider: provider.transpose()?, requests_per_second })
+        Ok(Access { root, provider: provider.transpose()?, requests_per_second, decision_log })
     }
 }
 
@@ -141,6 +144,7 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let ended = runtime.block_on(serve(args));
+    inforce_worker::flush_decision_logs();
     // Whatever is still running is cut short as a crash would, which the log is built for.
     std::mem::forget(runtime);
     ended

@@ -39,7 +39,7 @@ impl Mapping {
 }
 
 /// Loom does not fork.
-pub(crate) struct UnforkedFlag;
+pub struct UnforkedFlag;
 
 impl UnforkedFlag {
     pub(crate) fn new() -> io::Result<Self> {

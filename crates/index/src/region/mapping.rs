@@ -101,11 +101,11 @@ impl Mapping {
 }
 
 /// A flag that the kernel lowers in a forked child, and that costs one load to look at.
-pub(crate) struct UnforkedFlag(MmapRaw);
+pub struct UnforkedFlag(MmapRaw);
 
 impl UnforkedFlag {
     /// A flag that starts out lowered.
-    pub(crate) fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let page = MmapRaw::from(MmapOptions::new().len(WORD_BYTES).map_anon()?);
         let advice = rustix::mm::Advice::LinuxWipeOnFork;
         // SAFETY: the page is ours, and zeroes are a valid value for the one atomic in it.
@@ -113,12 +113,14 @@ impl UnforkedFlag {
         Ok(Self(page))
     }
 
-    pub(crate) fn raise(&self) {
+    /// Raises the flag, in this process only.
+    pub fn raise(&self) {
         self.flag().store(1, Relaxed);
     }
 
+    /// Whether this very process has raised the flag.
     #[inline]
-    pub(crate) fn is_raised(&self) -> bool {
+    pub fn is_raised(&self) -> bool {
         self.flag().load(Relaxed) == 1
     }
 

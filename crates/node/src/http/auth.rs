@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use super::Api;
 use super::oidc::Provider;
 use super::problems::unavailable;
+use super::request_log;
 use crate::state::AppliedRights;
 
 /// An administrator may send this much of their allowance at once.
@@ -36,6 +38,8 @@ pub struct Access {
     pub provider: Option<Provider>,
     /// The requests that each administrator but root may send this node in a second.
     pub requests_per_second: NonZeroU32,
+    /// The directory in which to record who read what, and who was turned away, if any.
+    pub decision_log: Option<PathBuf>,
 }
 
 /// Someone who has proved their name. That gives them nothing until they have been
@@ -54,6 +58,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             (None, None) => return Err(Refusal::BadToken.into()),
         };
         inforce_http::mark_authenticated(request);
+        request_log::note_caller(&actor.name);
         if actor.credential != Credential::Root {
             let cost = Duration::from_secs(1) / api.access.requests_per_second.get();
             api.rate_limiter.charge(&actor.name, cost)?;
@@ -104,6 +109,7 @@ impl Api {
         self.screen(caller).await?;
         let pin = self.node.reader.pin().await.map_err(unavailable)?;
         self.judge(caller, Need::Read)?;
+        request_log::note_position(pin.position());
         Ok(pin)
     }
 
@@ -143,7 +149,7 @@ impl Api {
 pub(super) struct RateLimiter(Mutex<HashMap<Name, Instant>>);
 
 impl RateLimiter {
-    fn charge(&self, name: &Name, cost: Duration) -> Result<(), Problem> {
+    pub(super) fn charge(&self, name: &Name, cost: Duration) -> Result<(), Problem> {
         let (mut paid_by, now) = (self.0.lock(), Instant::now());
         if paid_by.len() > NAMES_KEPT {
             paid_by.retain(|_, paid| *paid > now);

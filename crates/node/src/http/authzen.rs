@@ -15,7 +15,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::Caller;
-use super::{Api, Shared, questions};
+use super::{Api, Shared, questions, request_log};
 
 const DEFAULT_LIMIT: usize = 1_000;
 
@@ -122,6 +122,7 @@ impl FromRequest<Arc<Api>> for Asked {
         api.admit(&caller, Need::Read).await?;
         expect_json(&head.headers)?;
         let (search, _memory) = api.documents.json::<Search>(body).await?;
+        request_log::note_question(&(&search.subject, &search.action, &search.resource));
         Ok(Self { caller, window: Window::of(&search.page)?, search })
     }
 }

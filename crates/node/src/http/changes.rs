@@ -56,9 +56,11 @@ impl Api {
         let rights = self.admit(caller, Need::Change).await?;
         let (writer, actor) = (self.node.writer.clone(), caller.0.clone());
         let encode = move |request: WriteRequest| {
-            Ok((Proposal::write(&writer, (&actor, &rights), &request), request.dry_run))
+            let proposal = Proposal::write(&writer, (&actor, &rights), &request);
+            Ok((proposal, request.dry_run.then_some(request.changes)))
         };
-        self.bodies.json_into(body, encode).await
+        let ((proposal, tried), memory) = self.bodies.json_into(body, encode).await?;
+        Ok(((proposal, tried.inspect(super::request_log::note_question).is_some()), memory))
     }
 
     /// Returns once the proposal is in force. `committed` is told its position before that.

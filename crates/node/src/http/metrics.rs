@@ -98,6 +98,9 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
     add_break_glass(&mut scrape, &api.node.reader.administrators().1.review_list);
+    if let Some(log) = &api.request_log {
+        scrape.counter("decision_log_dropped", "Lines of its decision log lost", log.dropped());
+    }
     scrape.certificate(&api.node.credentials.certificate());
     add_status(&mut scrape, &api.status());
     scrape

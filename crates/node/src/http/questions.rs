@@ -12,7 +12,7 @@ use inforce_ledger::Pin;
 use inforce_rights::Need;
 
 use super::auth::Caller;
-use super::{Api, Shared};
+use super::{Api, Shared, request_log};
 
 /// List what a subject can do
 #[utoipa::path(
@@ -103,6 +103,7 @@ pub(super) async fn impact(
 ) -> Result<Json<Impact>, Problem> {
     api.admit(&caller, Need::Read).await?;
     let (request, _memory): (ImpactRequest, _) = api.bodies.json(body).await?;
+    request_log::note_question(&request);
     answer(&api, &caller, move |pin| pin.impact(&request)).await
 }
 

@@ -23,6 +23,7 @@ extern "system" fn Java_inforce_Native_open(
     token: jbyteArray,
     ca_file: jbyteArray,
     timeout_ms: jint,
+    decision_log: jbyteArray,
 ) -> jlong {
     env.throwing(|| {
         let given = |array| Some(env.bytes(array)).filter(|bytes| !bytes.is_empty());
@@ -34,6 +35,7 @@ extern "system" fn Java_inforce_Native_open(
             token: given(token).map(|bytes| String::from_utf8_lossy(&bytes).into()),
             ca_file: file(ca_file),
             timeout_ms: timeout_ms.cast_unsigned(),
+            decision_log: file(decision_log),
         })?;
         Ok(Box::into_raw(Box::new(cache)) as jlong)
     })

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,7 +45,9 @@ public final class Cache {
     int timeout = options.timeout() == null ? 0 : Math.max(1, milliseconds(options.timeout()));
     String[] urls = options.fallback().toArray(String[]::new);
     byte[] token = bytes(options.token());
-    return new Cache(Native.open(bytes(path), grace, urls, token, bytes(options.caFile()), timeout));
+    byte[] caFile = bytes(options.caFile());
+    byte[] decisionLog = bytes(options.decisionLog());
+    return new Cache(Native.open(bytes(path), grace, urls, token, caFile, timeout, decisionLog));
   }
 
   private static byte[] bytes(Object setting) {
@@ -79,7 +81,7 @@ public final class Cache {
   public Decision check(
       String subject, String action, String resource, String atLeast, Duration wait)
       throws InterruptedException {
-    return waiting(wait, () -> ask(subject, action, resource, atLeast, Native.NO_WAIT));
+    return waiting(wait, how -> ask(subject, action, resource, atLeast, how));
   }
 
   /** A decision for each question, all at one position. */
@@ -111,18 +113,18 @@ public final class Cache {
   /** Like the above, but retries a refusal for up to {@code wait}. Zero does not wait. */
   public List<Decision> checkMany(List<Question> questions, String atLeast, Duration wait)
       throws InterruptedException {
-    return waiting(wait, () -> askMany(questions, atLeast, Native.NO_WAIT));
+    return waiting(wait, how -> askMany(questions, atLeast, how));
   }
 
-  private static <T> T waiting(Duration wait, Supplier<T> ask) throws InterruptedException {
+  private static <T> T waiting(Duration wait, IntFunction<T> ask) throws InterruptedException {
     long started = System.nanoTime();
     while (Duration.ofNanos(System.nanoTime() - started).compareTo(wait) < 0) {
       try {
-        return ask.get();
+        return ask.apply(Native.POLLING);
       } catch (NotCurrentException refusal) {
         Thread.sleep(POLL_INTERVAL_MS);
       }
     }
-    return ask.get();
+    return ask.apply(Native.NO_WAIT);
   }
 }

@@ -16,6 +16,8 @@ final class Native {
 
   static final int NO_WAIT = -1;
 
+  static final int POLLING = -3;
+
   static {
     try {
       System.loadLibrary(LIBRARY);
@@ -27,7 +29,13 @@ final class Native {
   private Native() {}
 
   static native long open(
-      byte[] path, int graceMs, String[] fallback, byte[] token, byte[] caFile, int timeoutMs);
+      byte[] path,
+      int graceMs,
+      String[] fallback,
+      byte[] token,
+      byte[] caFile,
+      int timeoutMs,
+      byte[] decisionLog);
 
   static native void close(long cache);
 

@@ -12,25 +12,35 @@ import java.util.List;
  * @param token their bearer token
  * @param caFile the authorities to trust, instead of the system's
  * @param timeout the longest that one of them may take, by default 250 ms
+ * @param decisionLog the directory in which to record every check, by default $INFORCE_DECISION_LOG
  */
 public record Options(
-    Duration grace, List<String> fallback, String token, Path caFile, Duration timeout) {
-  public static final Options DEFAULT = new Options(null, List.of(), null, null, null);
+    Duration grace,
+    List<String> fallback,
+    String token,
+    Path caFile,
+    Duration timeout,
+    Path decisionLog) {
+  public static final Options DEFAULT = new Options(null, List.of(), null, null, null, null);
 
   public Options withGrace(Duration grace) {
-    return new Options(grace, fallback, token, caFile, timeout);
+    return new Options(grace, fallback, token, caFile, timeout, decisionLog);
   }
 
   public Options withFallback(List<String> fallback) {
-    return new Options(grace, fallback, token, caFile, timeout);
+    return new Options(grace, fallback, token, caFile, timeout, decisionLog);
   }
 
   public Options withCredentials(String token, Path caFile) {
-    return new Options(grace, fallback, token, caFile, timeout);
+    return new Options(grace, fallback, token, caFile, timeout, decisionLog);
   }
 
   public Options withTimeout(Duration timeout) {
-    return new Options(grace, fallback, token, caFile, timeout);
+    return new Options(grace, fallback, token, caFile, timeout, decisionLog);
+  }
+
+  public Options withDecisionLog(Path decisionLog) {
+    return new Options(grace, fallback, token, caFile, timeout, decisionLog);
   }
 
   /** Leaves out the token. */
