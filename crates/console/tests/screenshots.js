@@ -1,6 +1,6 @@
 // Takes the pictures in docs/console from the demo, all but that of 1,200 servers: `npm run screenshots`.
 
-import { whileFrozen } from "./cluster.js";
+import { grant, whileFrozen } from "./cluster.js";
 import { confirm, DONE, enter, expect, headline, press, test, visit } from "./harness.js";
 
 /** The chart is two minutes wide. */
@@ -72,4 +72,23 @@ test("administrators, and an outage", async ({ page, cluster }) => {
       await shoot(page, "outage", "light");
     }),
   );
+});
+
+test("breaking the glass", async ({ page, cluster }) => {
+  await cluster.write([grant("ana.ruiz", "break-glass:read", "chart/2004")]);
+  await page.goto(await cluster.appoint("ana.ruiz", {}));
+  await page.getByRole("link", { name: "Break the glass" }).click();
+  for (const Reason of ["Unconscious on arrival, allergies unknown", "Covering the night shift"]) {
+    await enter(page, { Resource: "chart/2004", Reason });
+    await press(page, "Break the glass");
+    await expect(page.getByText(DONE)).toBeVisible();
+  }
+  await shoot(page, "break-glass", "light");
+  await page.goto(await cluster.appoint("otto.lind", { read: true }));
+  await page.getByRole("link", { name: "Emergency reviews" }).click();
+  await page.getByRole("row", { name: "Unconscious" }).getByRole("button").click();
+  await enter(page, { "What you found": "Confirmed with the emergency department" });
+  await press(page, "Mark as reviewed");
+  await expect(page.getByRole("cell", { name: "Confirmed" })).toBeVisible();
+  await shoot(page, "reviews", "dark");
 });

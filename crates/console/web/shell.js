@@ -2,6 +2,8 @@
 
 import { administrators } from "./pages/administrators/page.js";
 import { audit } from "./pages/audit/page.js";
+import { breakGlass } from "./pages/break-glass/page.js";
+import { reviews } from "./pages/break-glass/review.js";
 import { check } from "./pages/check.js";
 import { directory } from "./pages/directory.js";
 import { fleet } from "./pages/fleet/page.js";
@@ -28,6 +30,8 @@ const PAGES = new Map(
     offboard,
     audit,
     administrators,
+    "break-glass": breakGlass,
+    reviews,
   }),
 );
 
@@ -43,6 +47,8 @@ const MENU = [
   { label: "Offboard a firm", symbol: "leave", pages: ["offboard"] },
   { label: "Audit trail", symbol: "trail", pages: ["audit"] },
   { label: "Administrators", symbol: "key", pages: ["administrators"] },
+  { label: "Break the glass", symbol: "warn", pages: ["break-glass"] },
+  { label: "Emergency reviews", symbol: "good", pages: ["reviews"] },
 ];
 
 const isOffered = ({ pages }) => me.rights.operate || !pages.includes("administrators");

@@ -154,6 +154,10 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
         .succeeded();
     prometheus.sees("count(ALERTS{alertname='InforceCertificateExpiring'}) == 2").await;
 
+    let open = "break-glass open read ward/4 --reason drill";
+    cluster.run_all(&["grant root break-glass:read ward/4", open]).await;
+    prometheus.raises(&["GlassBroken"]).await;
+
     cluster.server(2).kill();
     nodes[2].kill();
     prometheus.raises(&["AgentDown", "NodeDown", "NoNodeToSpare"]).await;
