@@ -2,7 +2,7 @@
 
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 /// Where an archive ends. The node's metrics repeat what it says about the archive.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -16,4 +16,18 @@ pub struct LogQuery {
     pub unix_ms: u64,
     /// Whether the archive has just gone on from a new backup, having missed some entries.
     pub after_gap: bool,
+}
+
+/// The body of `POST /v1/seal`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SealRequest {
+    /// The words `never accept a change again`. The schema does not list them as a value, so that a
+    /// scanner or a generated client cannot seal a cluster by trying every endpoint.
+    pub confirm: String,
+}
+
+impl SealRequest {
+    /// What `confirm` must say.
+    pub const CONFIRMATION: &str = "never accept a change again";
 }

@@ -29,7 +29,7 @@ mod time;
 mod typed;
 mod write;
 
-pub use archive::LogQuery;
+pub use archive::{LogQuery, SealRequest};
 pub use audit::{
     AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,
     Verification, VerifyQuery, WatchQuery,

@@ -5,7 +5,7 @@ use reqwest::Method;
 use tokio::time::Instant;
 
 use super::{Client, Error, send, within};
-use crate::{LogQuery, WriteReply};
+use crate::{LogQuery, SealRequest, WriteReply};
 
 impl Client {
     /// The next committed entries, in the archive's encoding. It asks [`only(node)`](Self::only),
@@ -23,6 +23,6 @@ impl Client {
 
     /// Makes the cluster refuse every further change, for good.
     pub async fn seal(&self) -> Result<WriteReply, Error> {
-        self.post("/v1/seal", &()).await
+        self.post("/v1/seal", &SealRequest { confirm: SealRequest::CONFIRMATION.into() }).await
     }
 }

@@ -165,6 +165,8 @@ async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_coun
     let stolen = cluster.plan_server(&cluster.config().server).unwrap();
     cluster.inforce("cert revoke").arg(stolen.tls.join("cert.pem")).run().await.succeeded();
     as_eve("seal --for-good").run().await.ended(1, "root token");
+    let unconfirmed = cluster.http(0, Method::POST, "/v1/seal").json(&json!({"confirm": "yes"}));
+    assert_eq!(reply(unconfirmed).await.0, 400);
     cluster.inforce("admin dismiss eve").run().await.succeeded();
     let sealed = cluster.inforce("seal --for-good --json").run().await.json();
     let late = cluster.client.write_once(0, &WriteRequest::new(vec![reader("bo").grant()])).await;

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{Administration, LogQuery, Problem, ProblemKind, WriteReply};
+use inforce_api::{Administration, LogQuery, Problem, ProblemKind, SealRequest, WriteReply};
 use inforce_archive::Batch;
 use inforce_http::{Failures, Query};
 use inforce_rights::{Act, Actor, Need};
@@ -69,12 +70,20 @@ pub(super) async fn log(
 #[utoipa::path(
     post,
     path = "/v1/seal",
+    request_body = SealRequest,
     responses((status = OK, description = "In force.", body = WriteReply), Failures)
 )]
 pub(super) async fn seal(
     State(api): Shared,
     Operator(actor): Operator,
+    body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
+    let (SealRequest { confirm }, _memory) = api.bodies.json(body).await?;
+    if confirm != SealRequest::CONFIRMATION {
+        let why =
+            "only a restore undoes a seal; the API's description gives the words for `confirm`";
+        return Err(Problem::new(ProblemKind::BadRequest, why));
+    }
     act(&api, actor, Administration::Seal {}).await
 }
 
