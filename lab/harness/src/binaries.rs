@@ -2,6 +2,7 @@
 
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
@@ -35,6 +36,12 @@ impl Build {
             this
         };
         Ok(Self { inforce, worker })
+    }
+
+    /// The lease to ask for when the run fixes none. Builds that contain their workers predate
+    /// adaptive leases: their agents defaulted to this length, and their workers had no default.
+    pub(crate) fn default_lease(&self) -> Option<Duration> {
+        (self.worker == self.inforce).then_some(Duration::from_millis(500))
     }
 }
 
