@@ -44,7 +44,7 @@ impl Api {
                 outage(
                     self.node.name(),
                     membership.roster.reached_by_majority(grants),
-                    &listed,
+                    &caches,
                     excuse,
                 )
             }),
@@ -137,11 +137,14 @@ fn held() -> Outage {
 fn outage(
     node: NodeName,
     majority_grants: bool,
-    caches: &[CacheStatus],
+    caches: &[CacheView],
     excuse: Option<String>,
 ) -> Option<Outage> {
-    let refusing = caches.iter().filter(|cache| cache.state == CacheState::Refusing).count();
-    if refusing < caches.len() || (caches.is_empty() && majority_grants) {
+    // While a majority grants, a lease that has only just lapsed is about to be renewed.
+    let refuses = |cache: &CacheView| {
+        cache.refusing || (!majority_grants && cache_status(cache).state == CacheState::Refusing)
+    };
+    if !caches.iter().all(refuses) || (caches.is_empty() && majority_grants) {
         return None;
     }
     let (summary, next) = if majority_grants {

@@ -192,7 +192,7 @@ impl<P: Policy> Grantor<P> {
         } else if record.is_full(now) {
             Withheld::Suppressed
         } else {
-            record.enrol(server, request.condition.refusing);
+            record.enrol(now, server, request.condition.refusing);
             return self.policy.decide(now, server, request, Cache { record, account });
         };
         Decision { length: Err(withheld), warning: false }

@@ -27,7 +27,8 @@ pub struct Record {
     leases: Vec<Granted>,
     length: Duration,
     left: bool,
-    refusing: bool,
+    /// The first and the latest of an unbroken run of requests that said it could not answer.
+    refusing: Option<(Moment, Moment)>,
     heard_at: Moment,
     /// Known from its first request until it leaves. Boxed, since a vouch scans all records.
     server: Option<Box<CacheName>>,
@@ -72,9 +73,10 @@ impl Record {
         self.server.is_some()
     }
 
-    /// Whether it could not answer at its last request.
-    pub(super) fn is_refusing(&self) -> bool {
-        self.refusing
+    /// For how long its requests have said that it cannot answer. The time since the latest does not
+    /// count, because the reply to that one may have ended the lapse.
+    pub(super) fn refused_for(&self) -> Duration {
+        self.refusing.map_or(Duration::ZERO, |(first, latest)| latest.since(first))
     }
 
     pub(super) fn has_left(&self) -> bool {
@@ -108,9 +110,10 @@ impl Record {
     }
 
     /// It has asked for a lease from `server`, which makes it one of the fleet.
-    pub(super) fn enrol(&mut self, server: CacheName, refusing: bool) {
-        // Every cache refuses before its first lease, so that says nothing.
-        self.refusing = refusing && !self.leases.is_empty();
+    pub(super) fn enrol(&mut self, now: Moment, server: CacheName, refusing: bool) {
+        // A cache that comes without a lease may only just have started or woken up.
+        let first = self.refusing.map_or(now, |(first, _)| first);
+        self.refusing = (refusing && self.holds_lease(now)).then_some((first, now));
         self.server.get_or_insert_with(|| Box::new(server));
     }
 

@@ -9,6 +9,9 @@ use crate::{CacheName, Moment, Position};
 /// A cache is named as delaying writes once one has waited this long for it.
 const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 
+/// A check waits this long by default, so a shorter lapse refuses none.
+const NOTICEABLE_LAPSE: Duration = Duration::from_millis(300);
+
 /// One cache, as a node sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheView {
@@ -18,7 +21,8 @@ pub struct CacheView {
     pub applied: Position,
     /// Whether it answers, and whether writes wait for it.
     pub standing: Standing,
-    /// Whether it has said that it refuses checks in spite of this node's lease.
+    /// Whether it has been without this node's lease, or has said that it cannot answer in spite
+    /// of one, for longer than a check waits.
     pub refusing: bool,
     /// The length of the latest lease that this node granted it.
     pub lease: Duration,
@@ -57,11 +61,12 @@ impl CacheView {
             (true, false) => Standing::Current,
             (false, _) => Standing::Lapsed,
         };
+        let lapsed_for = now.since(record.last_expiry()).max(record.refused_for());
         Some(Self {
             name: record.server()?,
             applied: record.applied(),
             standing,
-            refusing: record.is_refusing(),
+            refusing: lapsed_for >= NOTICEABLE_LAPSE,
             lease: record.length(),
             lease_left: record.last_expiry().since(now),
             silent_for: now.since(record.heard_at()),

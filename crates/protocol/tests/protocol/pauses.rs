@@ -63,3 +63,28 @@ fn nodes_that_fall_silent_are_no_pause_while_one_answers() {
         assert_eq!(condition(&stage).pause, None);
     }
 }
+
+fn shown_as_refusing(stage: &Stage) -> bool {
+    stage.nodes[0].caches(stage.now).next().unwrap().refusing
+}
+
+#[test]
+fn a_lapse_that_checks_wait_out_is_not_shown_as_refusing() {
+    let mut stage = Stage::new();
+    stage.renew();
+    stage.wait(LEASE + ROUND);
+    assert!(stage.check().is_none() && !shown_as_refusing(&stage));
+    stage.renew();
+    assert!(stage.check().is_some());
+    assert!(!shown_as_refusing(&stage));
+}
+
+#[test]
+fn a_lasting_lapse_is_shown_as_refusing_even_by_a_node_that_grants() {
+    let mut stage = Stage::new();
+    stage.renew();
+    run(&mut stage, LEASE * 3, &[0]);
+    assert!(shown_as_refusing(&stage));
+    stage.wait(LEASE * 2);
+    assert!(shown_as_refusing(&stage));
+}
