@@ -19,20 +19,20 @@ test("a person is found, and each thing that they may do is explained", async ({
   await cluster.write([
     { op: "define_role", role: "nurse", actions: ["read"] },
     { op: "set_parent", resource: "chart/7", parent: "ward/7" },
-    member("mira", "midwives"),
+    member("midge", "midwives"),
     member("grace.Patel", "wards"),
     grant("midwives", "nurse", "ward/7"),
   ]);
   await page.getByRole("link", { name: "People and resources" }).click();
   await enter(page, { Name: "pATel" });
   await expect(section(page, "People").getByRole("link")).toHaveText(["grace.Patel"]);
-  await enter(page, { Name: "mi" });
+  await enter(page, { Name: "mid" });
   await expect(section(page, "Resources")).toContainText("No match");
-  await expect(section(page, "People").getByRole("link")).toHaveText(["mira"]);
+  await expect(section(page, "People").getByRole("link")).toHaveText(["midge"]);
   await expect(section(page, "Groups").getByRole("link")).toHaveText(["midwives"]);
   await expectAccessible(page);
 
-  await page.getByRole("link", { name: "mira" }).click();
+  await page.getByRole("link", { name: "midge" }).click();
   await expect(section(page, "Grants held")).toContainText("midwivesnurseward/7NeverInherited");
   await expect(section(page, "Can reach").locator("tbody tr")).toHaveText([
     "nurseIncludes readward/7and 1 resource belowmidwives",
@@ -40,8 +40,8 @@ test("a person is found, and each thing that they may do is explained", async ({
   await page.getByText("List every allowed check").click();
   await expectAccessible(page);
   await page.getByRole("row", { name: "chart/7 read" }).getByText("Explain").click();
-  await expect(page.getByRole("status")).toHaveText("Allowedmira may read chart/7.");
-  const why = /mira is in midwives.*read is part of nurse.*chart\/7 is under ward\/7/;
+  await expect(page.getByRole("status")).toHaveText("Allowedmidge may read chart/7.");
+  const why = /midge is in midwives.*read is part of nurse.*chart\/7 is under ward\/7/;
   await expect(section(page, "Path 1")).toContainText(why);
   await expectAccessible(page);
 
