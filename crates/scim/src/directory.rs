@@ -198,6 +198,7 @@ impl Directory {
         let mut attributes =
             revision.apply(old.as_deref().map(Record::attributes).unwrap_or_default())?;
         let subject = self.free_subject(id.kind, &attributes)?;
+        let mut active = attributes.get(ACTIVE).and_then(Value::as_bool);
         if id.kind == Kind::User && entry.edition >= Edition::Second {
             let before = old.as_ref().map(|old| &old.subject);
             if before != Some(&subject) && access.is_reserved(&subject) {
@@ -207,10 +208,13 @@ impl Directory {
             let is_locked = before.is_some_and(|it| access.is_deactivated(it))
                 || access.withholds_access(&subject);
             if is_locked && revision.active().is_none() {
-                attributes.insert(ACTIVE.to_owned(), false.into());
+                active = Some(false);
+                // RFC 7644 3.5.2.2: an attribute that a request removes is then unassigned.
+                if !revision.mentions(ACTIVE) {
+                    attributes.insert(ACTIVE.to_owned(), false.into());
+                }
             }
         }
-        let active = attributes.get(ACTIVE).and_then(Value::as_bool);
         let record = Record {
             subject: subject.clone(),
             attributes: Value::from(attributes).to_string().into(),

@@ -91,6 +91,10 @@ impl Revision {
         }
     }
 
+    pub(crate) fn mentions(&self, attribute: &str) -> bool {
+        self.edits.iter().any(|(name, _)| name == attribute)
+    }
+
     /// A patch that only sets `active` to false.
     pub(crate) fn deactivation() -> Self {
         Self { edits: vec![(ACTIVE.to_owned(), Edit::Set(false.into()))], ..Self::default() }

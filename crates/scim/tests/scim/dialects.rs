@@ -55,6 +55,7 @@ fn only_the_word_true_reactivates() {
     hospital.put(ana, json!({"userName": "ana", "active": false, "groups": []})).unwrap();
     hospital.put(ana, json!({"userName": "ana"})).unwrap();
     hospital.patch(ana, json!([{"op": "remove", "path": "active"}])).unwrap();
+    assert!(hospital.get(ana).get("active").is_none() && !hospital.allows("ana"));
     hospital.put(ana, json!({"userName": "anna", "active": null})).unwrap();
     assert!(!hospital.allows("ana") && !hospital.allows("anna"));
     hospital.put(ana, json!({"userName": "anna", "active": true})).unwrap();
