@@ -86,7 +86,7 @@ impl Feed {
             fleet_lag,
             burst_upto: 0.into(),
         });
-        Ok((Arc::clone(&feed), Batcher::start(feed, SavedRanges::new(data))?))
+        Ok((Arc::clone(&feed), Batcher::start(feed, SavedRanges::open(data)?)?))
     }
 
     /// A large range up to `upto` is coming. Subscribers are woken, to get long leases ahead of it.

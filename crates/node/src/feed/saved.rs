@@ -36,8 +36,11 @@ pub(super) struct SavedRanges {
 }
 
 impl SavedRanges {
-    pub(super) fn new(data: &Path) -> Self {
-        Self { directory: data.join(DIRECTORY) }
+    pub(super) fn open(data: &Path) -> io::Result<Self> {
+        let directory = data.join(DIRECTORY);
+        inforce_files::create_dir(&directory)?;
+        inforce_files::restrict_dir(&directory)?;
+        Ok(Self { directory })
     }
 
     /// Saves the last ranges up to the end of `history`, where one of them must end. Blocks.
@@ -61,7 +64,6 @@ impl SavedRanges {
                 append(&mut body, &frame.decode::<FromFeeder>().map_err(io::Error::other)?)?;
             }
         }
-        inforce_files::create_dir(&self.directory)?;
         inforce_files::remove_drafts(&self.directory)?;
         let mut file = AtomicFile::create(&self.directory.join(FILE))?;
         file.write_all(blake3::hash(&body).as_bytes())?;
@@ -128,7 +130,7 @@ mod tests {
     #[test]
     fn ranges_come_back_only_whole_and_with_the_snapshot_that_they_lead_to() {
         let data = tempfile::tempdir().unwrap();
-        let (saved, (window, histories)) = (SavedRanges::new(data.path()), feed(1));
+        let (saved, (window, histories)) = (SavedRanges::open(data.path()).unwrap(), feed(1));
         saved.save(&window, &histories[1]).unwrap();
         let expected = frames(&window.borrow()).unwrap();
         assert_eq!(frames(&saved.load(&histories[1])).unwrap(), expected[..2]);
