@@ -56,9 +56,11 @@ impl FeedLoad {
     /// The lease to obtain for a cache that has `asked` for this length.
     ///
     /// A grant waits one interval for its range, and must last until the next. The factor leaves
-    /// room for both to be heartbeats.
+    /// room for both to be heartbeats. A long interval means a crowded fleet, whose delays vary more
+    /// and which could not bear many rescues, so that gets more room.
     pub(crate) fn lengthen(self, asked: LeaseLength) -> LeaseLength {
-        let paced = (self.batch_interval * 9 / 2).min(LONGEST_ADAPTIVE);
+        let crowded = self.batch_interval.saturating_sub(CONGESTED) * 4;
+        let paced = (self.batch_interval * 9 / 2 + crowded).min(LONGEST_ADAPTIVE);
         let burst = if self.burst { BURST_LEASE } else { Duration::ZERO };
         LeaseLength::clamped(asked.get().max(paced).max(burst))
     }
