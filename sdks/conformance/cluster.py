@@ -10,7 +10,7 @@ import time
 import urllib.error
 import urllib.request
 import uuid
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -45,8 +45,15 @@ class Cluster:
 
     @contextmanager
     def frozen(self, member):
+        def stands_still():
+            threads = Path(f"/proc/{member['pid']}/task").glob("*/status")
+            with suppress(FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+                return all("State:\tT" in thread.read_text() for thread in threads)
+
         os.kill(member["pid"], signal.SIGSTOP)
         try:
+            # One thread gets the signal, and the others run on until that one is scheduled.
+            eventually(stands_still)
             yield
         finally:
             os.kill(member["pid"], signal.SIGCONT)
