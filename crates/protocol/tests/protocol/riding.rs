@@ -5,7 +5,9 @@ use std::time::Duration;
 use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::Relay;
 use inforce_protocol::policy::FeedLoad;
-use inforce_protocol::{Incarnation, LeaseLength, LeaseRequest, Moment, ToFeeder};
+use inforce_protocol::{
+    Incarnation, LeaseLength, LeaseRequest, Moment, Renewal, ToFeeder, Withheld,
+};
 
 use crate::stage::{LEASE, Stage, node, request, server};
 
@@ -200,4 +202,46 @@ fn a_cache_cannot_flood_the_nodes_through_its_feeder() {
     let asked = request(0, stage.cache.head().history.mark(), LeaseLength::DEFAULT);
     (1..100).for_each(|second| drop(relay.deliver(stage.now + ms(1_000) * second, load, true)));
     assert_eq!((0..100).filter_map(|_| relay.request(stage.now, asked, load)).count(), 4);
+}
+
+/// One node's answer to a cache that is stuck at position 1, `lag` after a write, and asks by `way`.
+fn granted_after(lag: Duration, way: Renewal) -> Duration {
+    let mut stage = Stage::new();
+    let length = LeaseLength::clamped(ms(200));
+    let mut asked = request(1, stage.cache.head().history.mark(), length);
+    asked.condition.renewal = way;
+    stage.nodes[0].request(stage.now, server("ward"), asked);
+    stage.nodes[0].survey(stage.now);
+    stage.commit();
+    stage.wait(lag);
+    stage.nodes[0].survey(stage.now);
+    stage.nodes[0].request(stage.now, server("ward"), asked).length.get()
+}
+
+#[test]
+fn a_node_lengthens_a_rescue_only_while_the_fleet_is_congested() {
+    assert_eq!(granted_after(ms(40), Renewal::Direct), ms(200));
+    assert_eq!(granted_after(ms(60), Renewal::Direct), ms(960));
+    assert_eq!(granted_after(ms(60), Renewal::Fixed), ms(200));
+}
+
+#[test]
+fn a_slow_cache_earns_no_leniency_by_asking_for_long_leases() {
+    let mut stage = Stage::new();
+    let ask = |stage: &mut Stage, cache, applied: usize, length| {
+        let mut asked =
+            request(cache, stage.log[applied].history.mark(), LeaseLength::clamped(length));
+        asked.condition.renewal = Renewal::Relayed;
+        stage.nodes[0].request(stage.now, server(&format!("server-{cache}")), asked).floor
+    };
+    ask(&mut stage, 0, 1, ms(1_500)).unwrap();
+    // It takes 150 ms over each write, which its 7 peers apply at once.
+    let suppressed = (1..20).any(|applied| {
+        stage.commit();
+        (1..8).for_each(|peer| assert!(ask(&mut stage, peer, applied + 1, ms(200)).is_ok()));
+        stage.nodes[0].survey(stage.now);
+        stage.wait(ms(150));
+        ask(&mut stage, 0, applied + 1, ms(1_500)) == Err(Withheld::Suppressed)
+    });
+    assert!(suppressed);
 }
