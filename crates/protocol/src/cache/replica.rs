@@ -213,8 +213,7 @@ impl Replica {
 
     /// Whether `reply` is for this incarnation, from its own history.
     fn admit(&mut self, now: Moment, reply: &LeaseReply) -> bool {
-        // C5: leaving is final, whatever was still on its way.
-        if self.left || reply.incarnation != self.incarnation {
+        if reply.incarnation != self.incarnation {
             return false;
         }
         self.heard_at = now;
@@ -225,6 +224,7 @@ impl Replica {
         {
             self.reload(Reload::Foreign);
         }
+        // C5: leaving is final, whatever was still on its way.
         !self.left
     }
 
