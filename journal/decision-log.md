@@ -21,7 +21,7 @@ A forked child notices the fork by the wiped page that the reader already uses, 
 
 ## What it costs
 
-Measured with the Rust baseline of `cargo xtask overhead`: release builds taking turns, 41 runs of 20,000 checks back to back, in 2 sessions.
+Measured with the Rust baseline of `cargo xtask overhead`: release builds taking turns, 41 runs of 20,000 checks back to back, in 2 series.
 The machine was busy (a load of 30 to 40 on 32 cores), so the figures are rough. They are the median nanoseconds added to the build before this change.
 
 | names | a check before | log off | log on | log on, worst tenth of the runs |
@@ -31,7 +31,7 @@ The machine was busy (a load of 30 to 40 on 32 cores), so the figures are rough.
 | not ASCII | 352, 443 | −8, −5 | +593, +645 | +1,022, +903 |
 | 3 names of 256 bytes | 983, 930 | +37, +30 | +887, +979 | +1,397, +1,901 |
 
-The last row flatters the log: at 500 MB/s the writer fell behind, and in the first session it dropped, and counted, about 8,000 of each 20,000 lines.
+The last row flatters the log: at 500 MB/s the writer fell behind, and in the first series it dropped, and counted, about 8,000 of each 20,000 lines.
 Names that long probably miss the 1 µs. A worker that checks rarely, with cold caches, was not measured. A process's first check also starts the thread.
 
 ## Each check once
