@@ -4,6 +4,7 @@
 //! buffers out. A line that finds no room, or that the disk rejects, is dropped and counted.
 
 mod line;
+#[cfg_attr(not(unix), path = "not_unix.rs")]
 mod rotation;
 mod sink;
 #[cfg(test)]

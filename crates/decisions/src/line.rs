@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::io::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use crate::rotation::host_name;
+
 /// A longer value is cut short. Every name fits.
 const MAX_TEXT_BYTES: usize = 4 << 10;
 
@@ -13,8 +15,7 @@ pub struct Line<'a>(&'a mut Vec<u8>);
 impl<'a> Line<'a> {
     /// The fields that say which process wrote a line, encoded once for all its lines.
     pub(crate) fn source() -> Vec<u8> {
-        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let server = std::env::var("INFORCE_SERVER_NAME").unwrap_or(host);
+        let server = std::env::var("INFORCE_SERVER_NAME").unwrap_or_else(|_| host_name());
         let mut fields = Vec::new();
         Line(&mut fields).text("server", &server).number("pid", std::process::id().into());
         fields

@@ -108,3 +108,12 @@ impl Slot {
         fs::rename(&self.path, rotated(1))
     }
 }
+
+pub(crate) fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// A worker has no logger. This avoids the lock on standard error, which a fork may have inherited.
+pub(crate) fn write_to_stderr(message: &[u8]) {
+    _ = rustix::io::write(io::stderr(), message);
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 use inforce_index::UnforkedFlag;
 
 use crate::line::Line;
-use crate::rotation::Files;
+use crate::rotation::{Files, write_to_stderr};
 
 /// A caller that finds a buffer locked or full tries the next. Together they hold 40,000 checks.
 const BUFFERS: usize = 32;
@@ -136,9 +136,8 @@ impl Writer {
     }
 }
 
-/// A worker has no logger. This avoids the lock on standard error, which a fork may have inherited.
 fn complain(error: &io::Error) {
     let mut message = Vec::new();
     _ = writeln!(message, "inforce: the decision log is dropping lines: {error}");
-    _ = rustix::io::write(io::stderr(), &message);
+    write_to_stderr(&message);
 }

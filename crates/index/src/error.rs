@@ -88,6 +88,9 @@ pub enum OpenError {
     /// Nobody would close a copy when its original is closed (C7).
     #[error("the file is a copy of a cache, which no agent keeps current")]
     Copy,
+    /// Agents run only on Linux.
+    #[error("only Linux has a local cache: name agents to fall back to, or test with the fake")]
+    NotLinux,
 }
 
 impl From<io::Error> for OpenError {

@@ -14,7 +14,7 @@ use crate::region::word::before_reporting;
 /// Opens and closes a region to checks, from any thread, however busy the writer is.
 ///
 /// In a forked child it does nothing (C7). When the writer and all its gates are gone, the region
-/// is closed.
+/// is closed. Neither holds for an [in-process](crate::Writer::in_process) region.
 #[derive(Clone)]
 pub struct Gate(Arc<Ownership>);
 
@@ -57,14 +57,18 @@ impl Gate {
     }
 
     pub(crate) fn is_forked(&self) -> bool {
-        !self.0.unforked.is_raised()
+        self.0.is_forked()
     }
 }
 
 impl Ownership {
+    fn is_forked(&self) -> bool {
+        !self.unforked.is_raised() && !self.region.is_in_process()
+    }
+
     fn unless_closed(&self, act: impl FnOnce(Header, &mut bool)) {
         // Checked before locking: a child may have inherited the mutex in its locked state.
-        if !self.unforked.is_raised() {
+        if self.is_forked() {
             return;
         }
         let mut closed = self.closed.lock().unwrap_or_else(PoisonError::into_inner);
@@ -84,13 +88,14 @@ impl Ownership {
 impl Drop for Ownership {
     fn drop(&mut self) {
         let was_closed = *self.closed.get_mut().unwrap_or_else(PoisonError::into_inner);
+        let Some(file) = self.region.mapping.file() else { return };
         self.close();
         if self.unforked.is_raised() {
             if was_closed {
                 self.region.free();
             }
             // Readers and pins in this process keep the file open, and would keep it locked.
-            self.region.mapping.file().unlock().ok();
+            file.unlock().ok();
         }
     }
 }

@@ -12,7 +12,7 @@
 //!
 //! | module | knows about |
 //! | --- | --- |
-//! | `region` | the file, its header and the memory orderings; the only `unsafe` |
+//! | `region` | the file, its header and the memory orderings; the only `unsafe`, and all that is tied to Linux |
 //! | `layout` | how records, sets and tables are laid out in words, and how to read them safely |
 //! | `write` | allocation, and rewriting records |
 //! | `walk` | following a relation to its end, through cycles |
@@ -42,8 +42,8 @@ pub use error::{OpenError, ReadError, WriteError};
 pub use gate::Gate;
 pub use inforce_protocol::Reason;
 pub use reader::Reader;
-pub use region::clock::boottime;
 pub use region::mapping::UnforkedFlag;
+pub use region::os::boottime;
 pub use region::place::{close_abandoned, is_abandoned};
 pub use snapshot::{no_room_for, read_snapshot};
 pub use view::{Pinned, View};

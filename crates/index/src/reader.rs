@@ -1,20 +1,18 @@
 //! Answering checks from a region, with no lock and no store to shared memory.
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_protocol::{Incarnation, Moment, Origin, Position};
-use rustix::fs::{Mode, OFlags};
 
 use crate::layout::state::State;
 use crate::region::clock::Clock;
 use crate::region::header::Header;
 use crate::region::mapping::{Access, UnforkedFlag};
 use crate::region::word::after_reading;
-use crate::region::{FileId, Region};
+use crate::region::{Region, os};
 use crate::{OpenError, Question, ReadError, boottime, decide, gate};
 
 /// A reader is overtaken only by sleeping through many batches, so twice in a row is already rare.
@@ -32,10 +30,7 @@ pub struct Reader {
 impl Reader {
     /// Maps the region at `place`, read-only.
     pub fn open(place: &Path) -> Result<Self, OpenError> {
-        // Without NONBLOCK, a FIFO at that path would hang the caller.
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
-        let file = rustix::fs::open(place, flags, Mode::empty()).map_err(io::Error::from)?;
-        Ok(Self::new(Arc::new(Region::open(File::from(file), Access::Read)?))?)
+        Ok(Self::new(Arc::new(Region::open(os::open(place)?, Access::Read)?))?)
     }
 
     pub(crate) fn new(region: Arc<Region>) -> io::Result<Self> {
@@ -54,7 +49,7 @@ impl Reader {
 
     /// Whether `place` still leads to this region.
     pub fn is_at(&self, place: &Path) -> bool {
-        place.metadata().is_ok_and(|file| FileId::from(&file) == self.region.label.file)
+        place.metadata().is_ok_and(|file| os::file_id(&file) == self.region.label.file)
     }
 
     /// How long ago the lease lapsed, or zero if it has not. `None` if no renewal is to be expected,
@@ -119,7 +114,8 @@ impl Reader {
 
     #[cold]
     fn compare_clocks(&self) -> Result<(), ReadError> {
-        if Clock::of_this_process().ok() != Some(self.region.label.clock) {
+        let is_foreign = || Clock::of_this_process().ok() != Some(self.region.label.clock);
+        if !self.region.is_in_process() && is_foreign() {
             return Err(ReadError::ForeignClock);
         }
         self.same_clock.raise();

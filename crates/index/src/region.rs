@@ -1,19 +1,22 @@
 //! A region: one file in shared memory, with a header that says whose it is.
+//!
+//! An *in-process* region has no file and no lease. It serves the fake, on any system.
 
 pub(crate) mod clock;
 pub(crate) mod header;
 #[cfg_attr(test, path = "interleavings/mapping.rs")]
 pub(crate) mod mapping;
+#[cfg_attr(target_os = "linux", path = "region/linux.rs")]
+#[cfg_attr(not(target_os = "linux"), path = "region/elsewhere.rs")]
+#[cfg_attr(test, expect(dead_code, reason = "loom's mapping needs no system"))]
+pub(crate) mod os;
 pub(crate) mod place;
 pub(crate) mod word;
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 
 use inforce_protocol::{Incarnation, Origin};
-use rustix::fs::{FallocateFlags, fallocate};
-use rustix::rand::{GetRandomFlags, getrandom};
 
 use self::clock::Clock;
 use self::header::{HEADER_WORDS, Header, Label};
@@ -34,20 +37,25 @@ pub(crate) struct Region {
 }
 
 impl Region {
-    /// Makes a region of a new, empty file. Its deadline and its position are zero.
+    /// Makes a region of a new, empty file, or else in this process. Its deadline and position are zero.
     pub(crate) fn create(
-        file: File,
+        file: Option<File>,
         origin: Origin,
         incarnation: Incarnation,
     ) -> Result<Self, WriteError> {
         let mut hash_key = [0; 16];
         // Loom replays executions, and needs each to probe the same buckets.
         if !cfg!(test) {
-            getrandom(&mut hash_key, GetRandomFlags::empty()).map_err(io::Error::from)?;
+            getrandom::fill(&mut hash_key).map_err(io::Error::from)?;
         }
-        let clock = Clock::of_this_process()?;
-        let label = Label { clock, file: FileId::of(&file)?, origin, incarnation, hash_key };
-        let region = Self { label, mapping: Mapping::new(file, Access::Write)? };
+        let (clock, file, mapping) = match file {
+            Some(file) => {
+                (Clock::of_this_process()?, FileId::of(&file)?, Mapping::new(file, Access::Write)?)
+            }
+            None => (Clock::default(), FileId::default(), Mapping::in_process()?),
+        };
+        let label = Label { clock, file, origin, incarnation, hash_key };
+        let region = Self { label, mapping };
         region.grow(HEADER_WORDS)?;
         region.header()?.initialize(&label);
         Ok(region)
@@ -62,6 +70,11 @@ impl Region {
             return Err(OpenError::Copy);
         }
         Ok(Self { label, mapping })
+    }
+
+    /// Whether no other process can reach it. A forked child has a copy of its own.
+    pub(crate) fn is_in_process(&self) -> bool {
+        self.mapping.file().is_none()
     }
 
     pub(crate) fn header(&self) -> Result<Header<'_>, Damaged> {
@@ -79,14 +92,12 @@ impl Region {
     /// To a reader that is in the middle of a check this is reuse like any other: it reads zeroes,
     /// finds the horizon past its position, looks again and refuses.
     pub(crate) fn free(&self) {
-        let (Ok(header), Ok(file)) = (self.header(), self.mapping.file().metadata()) else {
+        let (Ok(header), Some(file)) = (self.header(), self.mapping.file()) else {
             return;
         };
         header.horizon().publish(u64::MAX);
         before_reuse();
-        let (hole, start) = (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, HEADER_BYTES);
-        // A file system that cannot do this frees the memory when the last mapping goes.
-        fallocate(self.mapping.file(), hole, start, file.len().saturating_sub(start)).ok();
+        os::deallocate(file, HEADER_BYTES);
     }
 
     /// Makes the region `words` long, or says how much room that would take.
@@ -105,7 +116,7 @@ pub(crate) fn no_room(words: usize) -> WriteError {
 }
 
 /// Tells a file from its copies, and from a later file of the same name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FileId {
     pub(crate) device: u64,
     pub(crate) inode: u64,
@@ -113,12 +124,6 @@ pub(crate) struct FileId {
 
 impl FileId {
     fn of(file: &File) -> io::Result<Self> {
-        file.metadata().map(|metadata| Self::from(&metadata))
-    }
-}
-
-impl From<&std::fs::Metadata> for FileId {
-    fn from(metadata: &std::fs::Metadata) -> Self {
-        Self { device: metadata.dev(), inode: metadata.ino() }
+        file.metadata().map(|metadata| os::file_id(&metadata))
     }
 }

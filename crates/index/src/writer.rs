@@ -9,7 +9,7 @@ use inforce_protocol::{Incarnation, Origin, Position};
 use crate::changes::Changes;
 use crate::region::header::MAX_POSITION;
 use crate::region::word::before_reporting;
-use crate::region::{Region, place};
+use crate::region::{Region, os};
 use crate::write::Store;
 use crate::{Gate, Pinned, Reader, View, WriteError, snapshot};
 
@@ -48,7 +48,17 @@ impl Writer {
         origin: Origin,
         incarnation: Incarnation,
     ) -> Result<Self, WriteError> {
-        let region = Arc::new(Region::create(place::new_file(place)?, origin, incarnation)?);
+        Self::of(Region::create(Some(os::new_file(place)?), origin, incarnation)?, place)
+    }
+
+    /// Starts an empty region of up to 64 MiB in ordinary memory, on any system. No lease can rest
+    /// on it: a fork copies it, and its readers go on answering once the writer is gone.
+    pub fn in_process(origin: Origin) -> Result<Self, WriteError> {
+        Self::of(Region::create(None, origin, Incarnation([0; 16]))?, None)
+    }
+
+    fn of(region: Region, place: Option<&Path>) -> Result<Self, WriteError> {
+        let region = Arc::new(region);
         Ok(Self {
             store: Store::new(region.header()?),
             gate: Gate::new(Arc::clone(&region))?,
@@ -93,8 +103,8 @@ impl Writer {
     pub fn install(&self) -> Result<(), WriteError> {
         self.refuse_if_forked()?;
         let mut place = self.place.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(place) = &*place {
-            place::install(self.region.mapping.file(), place)?;
+        if let (Some(place), Some(file)) = (&*place, self.region.mapping.file()) {
+            os::install(file, place)?;
         }
         *place = None;
         Ok(())

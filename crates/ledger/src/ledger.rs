@@ -72,10 +72,17 @@ pub enum Error {
 impl Ledger {
     /// The state before the log's first entry.
     pub fn new() -> Result<Self, Error> {
+        Self::with_regions(new_region)
+    }
+
+    /// The same, in regions of the caller's making.
+    pub fn with_regions(
+        new_region: impl Fn() -> Result<Writer, WriteError>,
+    ) -> Result<Self, Error> {
         Ok(Self {
             position: Position::ZERO,
             index: new_region()?,
-            reverse: Reverse::new()?,
+            reverse: Reverse::new(new_region()?),
             names: Names::default(),
             search_cache: SearchCache::default(),
             expiries: Expiries::default(),

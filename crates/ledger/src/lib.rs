@@ -16,6 +16,7 @@ mod ledger;
 mod lockouts;
 mod names;
 mod pin;
+mod problem;
 mod queries;
 mod receipt;
 mod region;

@@ -31,8 +31,8 @@ struct Lagging {
 }
 
 impl Reverse {
-    pub(crate) fn new() -> Result<Self, WriteError> {
-        Ok(Self(Mutex::new(Lagging { writer: Some(new_region()?), ..Lagging::default() })))
+    pub(crate) fn new(writer: Writer) -> Self {
+        Self(Mutex::new(Lagging { writer: Some(writer), ..Lagging::default() }))
     }
 
     /// Only copies and verifies the bytes. The thread loads them while the log is replayed.

@@ -3,15 +3,14 @@
 pub(crate) mod admission;
 pub(crate) mod dry_run;
 pub(crate) mod housekeeping;
-mod objection;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Change, Problem, RequestId, Rights, Safeguard, WriteRequest};
+use inforce_api::{Administration, Change, RequestId, Rights, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
-use inforce_ledger::{Objection, Outcome, Request};
+use inforce_ledger::{Outcome, Request};
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token};
@@ -68,12 +67,6 @@ impl Proposal {
             command.credential().zip(Request::decode_guarded(rest).ok())
         });
         write.expect("this node has just encoded the write")
-    }
-
-    /// Puts an objection to this write into words.
-    pub(crate) fn explain(&self, objection: Objection) -> Problem {
-        let (_, (request, _)) = self.decode();
-        objection::problem(objection, request.changes.get(objection.change as usize))
     }
 
     /// Encodes a request about the service itself.

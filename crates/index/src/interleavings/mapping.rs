@@ -14,17 +14,21 @@ pub(crate) enum Access {
 }
 
 pub(crate) struct Mapping {
-    file: File,
+    file: Option<File>,
     words: Vec<Word>,
 }
 
 impl Mapping {
     pub(crate) fn new(file: File, _: Access) -> io::Result<Self> {
-        Ok(Self { file, words: (0..WORDS).map(|_| Word::default()).collect() })
+        Ok(Self { file: Some(file), ..Self::in_process()? })
     }
 
-    pub(crate) fn file(&self) -> &File {
-        &self.file
+    pub(crate) fn in_process() -> io::Result<Self> {
+        Ok(Self { file: None, words: (0..WORDS).map(|_| Word::default()).collect() })
+    }
+
+    pub(crate) fn file(&self) -> Option<&File> {
+        self.file.as_ref()
     }
 
     pub(crate) fn words(&self, at: usize, count: usize) -> Option<&[Word]> {

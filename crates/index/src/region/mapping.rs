@@ -1,4 +1,4 @@
-//! Memory as slices of atomic words. This file holds all of the index's `unsafe`.
+//! Memory as slices of atomic words. This file holds nearly all of the index's `unsafe`.
 //!
 //! A mapping spans every address that a region can have, so it never moves as the file grows.
 //! Touching the part beyond the file's end would raise SIGBUS, so no slice reaches it: the writer
@@ -10,10 +10,9 @@ use std::fs::File;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
-use rustix::fs::{FallocateFlags, fallocate, fstat};
-use rustix::io::retry_on_intr;
+use memmap2::{MmapOptions, MmapRaw};
 
+use super::os;
 use super::word::Word;
 
 const WORD_BYTES: usize = size_of::<Word>();
@@ -21,15 +20,18 @@ const WORD_BYTES: usize = size_of::<Word>();
 /// As many words as an address can count. Only address space is reserved for them.
 const MAX_WORDS: usize = u32::MAX as usize;
 
+/// 64 MiB. Some systems set aside swap for all of a mapping that has no file.
+const IN_PROCESS_WORDS: usize = 8 << 20;
+
 #[derive(Clone, Copy)]
 pub(crate) enum Access {
     Read,
     Write,
 }
 
-/// A file that only grows, mapped once.
+/// A file that only grows, mapped once. With no file, ordinary memory that a fork copies.
 pub(crate) struct Mapping {
-    file: File,
+    file: Option<File>,
     map: MmapRaw,
     /// How many words the file is known to have. It may have more by now.
     backed: AtomicUsize,
@@ -44,12 +46,17 @@ impl Mapping {
             Access::Write => options.map_raw(&file)?,
         };
         // A worker's core dump has no business holding everybody's permissions.
-        map.advise(Advice::DontDump).ok();
-        Ok(Self { file, map, backed: AtomicUsize::new(0) })
+        os::keep_out_of_core_dumps(&map);
+        Ok(Self { file: Some(file), map, backed: AtomicUsize::new(0) })
     }
 
-    pub(crate) fn file(&self) -> &File {
-        &self.file
+    pub(crate) fn in_process() -> io::Result<Self> {
+        let map = MmapOptions::new().len(IN_PROCESS_WORDS * WORD_BYTES).map_anon()?.into();
+        Ok(Self { file: None, map, backed: AtomicUsize::new(IN_PROCESS_WORDS) })
+    }
+
+    pub(crate) fn file(&self) -> Option<&File> {
+        self.file.as_ref()
     }
 
     /// The `count` words from `at` on, if the file has them.
@@ -78,50 +85,48 @@ impl Mapping {
 
     /// Lengthens the file to `words`. A full file system is an error here, not a signal later.
     pub(crate) fn grow(&self, words: usize) -> io::Result<()> {
+        let Some(file) = &self.file else {
+            let is_full = words > IN_PROCESS_WORDS;
+            return if is_full { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) };
+        };
         if words > MAX_WORDS {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         let start = self.backed.load(Relaxed).min(words) * WORD_BYTES;
-        let length = words * WORD_BYTES - start;
-        let mode = FallocateFlags::empty();
-        retry_on_intr(|| fallocate(&self.file, mode, start as u64, length as u64))?;
+        os::allocate(file, &self.map, start, words * WORD_BYTES - start)?;
         self.backed.fetch_max(words, Relaxed);
-        // Saves a fault for each page. Kernels before 5.14 decline, and take the faults.
-        self.map.advise_range(Advice::PopulateWrite, start, length).ok();
         Ok(())
     }
 
     #[cold]
     fn measure(&self) -> usize {
-        let bytes = fstat(&self.file).map_or(0, |status| status.st_size);
+        let bytes = self.file().and_then(|file| file.metadata().ok()).map_or(0, |it| it.len());
         let words = (usize::try_from(bytes).unwrap_or(0) / WORD_BYTES).min(MAX_WORDS);
         self.backed.fetch_max(words, Relaxed);
         words
     }
 }
 
-/// A flag that the kernel lowers in a forked child, and that costs one load to look at.
+/// A flag that is lowered in a forked child. On Linux it costs one load to look at.
 pub struct UnforkedFlag(MmapRaw);
 
 impl UnforkedFlag {
     /// A flag that starts out lowered.
     pub fn new() -> io::Result<Self> {
         let page = MmapRaw::from(MmapOptions::new().len(WORD_BYTES).map_anon()?);
-        let advice = rustix::mm::Advice::LinuxWipeOnFork;
-        // SAFETY: the page is ours, and zeroes are a valid value for the one atomic in it.
-        unsafe { rustix::mm::madvise(page.as_mut_ptr().cast(), page.len(), advice)? };
+        os::wipe_on_fork(&page)?;
         Ok(Self(page))
     }
 
     /// Raises the flag, in this process only.
     pub fn raise(&self) {
-        self.flag().store(1, Relaxed);
+        self.flag().store(os::unforked_mark(), Relaxed);
     }
 
     /// Whether this very process has raised the flag.
     #[inline]
     pub fn is_raised(&self) -> bool {
-        self.flag().load(Relaxed) == 1
+        self.flag().load(Relaxed) == os::unforked_mark()
     }
 
     #[inline]

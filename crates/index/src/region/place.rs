@@ -1,54 +1,19 @@
 //! The path at which workers look for a region, and how one region succeeds another there (C6).
 
-use std::ffi::OsString;
-use std::fs::{self, File, Permissions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use inforce_protocol::Incarnation;
-use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags, linkat, memfd_create};
 
-use super::Region;
 use super::clock::Clock;
 use super::mapping::Access;
+use super::{Region, os};
 use crate::{OpenError, WriteError, gate};
-
-/// The agent writes, and the workers in its group read.
-const MODE: u32 = 0o640;
-
-/// A new file, locked until it is closed. It has no name yet, so a writer that dies leaves nothing
-/// behind.
-pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
-    let Some(place) = place else {
-        return Ok(memfd_create("inforce", MemfdFlags::CLOEXEC)?.into());
-    };
-    let folder = place.parent().filter(|folder| !folder.as_os_str().is_empty());
-    let folder = folder.unwrap_or(Path::new("."));
-    fs::create_dir_all(folder)?;
-    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-    let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
-    file.set_permissions(Permissions::from_mode(MODE))?;
-    file.lock()?;
-    Ok(file)
-}
-
-/// Gives a file from [`new_file`] its name, in one step that replaces any file of that name.
-pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
-    // A link cannot replace a file and a rename cannot name a nameless one, so it takes both.
-    let mut staged = OsString::from(place);
-    staged.push(".new");
-    fs::remove_file(&staged).ok();
-    let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
-    linkat(CWD, nameless, CWD, &staged, AtFlags::SYMLINK_FOLLOW)?;
-    fs::rename(staged, place)
-}
 
 /// Whether the writer of the region at `place` has died. A stalled writer still holds its lock.
 pub fn is_abandoned(place: &Path) -> bool {
-    let file = rustix::fs::open(place, OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty());
-    file.is_ok_and(|file| File::from(file).try_lock_shared().is_ok())
+    os::open(place).is_ok_and(|file| file.try_lock_shared().is_ok())
 }
 
 /// Closes and frees the region that a dead writer left at `place`, and names that writer.
@@ -72,7 +37,7 @@ pub fn close_abandoned(place: &Path) -> Result<Option<Incarnation>, WriteError> 
     let region = match Region::open(file, Access::Write) {
         Ok(region) => region,
         Err(OpenError::Io(kind)) => return Err(WriteError::Io(kind.into())),
-        Err(OpenError::NotARegion | OpenError::Format { .. } | OpenError::Copy) => return Ok(None),
+        Err(_) => return Ok(None),
     };
     gate::shut(region.header()?);
     region.free();

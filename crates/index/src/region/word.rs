@@ -26,7 +26,8 @@ use std::time::Duration;
 
 #[cfg(test)]
 use loom::sync::atomic::{AtomicU64, fence};
-use rustix::thread::futex;
+
+use super::os;
 
 /// Eight bytes that another process may be reading or writing.
 #[repr(transparent)]
@@ -61,12 +62,11 @@ impl Word {
     /// It may return early. Waiting needs no write access, and the waker never waits.
     pub(crate) fn wait(&self, seen: u64, timeout: Duration) {
         let [a, b, c, d, ..] = seen.to_ne_bytes();
-        let (seen, timeout) = (u32::from_ne_bytes([a, b, c, d]), timeout.try_into().ok());
-        futex::wait(self.futex(), futex::Flags::empty(), seen, timeout.as_ref()).ok();
+        os::wait(self.futex(), u32::from_ne_bytes([a, b, c, d]), timeout);
     }
 
     pub(crate) fn wake(&self) {
-        futex::wake(self.futex(), futex::Flags::empty(), i32::MAX as u32).ok();
+        os::wake(self.futex());
     }
 
     #[expect(unsafe_code, reason = "a futex has 32 bits")]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{ChangesReply, Problem, ProblemKind, Receipt, WriteReply, WriteRequest};
+use inforce_api::{ChangesReply, Problem, Receipt, WriteReply, WriteRequest};
 use inforce_http::{Failures, Held};
 use inforce_ledger::Outcome;
 use inforce_protocol::{Census, Position, Token};
@@ -130,17 +130,9 @@ impl Api {
 async fn accept(outcome: Outcome, proposal: Proposal) -> Result<(), Problem> {
     match outcome {
         Outcome::Applied | Outcome::Repeated { .. } => Ok(()),
-        Outcome::IdConflict => {
-            let detail = "this id was used before, for other changes or preconditions";
-            Err(Problem::new(ProblemKind::IdReused, detail))
-        }
-        Outcome::PreconditionFailed { index } => {
-            let detail = format!("precondition {index} does not hold");
-            Err(Problem::new(ProblemKind::PreconditionFailed, detail))
-        }
-        Outcome::Refused(objection) => {
-            let explained = spawn_blocking(move || proposal.explain(objection)).await;
-            Err(explained.unwrap_or_else(unavailable))
+        _ => {
+            let explain = move || outcome.accept(&proposal.decode().1.0.changes);
+            spawn_blocking(explain).await.map_err(unavailable)?
         }
     }
 }

@@ -1,10 +1,31 @@
-//! Tells an administrator which change made the log refuse a request, and what to do instead.
+//! Tells an administrator why the ledger did not apply a request, and what to do instead.
 
 use inforce_api::{DEACTIVATED, Problem, ProblemKind};
-use inforce_ledger::{Hazard, Objection, Op};
+
+use crate::{Hazard, Objection, Op, Outcome};
+
+impl Outcome {
+    /// Turns an outcome that applies nothing, now or before, into the problem with `changes`.
+    pub fn accept(self, changes: &[Op<'_>]) -> Result<(), Problem> {
+        match self {
+            Self::Applied | Self::Repeated { .. } => Ok(()),
+            Self::IdConflict => {
+                let detail = "this id was used before, for other changes or preconditions";
+                Err(Problem::new(ProblemKind::IdReused, detail))
+            }
+            Self::PreconditionFailed { index } => {
+                let detail = format!("precondition {index} does not hold");
+                Err(Problem::new(ProblemKind::PreconditionFailed, detail))
+            }
+            Self::Refused(objection) => {
+                Err(problem(objection, changes.get(objection.change as usize)))
+            }
+        }
+    }
+}
 
 /// The problem with `op`, the change that the objection points to.
-pub(crate) fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Problem {
+fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Problem {
     let name = match op {
         Some(Op::Join { group, .. }) => group,
         Some(Op::Suspend { subject } | Op::Resume { subject }) => subject,

@@ -1,0 +1,123 @@
+//! The two ways to check that need no agent on this machine. These tests pass on any system.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::thread;
+use std::time::Duration;
+
+use inforce_api::{ProblemKind, Timestamp};
+use inforce_fake::{ChangesReply, Fake, Problem, Reason};
+use inforce_worker::{Cache, CheckError, Demand, Fallback, OpenError, Refusal, Via, Wait};
+use serde_json::{Value, json};
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+fn write(fake: &Fake, request: Value) -> Result<ChangesReply, Problem> {
+    fake.write(&serde_json::from_value(request).unwrap())
+}
+
+fn grant(subject: &str) -> Value {
+    json!({"op": "grant", "subject": subject, "action": "read", "resource": "ward/4"})
+}
+
+fn allows(cache: &Cache, subject: &str) -> Result<bool, CheckError> {
+    cache.check(subject, "read", "ward/4").map(|decision| decision.allowed)
+}
+
+#[test]
+fn a_handle_follows_its_own_fake_and_outlives_it() {
+    let (fake, other) = (Fake::new().unwrap(), Fake::new().unwrap());
+    let cache = fake.cache();
+    assert_eq!(allows(&cache, "ana"), Ok(false));
+    fake.grant("team", "read", "ward/4").unwrap();
+    let join = json!({"op": "join", "subject": "ana", "group": "team"});
+    let token = write(&fake, json!({"id": "1", "changes": [join]})).unwrap().write.token;
+    let receipt = fake.revoke("ana", "read", "ward/4").unwrap().receipt.unwrap();
+    assert_eq!(receipt.still_allowed.len(), 1);
+    drop(fake);
+
+    let demand = Demand { at_least: Some(token), ..Demand::default() };
+    assert!(cache.check_with("ana", "read", "ward/4", demand).unwrap().allowed);
+    let foreign = other.cache().check_with("ana", "read", "ward/4", demand);
+    assert_eq!(foreign, Err(Refusal::OtherOrigin.into()));
+}
+
+#[test]
+fn it_refuses_until_it_recovers_and_takes_writes_meanwhile() {
+    let fake = Fake::new().unwrap();
+    let cache = fake.cache();
+    for reason in Reason::ALL {
+        fake.refuse(reason);
+        assert_eq!(allows(&cache, "ana"), Err(Refusal::Lapsed(reason).into()));
+    }
+    thread::scope(|scope| {
+        let demand = Demand { wait: Wait::For(HOUR), ..Demand::default() };
+        let waiting = scope.spawn(move || cache.check_with("ana", "read", "ward/4", demand));
+        fake.grant("ana", "read", "ward/4").unwrap();
+        fake.recover();
+        assert!(waiting.join().unwrap().unwrap().allowed);
+    });
+}
+
+#[test]
+fn a_grant_expires_when_the_clock_is_advanced() {
+    let (fake, mut change) = (Fake::new().unwrap(), grant("ana"));
+    change["expires_at"] = json!(Timestamp::now() + 2 * HOUR);
+    write(&fake, json!({"id": "1", "changes": [change]})).unwrap();
+    fake.advance(HOUR).unwrap();
+    assert_eq!(allows(&fake.cache(), "ana"), Ok(true));
+    fake.advance(HOUR).unwrap();
+    assert_eq!(allows(&fake.cache(), "ana"), Ok(false));
+}
+
+#[test]
+fn ids_dry_runs_and_safeguards_work_as_on_a_node() {
+    let fake = Fake::new().unwrap();
+    let kind = |request| write(&fake, request).unwrap_err().kind;
+    write(&fake, json!({"id": "1", "dry_run": true, "changes": [grant("bo")]})).unwrap();
+    let first = write(&fake, json!({"id": "1", "changes": [grant("ana")]})).unwrap();
+    assert_eq!(write(&fake, json!({"id": "1", "changes": [grant("ana")]})), Ok(first));
+    assert_eq!(kind(json!({"id": "1", "changes": [grant("bo")]})), ProblemKind::IdReused);
+    let misspelt = json!([{"op": "suspend", "subject": "anna"}, grant("bo")]);
+    let guarded = json!({"id": "2", "refuse": ["unknown_subject"], "changes": misspelt});
+    assert_eq!(kind(guarded), ProblemKind::UnknownSubject);
+    assert_eq!(allows(&fake.cache(), "bo"), Ok(false));
+}
+
+#[test]
+fn a_full_fake_says_so_and_keeps_its_last_state() {
+    let (fake, padding) = (Fake::new().unwrap(), "x".repeat(1_000));
+    fake.grant("ana", "read", "ward/4").unwrap();
+    let changes = Vec::from_iter((0..70_000).map(|nth| grant(&format!("{nth}{padding}"))));
+    let problem = write(&fake, json!({"id": "1", "changes": changes})).unwrap_err();
+    assert!(problem.detail.contains("64 MiB"), "{problem}");
+    assert_eq!(fake.revoke("nobody", "read", "ward/4"), Err(problem));
+    assert_eq!(allows(&fake.cache(), "ana"), Ok(true));
+}
+
+#[test]
+fn with_no_local_cache_an_agent_answers_over_http() {
+    let agent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = vec![format!("http://{}", agent.local_addr().unwrap())];
+    let token = Fake::new().unwrap().grant("ana", "read", "ward/4").unwrap().write.token;
+    thread::spawn(move || answer_once(&agent, &json!({"decisions": ["allow"], "token": token})));
+
+    let cache = Cache::open("no/such/cache");
+    let expected = if cfg!(target_os = "linux") {
+        Refusal::NoCache
+    } else {
+        Refusal::Unreadable(OpenError::NotLinux)
+    };
+    assert_eq!(cache.status(), Err(expected));
+    let fallback = Fallback { urls, timeout: Some(HOUR), ..Fallback::default() };
+    let decision = cache.with_fallback(&fallback).unwrap().check("ana", "read", "ward/4").unwrap();
+    assert_eq!((decision.allowed, decision.via), (true, Via::Neighbour));
+}
+
+/// No agent runs on other systems. The SDKs' conformance suite asks a real one.
+fn answer_once(listener: &TcpListener, reply: &Value) {
+    let mut socket = BufReader::new(listener.accept().unwrap().0);
+    socket.by_ref().lines().find(|line| line.as_ref().unwrap().is_empty());
+    serde_json::Deserializer::from_reader(&mut socket).into_iter::<Value>().next();
+    write!(socket.get_mut(), "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{reply}").unwrap();
+}

@@ -1,0 +1,135 @@
+//! All that a region needs from Linux. `elsewhere.rs` takes this file's place on other systems.
+
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::atomic::AtomicU32;
+use std::time::Duration;
+
+use inforce_protocol::Moment;
+use memmap2::{Advice, MmapRaw};
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, MemfdFlags, Mode, OFlags, fallocate, linkat, memfd_create,
+};
+use rustix::io::retry_on_intr;
+use rustix::thread::futex;
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::FileId;
+use super::clock::Clock;
+use crate::OpenError;
+
+/// Reads `CLOCK_BOOTTIME`. The ordinary monotonic clock stops while a machine is suspended, and
+/// would let a lease outlive its length (C2).
+#[inline]
+pub fn boottime() -> Moment {
+    let now = clock_gettime(ClockId::Boottime);
+    Moment(now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64)
+}
+
+impl Clock {
+    /// Allocates nothing, because a forked child calls it from within a check.
+    pub(crate) fn of_this_process() -> io::Result<Self> {
+        let boot = digest("/proc/sys/kernel/random/boot_id", 0)?;
+        let namespace = match std::fs::metadata("/proc/thread-self/ns/time") {
+            // A dead namespace's number is reused, so its offsets are part of its name.
+            Ok(namespace) => digest("/proc/self/timens_offsets", namespace.ino())?,
+            // A kernel without time namespaces has one clock.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            Err(error) => return Err(error),
+        };
+        Ok(Self { boot, namespace })
+    }
+}
+
+fn digest(path: &str, seed: u64) -> io::Result<u64> {
+    let mut text = [0; 256];
+    let length = File::open(path)?.read(&mut text)?;
+    Ok(xxh3_64_with_seed(&text[..length], seed))
+}
+
+/// The agent writes, and the workers in its group read.
+const MODE: u32 = 0o640;
+
+/// A new file, locked until it is closed. It has no name yet, so a writer that dies leaves nothing
+/// behind.
+pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
+    let Some(place) = place else {
+        return Ok(memfd_create("inforce", MemfdFlags::CLOEXEC)?.into());
+    };
+    let folder = place.parent().filter(|folder| !folder.as_os_str().is_empty());
+    let folder = folder.unwrap_or(Path::new("."));
+    fs::create_dir_all(folder)?;
+    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
+    file.set_permissions(Permissions::from_mode(MODE))?;
+    file.lock()?;
+    Ok(file)
+}
+
+/// Gives a file from [`new_file`] its name, in one step that replaces any file of that name.
+pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
+    // A link cannot replace a file and a rename cannot name a nameless one, so it takes both.
+    let mut staged = OsString::from(place);
+    staged.push(".new");
+    fs::remove_file(&staged).ok();
+    let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
+    linkat(CWD, nameless, CWD, &staged, AtFlags::SYMLINK_FOLLOW)?;
+    fs::rename(staged, place)
+}
+
+/// Opens the file at `place` for reading.
+pub(crate) fn open(place: &Path) -> Result<File, OpenError> {
+    // Without NONBLOCK, a FIFO at that path would hang the caller.
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    Ok(rustix::fs::open(place, flags, Mode::empty()).map_err(io::Error::from)?.into())
+}
+
+pub(crate) fn file_id(metadata: &Metadata) -> FileId {
+    FileId { device: metadata.dev(), inode: metadata.ino() }
+}
+
+/// Gives these bytes of a mapped file their pages.
+pub(crate) fn allocate(file: &File, map: &MmapRaw, start: usize, length: usize) -> io::Result<()> {
+    retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start as u64, length as u64))?;
+    // Saves a fault for each page. Kernels before 5.14 decline, and take the faults.
+    map.advise_range(Advice::PopulateWrite, start, length).ok();
+    Ok(())
+}
+
+/// Gives back the pages from `start` on. Where a file system cannot, the last mapping's end does.
+pub(crate) fn deallocate(file: &File, start: u64) {
+    let Ok(metadata) = file.metadata() else { return };
+    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    fallocate(file, hole, start, metadata.len().saturating_sub(start)).ok();
+}
+
+pub(crate) fn keep_out_of_core_dumps(map: &MmapRaw) {
+    map.advise(Advice::DontDump).ok();
+}
+
+/// Has the kernel zero this private page in a forked child.
+#[expect(unsafe_code, reason = "the page changes under its owner")]
+pub(crate) fn wipe_on_fork(page: &MmapRaw) -> io::Result<()> {
+    let advice = rustix::mm::Advice::LinuxWipeOnFork;
+    // SAFETY: the page is mapped, and its users reach it only through atomics, for which zero is valid.
+    Ok(unsafe { rustix::mm::madvise(page.as_mut_ptr().cast(), page.len(), advice) }?)
+}
+
+/// A value that such a page cannot hold in a forked child, until the child stores it.
+#[inline]
+pub(crate) fn unforked_mark() -> usize {
+    1
+}
+
+pub(crate) fn wait(word: &AtomicU32, seen: u32, timeout: Duration) {
+    futex::wait(word, futex::Flags::empty(), seen, timeout.try_into().ok().as_ref()).ok();
+}
+
+pub(crate) fn wake(word: &AtomicU32) {
+    futex::wake(word, futex::Flags::empty(), i32::MAX as u32).ok();
+}
