@@ -9,7 +9,7 @@ if [[ $$ != 1 ]]; then
 fi
 binary=$1
 deploy=$(realpath "$(dirname "$0")/..")
-export PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin
+export PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:$deploy/../target/tools/bin
 trap 'echo "failed at line $LINENO: $BASH_COMMAND"; tail -n 5 /run/rehearsal/*.log' ERR
 
 step() { echo "rehearsal: $*"; }

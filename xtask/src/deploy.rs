@@ -2,27 +2,40 @@
 
 use anyhow::Result;
 
-use crate::shell::{need, need_toolchain, sh, sudo};
+use crate::needs::{IP, Need, OPENSSL, ROOT};
+use crate::shell::{sh, sudo};
+use crate::stages::Stage;
+use crate::standards;
 
 const BIN: &str = "target/deploy/venv/bin";
 const RUFF: &str = "--no-cache --quiet --config sdks/ruff.toml deploy";
 
-pub(crate) fn run() -> Result<()> {
-    need_toolchain(
-        "promtool --version && systemd-analyze --version && ip -V \
-         && openssl version && python3 -c 'import ensurepip'",
-        "--no-install-recommends prometheus systemd iproute2 openssl python3-venv",
-    )?;
-    need(&format!("{BIN}/pip --version"), "python3 -m venv --clear target/deploy/venv")?;
+const PYTEST: Need =
+    Need::PyPi { venv: "target/deploy/venv", packages: "-r deploy/tests/requirements.txt" };
+const PROMETHEUS: Need =
+    Need::Debian { package: "prometheus", programs: &["usr/bin/prometheus", "usr/bin/promtool"] };
+const SYSTEMD: Need = Need::Machine { what: "systemd's tools", probe: "systemd-analyze --version" };
+
+pub(crate) const FILES: Stage = Stage {
+    needs: &[ROOT, SYSTEMD, OPENSSL, IP, PROMETHEUS, PYTEST],
+    ..Stage::new("deploy", files)
+};
+
+pub(crate) const ALERTS: Stage =
+    Stage { needs: &[PROMETHEUS], build: standards::build, ..Stage::new("deploy-alerts", alerts) };
+
+fn files() -> Result<()> {
     sh(&format!(
         "cargo build --quiet
-        {BIN}/pip install --quiet -r deploy/tests/requirements.txt
         {BIN}/hadolint deploy/Dockerfile
         {BIN}/ruff format --check {RUFF} && {BIN}/ruff check {RUFF}
-        {BIN}/pytest --quiet -p no:cacheprovider deploy/tests
-        promtool check rules --lint-fatal deploy/monitoring/alerts.yml
-        promtool test rules deploy/tests/alerts.yml"
+        {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"
     ))?;
-    sh(&format!("{}deploy/tests/rehearse.sh target/debug/inforce", sudo()?))?;
-    sh("cargo test --workspace --test cluster -- --ignored monitoring::")
+    sh(&format!("{}deploy/tests/rehearse.sh target/debug/inforce", sudo()?))
+}
+
+fn alerts() -> Result<()> {
+    sh("promtool check rules --lint-fatal deploy/monitoring/alerts.yml
+        promtool test rules deploy/tests/alerts.yml
+        cargo test --workspace --test cluster -- --ignored monitoring::")
 }

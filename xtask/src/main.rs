@@ -1,9 +1,12 @@
 //! The project's build and test tasks. `cargo xtask test` is all that CI runs.
 
 mod deploy;
+mod jobs;
 mod mutants;
+mod needs;
 mod sdks;
 mod shell;
+mod stages;
 mod standards;
 mod test;
 mod tidy;

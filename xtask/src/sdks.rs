@@ -3,51 +3,82 @@
 
 use anyhow::Result;
 
-use crate::shell::{need_package, need_toolchain, need_venv, sh};
+use crate::needs::{self, Need, OPENSSL};
+use crate::shell::sh;
+use crate::stages::{Stage, build_binaries};
 
+const VENV: &str = "target/sdks/venv";
 const BIN: &str = "target/sdks/venv/bin";
 const CC: &str = "cc -std=c99 -O2 -Wall -Wextra -Werror -I sdks/c/include";
 
-pub(crate) fn python() -> Result<()> {
-    build_python()?;
+/// The suite itself is written in Python.
+const SUITE: Need = Need::PyPi { venv: VENV, packages: "-r sdks/conformance/requirements.txt" };
+const FLASK: Need =
+    Need::PyPi { venv: VENV, packages: "-r examples/ward-records/requirements.txt" };
+const MATURIN: Need = Need::Announced("PyPI: maturin, into target/tools");
+const TYPESCRIPT: Need =
+    Need::Announced("npm: sdks/conformance/node/package.json, into node_modules beside it");
+const MAVEN: Need = Need::Announced("Maven: sdks/java/pom.xml and its plugins, into target/tools");
+
+pub(crate) const PYTHON: Stage = Stage {
+    needs: &[OPENSSL, SUITE, FLASK, MATURIN],
+    build: || build_python().and_then(|()| lint_python()).and_then(|()| build_binaries()),
+    ..Stage::new("python", || {
+        pytest("sdks/conformance -k python")?;
+        pytest("examples/ward-records")
+    })
+};
+
+pub(crate) const NODE: Stage = Stage {
+    needs: &[needs::NODE, OPENSSL, SUITE, TYPESCRIPT],
+    build: || build_node().and_then(|()| lint_node()).and_then(|()| build_binaries()),
+    ..Stage::new("node", || conform("nodejs"))
+};
+
+pub(crate) const GO: Stage = Stage {
+    needs: &[needs::GO, OPENSSL, SUITE],
+    build: || build_go().and_then(|()| lint_go()).and_then(|()| build_binaries()),
+    ..Stage::new("go", || conform("golang"))
+};
+
+pub(crate) const JAVA: Stage = Stage {
+    needs: &[needs::JAVA, OPENSSL, SUITE, MAVEN],
+    build: || build_java().and_then(|()| build_binaries()),
+    ..Stage::new("java", || conform("java"))
+};
+
+/// Built with the server, the administrator's client costs no second build of TLS and the runtime.
+pub(crate) const C: Stage = Stage {
+    needs: &[OPENSSL, SUITE],
+    build: || build_c("--package inforce", "debug").and_then(|()| build_binaries()),
+    ..Stage::new("c", || conform("c99"))
+};
+
+fn lint_python() -> Result<()> {
     let ruff =
         "--no-cache --quiet --config sdks/ruff.toml sdks examples/middleware examples/ward-records";
     sh(&format!("{BIN}/ruff format --check {ruff} && {BIN}/ruff check {ruff}"))?;
     sh(&format!(
         "{BIN}/mypy --strict --cache-dir target/sdks/mypy sdks/python/inforce \
          sdks/conformance/python/driver.py examples/ward-records/app.py"
-    ))?;
-    pytest("sdks/conformance -k python")?;
-    pytest("examples/ward-records")
+    ))
 }
 
-pub(crate) fn node() -> Result<()> {
-    build_node()?;
+fn lint_node() -> Result<()> {
     sh("cd sdks/conformance/node
-        npx tsc --noEmit --strict --checkJs --allowJs --module nodenext driver.mjs")?;
-    conform("nodejs")
+        npx tsc --noEmit --strict --checkJs --allowJs --module nodenext driver.mjs")
 }
 
-pub(crate) fn go() -> Result<()> {
-    build_go()?;
+fn lint_go() -> Result<()> {
     sh("! gofmt -l sdks examples | grep .")?;
-    sh("for it in sdks/go sdks/conformance/go examples/middleware/go; do go -C $it vet; done")?;
-    conform("golang")
-}
-
-pub(crate) fn java() -> Result<()> {
-    build_java()?;
-    conform("java")
-}
-
-/// Built with the server, the administrator's client costs no second build of TLS and the runtime.
-pub(crate) fn c() -> Result<()> {
-    build_c("--package inforce", "debug")?;
-    conform("c99")
+    sh("for it in sdks/go sdks/conformance/go examples/middleware/go; do go -C $it vet; done")
 }
 
 /// `cargo xtask overhead`.
 pub(crate) fn overhead() -> Result<()> {
+    let needs = [PYTHON, NODE, GO, JAVA, C].map(|stage| stage.needs).concat();
+    needs::announce(&needs);
+    needs::meet(&needs)?;
     [build_python, build_node, build_go, build_java].iter().try_for_each(|build| build())?;
     build_c("--release", "release")?;
     sh("cargo build --quiet && cargo build --quiet --release -p inforce-edge --example baseline")?;
@@ -55,27 +86,22 @@ pub(crate) fn overhead() -> Result<()> {
 }
 
 fn build_python() -> Result<()> {
-    suite()?;
-    sh(&format!("{BIN}/pip install --quiet -r examples/ward-records/requirements.txt"))?;
     sh(&format!("{BIN}/pip install --quiet ./sdks/python"))
 }
 
 fn build_node() -> Result<()> {
-    need_toolchain("npm --version && node --eval 'AbortSignal.any([])'", "nodejs npm")?;
     sh("for it in sdks/conformance/node examples/middleware/node; do
             (cd $it && npm install --silent --no-package-lock --no-audit --no-fund)
         done")
 }
 
 fn build_go() -> Result<()> {
-    need_toolchain("GOTOOLCHAIN=local go -C sdks/go list -m", "golang-go")?;
     sh("go -C sdks/go generate
         go -C sdks/conformance/go build -buildvcs=false -o $PWD/target/sdks/go-driver
         go -C examples/middleware/go build -buildvcs=false -o $PWD/target/sdks/go-server")
 }
 
 fn build_java() -> Result<()> {
-    need_toolchain("mvn --version && javac --release 17 --version", "maven default-jdk-headless")?;
     sh("mvn --quiet --batch-mode --file sdks/java install \
             org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies \
             -DoutputDirectory=$PWD/target/sdks/java
@@ -96,15 +122,7 @@ fn build_c(cargo_flags: &str, profile: &str) -> Result<()> {
     ))
 }
 
-/// The suite itself is written in Python.
-fn suite() -> Result<()> {
-    need_package("openssl version", "openssl")?;
-    need_venv("target/sdks/venv")?;
-    sh(&format!("{BIN}/pip install --quiet -r sdks/conformance/requirements.txt"))
-}
-
 fn conform(language: &str) -> Result<()> {
-    suite()?;
     pytest(&format!("sdks/conformance examples/middleware -k {language}"))
 }
 

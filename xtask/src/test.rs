@@ -1,37 +1,115 @@
-//! `cargo xtask test`: every check, cheapest first, each installing what it needs.
+//! `cargo xtask test`: fetches and builds for every stage at once, and then runs the stages.
 //!
-//! Stages run one after another, because several hold real clusters to real leases and must not
-//! compete for the machine. A failed stage does not stop the later ones.
+//! Nothing is built while a cluster is held to its leases. A failed stage does not stop the others.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::shell::{NoToolchain, need, need_package, need_toolchain, sh};
-use crate::{deploy, sdks, standards, tidy};
+use crate::jobs::{self, Done, Job};
+use crate::needs::{self, Lacking};
+use crate::stages::{GROUPS, Stage};
+
+/// A build uses every core for a while, and then one or two for much longer.
+const CORES_FOR_A_BUILD: usize = 2;
 
 #[derive(clap::Args)]
-#[command(after_help = format!("Stages: {}", STAGES.iter().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
+#[command(after_help = format!("Stages: {}", stages().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
 pub(crate) struct Args {
     /// Leave out the stages that take minutes
     #[arg(long)]
     quick: bool,
-    /// Run only these stages
+    /// Only say what would be fetched
+    #[arg(long)]
+    dry_run: bool,
+    /// Run only these stages. `verify` stands for every `verify-…`
     stages: Vec<String>,
-}
-
-struct Stage {
-    name: &'static str,
-    quick: bool,
-    run: fn() -> Result<()>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
     Passed,
     Failed,
-    /// For want of a toolchain. In CI that is a failure.
+    /// The machine lacks something. In CI that is a failure.
     NotRun,
+}
+
+/// How a stage has fared so far.
+struct Progress {
+    stage: &'static Stage,
+    outcome: Outcome,
+    building: Duration,
+    running: Duration,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let started = Instant::now();
+    let chosen = choose(args)?;
+    needs::announce(chosen.iter().flat_map(|stage| stage.needs));
+    if args.dry_run {
+        return Ok(());
+    }
+    let mut progress = build(&chosen);
+    for group in GROUPS {
+        let is_due = |it: &&mut Progress| {
+            it.outcome == Outcome::Passed && group.stages.iter().any(|s| s.name == it.stage.name)
+        };
+        run_stages(progress.iter_mut().filter(is_due), group.cores_each);
+    }
+    report(&progress, started.elapsed())
+}
+
+fn stages() -> impl Iterator<Item = &'static Stage> {
+    GROUPS.iter().flat_map(|group| group.stages)
+}
+
+fn choose(args: &Args) -> Result<Vec<&'static Stage>> {
+    let called =
+        |stage: &Stage, name| stage.name == name || stage.name.split('-').next() == Some(name);
+    for name in &args.stages {
+        ensure!(stages().any(|stage| called(stage, name.as_str())), "no stage is called {name}");
+    }
+    let named = |stage| args.stages.is_empty() || args.stages.iter().any(|it| called(stage, it));
+    Ok(stages().filter(|stage| named(stage) && (stage.quick || !args.quick)).collect())
+}
+
+fn build(stages: &[&'static Stage]) -> Vec<Progress> {
+    let job = |&stage: &&'static Stage| Job {
+        name: format!("{}{}", stage.name, stage.run.map_or("", |_| " build")),
+        work: Box::new(|| needs::meet(stage.needs).and_then(|()| (stage.build)())),
+    };
+    let done = jobs::run(stages.iter().map(job).collect(), CORES_FOR_A_BUILD);
+    let progress = |(&stage, Done { result, took })| Progress {
+        stage,
+        outcome: Outcome::of(&result),
+        building: took,
+        running: Duration::ZERO,
+    };
+    stages.iter().zip(done).map(progress).collect()
+}
+
+fn run_stages<'a>(due: impl Iterator<Item = &'a mut Progress>, cores_each: usize) {
+    let with_job = |it: &'a mut Progress| {
+        let job = Job { name: it.stage.name.into(), work: Box::new(it.stage.run?) };
+        Some((it, job))
+    };
+    let (due, jobs): (Vec<_>, _) = due.filter_map(with_job).unzip();
+    for (progress, done) in due.into_iter().zip(jobs::run(jobs, cores_each)) {
+        (progress.outcome, progress.running) = (Outcome::of(&done.result), done.took);
+    }
+}
+
+fn report(progress: &[Progress], took: Duration) -> Result<()> {
+    println!("\n{:26} {:>6} {:>6}", format!("{} s in all", took.as_secs()), "build", "run");
+    for Progress { stage, outcome, building, running } in progress {
+        let (building, running) = (building.as_secs(), running.as_secs());
+        println!("{:18} {:7} {building:4} s {running:4} s", stage.name, outcome.word());
+    }
+    let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]
+        .map(|wanted| progress.iter().filter(|it| it.outcome == wanted).count());
+    println!("stages: {passed} passed, {failed} failed, {skipped} skipped");
+    ensure!(failed == 0, "run a failed stage alone with `cargo xtask test STAGE`");
+    Ok(())
 }
 
 impl Outcome {
@@ -39,7 +117,7 @@ impl Outcome {
         let in_ci = std::env::var_os("CI").is_some();
         match result {
             Ok(()) => Self::Passed,
-            Err(error) if error.is::<NoToolchain>() && !in_ci => Self::NotRun,
+            Err(error) if error.is::<Lacking>() && !in_ci => Self::NotRun,
             Err(_) => Self::Failed,
         }
     }
@@ -51,99 +129,4 @@ impl Outcome {
             Self::NotRun => "NOT RUN",
         }
     }
-}
-
-const STAGES: &[Stage] = &[
-    Stage { name: "fmt", quick: true, run: fmt },
-    Stage { name: "tidy", quick: true, run: tidy::run },
-    Stage { name: "clippy", quick: true, run: clippy },
-    Stage { name: "docs", quick: false, run: docs },
-    Stage { name: "unit", quick: true, run: unit },
-    Stage { name: "integration", quick: false, run: integration },
-    Stage { name: "console", quick: false, run: console },
-    Stage { name: "python", quick: false, run: sdks::python },
-    Stage { name: "node", quick: false, run: sdks::node },
-    Stage { name: "go", quick: false, run: sdks::go },
-    Stage { name: "java", quick: false, run: sdks::java },
-    Stage { name: "c", quick: false, run: sdks::c },
-    Stage { name: "nginx", quick: false, run: standards::nginx },
-    Stage { name: "envoy", quick: false, run: standards::envoy },
-    Stage { name: "scim", quick: false, run: standards::scim },
-    Stage { name: "openapi", quick: false, run: standards::openapi },
-    Stage { name: "deploy", quick: false, run: deploy::run },
-    Stage { name: "verify", quick: false, run: verify },
-];
-
-pub(crate) fn run(args: &Args) -> Result<()> {
-    for name in &args.stages {
-        ensure!(STAGES.iter().any(|stage| stage.name == name), "no stage is called {name}");
-    }
-    let named =
-        |stage: &Stage| args.stages.is_empty() || args.stages.iter().any(|it| it == stage.name);
-    let mut outcomes = Vec::new();
-    for stage in STAGES.iter().filter(|stage| named(stage) && (stage.quick || !args.quick)) {
-        eprintln!("\n== {}", stage.name);
-        let started = Instant::now();
-        let result = (stage.run)().inspect_err(|error| eprintln!("error: {error:#}"));
-        outcomes.push((stage.name, Outcome::of(&result), started.elapsed().as_secs()));
-    }
-    println!();
-    for (name, outcome, seconds) in &outcomes {
-        println!("{name:12} {:7} {seconds:4} s", outcome.word());
-    }
-    let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]
-        .map(|wanted| outcomes.iter().filter(|(_, outcome, _)| *outcome == wanted).count());
-    println!("stages: {passed} passed, {failed} failed, {skipped} skipped");
-    ensure!(failed == 0, "run a failed stage alone with `cargo xtask test STAGE`");
-    Ok(())
-}
-
-fn fmt() -> Result<()> {
-    need("cargo fmt --version", "rustup component add rustfmt")?;
-    sh("cargo fmt --all --check")
-}
-
-fn clippy() -> Result<()> {
-    need("cargo clippy --version", "rustup component add clippy")?;
-    sh("cargo clippy --quiet --workspace --all-targets -- --deny warnings")
-}
-
-fn docs() -> Result<()> {
-    sh("export RUSTDOCFLAGS='--deny warnings --allow rustdoc::private_intra_doc_links'
-        cargo doc --quiet --workspace --no-deps --document-private-items
-        cargo test --quiet --workspace --doc")
-}
-
-/// Always the whole workspace: fewer packages would mean other features, and a second build.
-fn unit() -> Result<()> {
-    sh("cargo test --workspace --lib --bins --no-fail-fast")
-}
-
-fn integration() -> Result<()> {
-    need_package("openssl version", "openssl")?;
-    need_package("curl --version", "curl")?;
-    sh("cargo test --workspace --test '*' --no-fail-fast")
-}
-
-fn console() -> Result<()> {
-    // Playwright needs Node 20, which is where `toSorted` arrived.
-    need_toolchain("npm --version && node --eval '[].toSorted()'", "nodejs npm")?;
-    need_toolchain("chromium --version", "chromium")?;
-    sh("cargo build --quiet
-        cd crates/console
-        npm ci --no-audit --no-fund
-        npm run --silent lint
-        npm test --silent")
-}
-
-/// Long enough for every kind of fault in the first run; the second has the other layout and size.
-/// Both hold a fixed lease to its length. The third has the default, and is judged by what was granted.
-/// The last has time for both kinds of absence.
-fn verify() -> Result<()> {
-    sh("cargo build --quiet")?;
-    let small = "target/debug/inforce-lab verify --servers 4 --checks 8000 --writes 100";
-    sh(&format!("{small} --lease 500ms --duration 390s"))?;
-    sh(&format!("{small} --lease 500ms --duration 160s --nodes 5 --layout private"))?;
-    sh(&format!("{small} --duration 220s"))?;
-    sh(&format!("{small} --duration 35s --absences --nodes 5"))
 }

@@ -1,0 +1,115 @@
+//! What a task needs besides Rust. Whatever is fetched goes under `target`: nothing is installed
+//! on the machine, so no service is started and no package is upgraded.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::{Mutex, PoisonError};
+
+use anyhow::{Context, Result};
+
+use crate::shell::{read, sh};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// What the machine must have already, and a line of shell that succeeds if it does.
+    Machine { what: &'static str, probe: &'static str },
+    /// Programs, by their paths in a Debian package. It is unpacked unless they are on the `PATH`.
+    Debian { package: &'static str, programs: &'static [&'static str] },
+    /// Arguments for `pip install`, in a virtual environment.
+    PyPi { venv: &'static str, packages: &'static str },
+    /// What the task's own commands fetch, in words.
+    Announced(&'static str),
+}
+
+pub(crate) const CURL: Need = Need::Debian { package: "curl", programs: &["usr/bin/curl"] };
+pub(crate) const IP: Need = Need::Debian { package: "iproute2", programs: &["bin/ip"] };
+pub(crate) const OPENSSL: Need = Need::Machine { what: "OpenSSL", probe: "openssl version" };
+pub(crate) const GO: Need = Need::Machine { what: "Go 1.24", probe: "go -C sdks/go list -m" };
+pub(crate) const JAVA: Need = Need::Machine {
+    what: "Maven and a JDK for Java 17",
+    probe: "mvn --version && javac --release 17 --version",
+};
+pub(crate) const NODE: Need = Need::Machine {
+    what: "Node 20.3 and npm",
+    probe: "npm --version && node --eval 'AbortSignal.any([])'",
+};
+pub(crate) const ROOT: Need = Need::Machine {
+    what: "root, or sudo without a password, to make namespaces",
+    probe: "unshare --mount --net --pid --fork true || sudo -n unshare --mount --net --pid --fork true",
+};
+const APT: Need = Need::Machine { what: "apt-get", probe: "apt-get --version" };
+const PYTHON: Need = Need::Machine {
+    what: "Python 3.10 with venv",
+    probe: "python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 10)'",
+};
+
+/// The machine lacks something that is not ours to install.
+#[derive(Debug)]
+pub(crate) struct Lacking(String);
+
+impl fmt::Display for Lacking {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "this needs {}", self.0)
+    }
+}
+
+/// Says what meeting `needs` will fetch.
+pub(crate) fn announce<'a>(needs: impl IntoIterator<Item = &'a Need>) {
+    let fetched: BTreeSet<_> = needs.into_iter().filter_map(|need| need.fetches()).collect();
+    eprintln!("Nothing is installed on this machine. Besides cargo's crates, this fetches:");
+    fetched.iter().for_each(|line| eprintln!("  {line}"));
+    if fetched.is_empty() {
+        eprintln!("  nothing");
+    }
+}
+
+/// Meets each need that this run has not yet met. Fails with [`Lacking`] if the machine is at fault.
+pub(crate) fn meet(needs: &[Need]) -> Result<()> {
+    // Held while fetching, since two needs may share a virtual environment or apt's lists.
+    static MET: Mutex<BTreeSet<Need>> = Mutex::new(BTreeSet::new());
+    for need in needs {
+        let mut met = MET.lock().unwrap_or_else(PoisonError::into_inner);
+        if !met.contains(need) {
+            need.meet()?;
+            met.insert(*need);
+        }
+    }
+    Ok(())
+}
+
+impl Need {
+    fn fetches(self) -> Option<String> {
+        match self {
+            Self::Machine { .. } => None,
+            Self::Debian { programs, .. } if on_path(programs) => None,
+            Self::Debian { package, .. } => {
+                Some(format!("Debian: {package} and what it lacks here, into target/tools"))
+            }
+            Self::PyPi { venv, packages } => Some(format!("PyPI: {packages}, into {venv}")),
+            Self::Announced(words) => Some(words.to_owned()),
+        }
+    }
+
+    fn meet(self) -> Result<()> {
+        match self {
+            Self::Machine { what, probe } => read(probe).map(drop).context(Lacking(what.into())),
+            Self::Debian { programs, .. } if on_path(programs) => Ok(()),
+            Self::Debian { package, programs } => {
+                APT.meet().context(Lacking(format!("{package} on the PATH")))?;
+                sh(&format!("xtask/unpack.sh {package} {}", programs.join(" ")))
+            }
+            Self::PyPi { venv, packages } => {
+                PYTHON.meet()?;
+                sh(&format!(
+                    "{venv}/bin/pip --version >/dev/null 2>&1 || python3 -m venv --clear {venv}
+                    {venv}/bin/pip install --quiet {packages}"
+                ))
+            }
+            Self::Announced(_) => Ok(()),
+        }
+    }
+}
+
+fn on_path(programs: &[&str]) -> bool {
+    programs.iter().all(|path| read(&format!("command -v $(basename {path})")).is_ok())
+}
