@@ -55,5 +55,6 @@ median uses the median. That does not help if most clocks are wrong, or a node h
 ## Strangers
 
 A node cannot tell a stranger from somebody who was appointed a moment ago through another node, so it asked for a barrier,
-which is an entry. Anybody with an account at the identity provider could thus grow the log. Now the node waits 200 ms, applies as
-far as any peer has vouched, and judges again. A vouch that is delayed for longer can cost a new administrator one wrong 403, and lets nobody in.
+which is an entry. Anybody with an account at the identity provider could thus grow the log. Our first fix waited 200 ms, applied as
+far as any peer had vouched, and judged again. A vouch that was delayed for longer cost a new administrator a wrong 403. Now the node asks
+the leader for a read index, which a round of heartbeats confirms and no entry records. One is on its way at a time, however many strangers ask.

@@ -29,6 +29,8 @@ Applying it takes 0.39 s and 112 MB. Reading it would have built the 600 MB agai
 - **Before the proposal**, what the request alone shows: 250,000 changes, 250,000 listed actions, 64 MiB, and the number of values in a SCIM body.
 - **At its position**, what depends on the state: the write that a SCIM operation amounts to must fit in 250,000 changes and 64 MiB.
   The bound counts, and reads no clock, so all nodes agree. Entries of the first edition keep their old limit.
+- **In each walk** that asks whether a name is locked out: 20,000 memberships, past which the answer is yes. An administrator then has no
+  rights, and whoever SCIM removes from such a group is suspended. Checks are not affected.
 - **Never** what an entry takes away. Deleting a SCIM group of 250,000 used to be refused, and no longer is.
 
 ## The fuzzer
@@ -68,5 +70,4 @@ The right `change` has no quota, so imports stay parallel. Its holder could as w
 - **A removal takes 0.6 to 0.7 µs a fact, with no bound.** One request of `revoke_all` that removed 1 million grants took 0.74 s and
   122 MB, and one that removed 4 million took 2.4 s and 640 MB. Removing 250,000 members through SCIM took 0.9 to 1.3 s. To stay under
   1 s, such a request must be refused, which is worse, or the index must hide a subject's edges at once and free them later. We have not built that.
-- Asking whether a subject is locked out reads every group above it, however many there are.
 - A SCIM rename of the first edition still costs what it did.

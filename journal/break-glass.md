@@ -27,8 +27,10 @@ sharing it would have let anybody flush out the key of an appointment.
 
 ## A full list
 
-Dropping the oldest access would let somebody bury one under 10,000 others. So only reviewed accesses are dropped, and a full list refuses.
-That can refuse a real emergency, so one person may fill only 100 places, and an alert fires after 1 day without a review.
+Dropping the oldest access would let somebody bury one under 10,000 others. So at first a full list refused, and so did 100 unreviewed
+accesses by one person. That let slow reviewers keep a nurse from a chart. Now the limit is a rate, 100 an hour for each person, which no
+reviewer affects. A list of 10,000 unreviewed accesses drops the oldest of whoever has the most. So one can bury only one's own access, by
+being the list's most frequent name, after days of alerts; the audit trail still has it.
 
 The alerts read times from the replicated list. A counter on the node that took the request is lost if that node dies before
 a scrape, and a count of unreviewed accesses misses one that an accomplice reviews within seconds.

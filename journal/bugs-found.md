@@ -236,3 +236,11 @@ Each test fails without its fix.
 | **A restarted node took Raft links and commands from revoked certificates** until it had applied its log: for good, if it was waiting for a member. | The node keeps the list in a file, and reads that before it listens. | `a_node_that_has_restarted_refuses_revoked_certificates_before_it_has_applied_the_log` in `crates/cli/tests/cluster/certificates.rs` |
 | An agent made a deleted region directory again with mode 0700 and its own group, which locked every worker out while `/readyz` said ready. | It restores the mode and the group, or stays not ready. | `a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_in` in `crates/cli/tests/cluster/directories.rs` |
 | A node whose log file alone hung, or whose data directory had been deleted, said that it was ready. | Real writes are timed too, and the probe looks for the directory. | `a_hang_of_the_log_alone_and_a_deleted_directory_show_too` in `crates/cli/tests/cluster/disks/stalls.rs` |
+| **A SCIM provider could take over a group that was empty, or any name under `group/`**; and a deleted user's name locked out whoever joined it later. | [Nodes remember which names are groups](safeguards.md#users-and-groups), and an administrator hands one over explicitly. | `a_provider_gets_no_administrators_group_even_if_it_is_empty_or_comes_later` in `crates/cli/tests/cluster/scim.rs` |
+| **After a restore and a replay by hand, a provider's update of a renamed user let in the fired person who had had the old name since.** | A repeated rename or deletion drops the record. | `after_a_restore_and_a_replay_by_hand_no_update_lets_in_anybody_who_was_fired` in `crates/scim/tests/scim/names.rs` |
+| A node that heard its peers over 200 ms late told a new administrator 403. | It asks the leader for a read index. | `a_node_that_hears_late_does_not_call_a_new_administrator_a_stranger` in `crates/cli/tests/cluster/oidc.rs` |
+| Asking whether an administrator is locked out read any number of groups while the log waited. | The walk ends at 20,000 memberships, on the side of the lock. | `a_walk_above_too_many_groups_is_cut_short_on_the_side_of_the_lock` in `crates/ledger/tests/ledger/lockouts.rs` |
+| A ward's administrator slowed somebody's checks to 2.5 ms with made-up actions. | She may give a subject 64 actions on a resource. | `actions_on_one_resource_are_counted_after_the_request_and_only_if_it_adds_to_them` in `crates/ledger/tests/ledger/scopes.rs` |
+| Each client that did not read its download kept an audit segment in memory. | 4 such downloads at once. | `clients_that_do_not_read_hold_only_a_few_segments_and_keep_no_export_out` in `crates/cli/tests/cluster/audit.rs` |
+| `roster replace` with a misspelt old name succeeded once the new node was a member. | Nodes remember former members, and refuse any other stranger. | `every_node_is_replaced_whether_it_leads_or_is_dead` in `crates/cli/tests/cluster/roster.rs` |
+| **Breaking the glass was refused while 100 of the person's accesses waited for a review.** | [The limit is a rate.](break-glass.md#a-full-list) | `slow_reviewers_never_refuse_an_emergency_but_a_flood_is_refused` in `crates/rights/src/review_list.rs` |

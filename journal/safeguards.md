@@ -38,4 +38,16 @@ delayed first attempt could apply after its retry was told that nothing had chan
 
 A group is any subject with members, so a SCIM user called `nurses` was that group: logging in gave its grants, and deactivating
 locked out its members. A deactivation cannot be refused, so the collision is refused when it would arise, from either side.
-A name with grants and no members cannot be told from a person, and a provider can still take it.
+That left 3 holes: a group that is empty for now, any name under `group/`, and a deleted user's name, whose deactivation locked out
+whoever joined it later. Nodes now remember each name that an administrator has given a member, and the [rules](../docs/scim.md#whose-name-it-is) use that.
+
+What remains is a name that has held grants and never a member. The state of such a group and of a person are the same.
+
+| option for a user who claims such a name | verdict |
+| --- | --- |
+| Refuse, unless it is handed over | It fails open. A new hire who was granted access before the provider's next sync is never linked, so their deactivation never comes. And creating a user as inactive *is* a deactivation. |
+| Refuse only renames onto it | The same: the application checks the new name, while a later deactivation reaches the old one. |
+| Adopt, but move nothing on a later rename | Every imported person would lose their access on marrying. |
+| **Adopt** | Chosen. The provider gains no more than from any person whom it may rename, and locks out no member, since there is none and can be none. |
+
+Refusing a *group* fails closed: its members lack access until somebody hands the name over. So that is the default.

@@ -41,6 +41,13 @@ grants, and a deletion removes them; a suspension goes with the person *and* sta
 A property test draws a provider's requests at random, among nested groups, and demands that none frees anybody whom a
 suspension reached. We took out each of the three lines that carry a suspension over, and it failed each time.
 
+## After a restore without the archive
+
+Changes that are repeated by hand carry names, and not the provider's ids. A restored record could thus point to a name that had since gone
+to somebody who was then fired, and a routine `active: true` for the first holder let the second in. A property test found nothing else of
+that kind. Now a repeated rename or deletion drops the record, and the provider gets a 404 until it creates the user again.
+Groups are not mended, since a repeated rename looks like an administrator's `revoke_all`.
+
 ## Where a request is judged
 
 The node that takes a request could read the directory, work out the changes and propose them on condition that nothing has

@@ -57,6 +57,6 @@ In the same benchmark, the scope of 250,000 resources with 64 parents each took 
 ## What is left
 
 - The right `change` can still make a check slow, with 100,000 parents or groups. It could as well revoke the grant.
-- A ward's administrator can grant somebody thousands of made-up actions on her own chart. That person's check of that chart
-  then takes a step for each role that includes the action: 2.5 ms with 10,000 roles.
+- A ward's administrator could grant somebody 100,000 made-up actions on her own chart, whose check then took 2.5 ms. She is now held to 64 for
+  each subject and resource. She can still multiply that by the 64 links above a chart and by the person's groups; we have not measured that.
 - Judging a scope is linear in the links above the resources named. Only the right `change` can make those more than 64 each.

@@ -68,7 +68,7 @@ pub use stored::{
     RightsChange, RosterChange, Safeguard,
 };
 pub use time::{time, unix_ms};
-pub use typed::{BadTypedId, DEACTIVATED, TypedId};
+pub use typed::{ADOPTABLE, BadTypedId, DEACTIVATED, TypedId};
 pub use write::{
     MAX_CHANGES, MAX_LISTED_ACTIONS, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Spread, Stage,
     WriteReply, WriteRequest,

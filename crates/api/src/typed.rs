@@ -10,6 +10,9 @@ const USER: &str = "user";
 /// The suspended group that holds everyone whom an identity provider has deactivated.
 pub const DEACTIVATED: &str = "scim/deactivated";
 
+/// The group of the names that an administrator has handed over to the identity provider.
+pub const ADOPTABLE: &str = "scim/adoptable";
+
 /// A subject or a resource, as a standard names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TypedId<'a> {

@@ -10,9 +10,11 @@ pub enum Edition {
     First,
     /// Adds the bounds on an entry's work, and the rules that keep a lock-out in place.
     Second,
+    /// Keeps an identity provider from the names of groups, and bounds more of what others can slow.
+    Third,
 }
 
 impl Edition {
     /// What this release proposes.
-    pub const CURRENT: Self = Self::Second;
+    pub const CURRENT: Self = Self::Third;
 }

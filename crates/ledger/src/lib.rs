@@ -8,6 +8,7 @@
 mod ancestry;
 mod batch;
 mod clock;
+mod crowding;
 mod edition;
 mod effects;
 mod expiries;
@@ -29,6 +30,7 @@ mod subtree;
 mod suspensions;
 
 pub use ancestry::AncestryError;
+pub use crowding::TooManyActions;
 pub use edition::Edition;
 pub use effects::{Effects, Fact, Implied};
 pub use ledger::{Error, Ledger, Outcome};

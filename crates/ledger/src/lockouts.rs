@@ -41,14 +41,14 @@ pub struct Objection {
 }
 
 impl Ledger {
-    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users.
-    /// They and administrators exist even while they hold nothing.
+    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users,
+    /// past and present. `exists` knows the people who exist even while they hold nothing.
     pub fn objection(
         &self,
         changes: &[Op<'_>],
         safeguards: &[Safeguard],
         is_user: impl Fn(&str) -> bool,
-        is_administrator: impl Fn(&str) -> bool,
+        exists: impl Fn(&str) -> bool,
     ) -> Option<Objection> {
         let view = self.index.view();
         let adds_to_a_user = |op: &Op<'_>| match *op {
@@ -59,8 +59,7 @@ impl Ledger {
         let wanted = |safeguard| safeguards.contains(&safeguard).then_some(());
         let unknown = || {
             wanted(Safeguard::UnknownSubject)?;
-            first_unknown(view, changes, |name| is_user(name) || is_administrator(name))
-                .map(|it| (Hazard::UnknownSubject, it))
+            first_unknown(view, changes, exists).map(|it| (Hazard::UnknownSubject, it))
         };
         let lifts = || wanted(Safeguard::LiftsLockout).and_then(|()| first_lift(view, changes));
         let (hazard, change) = joins.or_else(unknown).or_else(lifts)?;

@@ -56,7 +56,7 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
         ),
         Hazard::NotAGroup => (
             ProblemKind::NotAGroup,
-            format!("{name:?} is a user of the identity provider, so it cannot have members"),
+            format!("{name:?} is or was a user of the identity provider, so it cannot have members"),
         ),
     };
     Problem::new(kind, format!("change {change}: {detail}"))

@@ -1,11 +1,13 @@
 //! Tests whether a subject is locked out, so that a suspended administrator loses their rights.
 
-use std::collections::BTreeSet;
-
+use foldhash::HashSet;
 use inforce_api::DEACTIVATED;
 use inforce_index::{Id, Pinned, Relation, Space, View};
 
-use crate::Ledger;
+use crate::{Edition, Ledger};
+
+/// The memberships that one walk may read: about 1 ms, and 100 times what anybody has above them.
+const MAX_STEPS: usize = 20_000;
 
 /// Who is locked out at one position. It can be asked from any thread, while writes go on.
 #[derive(Clone)]
@@ -14,7 +16,7 @@ pub struct Suspensions(Pinned);
 impl Suspensions {
     /// Whether `subject`, or any group above it, is suspended.
     pub fn lock_out(&self, subject: &str) -> bool {
-        lock_out(self.0.view(), subject, None)
+        lock_out(self.0.view(), subject, None, Edition::CURRENT)
     }
 }
 
@@ -25,27 +27,31 @@ impl Ledger {
     }
 
     /// Whether `subject`, or any group above it, is suspended.
-    pub fn locks_out(&self, subject: &str) -> bool {
-        lock_out(self.index.view(), subject, None)
+    pub fn locks_out(&self, subject: &str, edition: Edition) -> bool {
+        lock_out(self.index.view(), subject, None, edition)
     }
 
     /// The same, if an identity provider's deactivation does not count.
-    pub fn is_under_suspension(&self, subject: &str) -> bool {
+    pub fn is_under_suspension(&self, subject: &str, edition: Edition) -> bool {
         let view = self.index.view();
-        lock_out(view, subject, view.id(Space::Subject, DEACTIVATED))
+        lock_out(view, subject, view.id(Space::Subject, DEACTIVATED), edition)
     }
 }
 
-/// Unlike a check's walk this one has no bound, so joining many groups hides no suspension.
-fn lock_out(view: View<'_>, subject: &str, ignored: Option<Id>) -> bool {
+/// A walk that runs out of steps says "locked out", so joining many groups hides no suspension.
+fn lock_out(view: View<'_>, subject: &str, ignored: Option<Id>, edition: Edition) -> bool {
+    let mut steps = if edition >= Edition::Third { MAX_STEPS } else { usize::MAX };
     let mut unvisited = Vec::from_iter(view.id(Space::Subject, subject));
-    let mut seen = BTreeSet::from_iter(ignored);
+    let mut seen = HashSet::from_iter(ignored);
     while let Some(next) = unvisited.pop() {
         if view.edges(Relation::Suspended, next).next().is_some() {
             return true;
         }
-        let groups = view.edges(Relation::Groups, next).map(|edge| edge.to);
-        unvisited.extend(groups.filter(|&group| seen.insert(group)));
+        for membership in view.edges(Relation::Groups, next) {
+            let Some(left) = steps.checked_sub(1) else { return true };
+            steps = left;
+            unvisited.extend(seen.insert(membership.to).then_some(membership.to));
+        }
     }
     false
 }

@@ -37,6 +37,8 @@ pub(crate) enum LeaderRequest {
     },
     /// Let another node than this one lead.
     HandOver(NodeName),
+    /// Name the last committed entry, once a majority has confirmed who leads.
+    ReadIndex,
 }
 
 impl LeaderRequest {

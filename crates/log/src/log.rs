@@ -95,6 +95,13 @@ impl Log {
         Err(ProposeError::Unknown)
     }
 
+    /// A position that is no lower than any that had committed before the call. Unlike a
+    /// [`barrier`](Self::barrier) it adds no entry.
+    pub async fn read_index(&self) -> Result<Position, ProposeError> {
+        let done = self.0.run.route(LeaderRequest::ReadIndex).await;
+        done.map(|done| position(done.id)).map_err(|_| ProposeError::NotApplied)
+    }
+
     /// Changes the members that were read as of [`basis`](crate::Members::since), unless somebody
     /// else has since. Returns the position of the entry that completes the change.
     pub async fn change_members(

@@ -37,6 +37,7 @@ use utoipa_axum::routes;
 pub use self::auth::Access;
 use self::auth::RateLimiter;
 use self::concurrency::ConcurrencyLimit;
+use self::download::Downloads;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
@@ -50,9 +51,6 @@ const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// An AuthZEN or SCIM body is parsed into many times its size. This is enough for 100,000 members.
 const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
-/// Each export holds a thread, and keeps the index from reusing memory.
-const EXPORTS: usize = 4;
-
 /// Each watcher can hold a page of the trail in memory.
 const WATCHERS: usize = 64;
 
@@ -65,7 +63,9 @@ struct Api {
     /// The bodies of AuthZEN and SCIM.
     documents: Bodies,
     rate_limiter: RateLimiter,
-    exports: Arc<Semaphore>,
+    exports: Downloads,
+    /// Apart from the exports, or a backup would take a busy node for one that has lost a segment.
+    segments: Downloads,
     progress_streams: Arc<Semaphore>,
     questions: ConcurrencyLimit,
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
@@ -100,7 +100,8 @@ pub fn router(node: Node, access: Access) -> Router {
         bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
         documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES).free_form(),
         rate_limiter: RateLimiter::default(),
-        exports: Arc::new(Semaphore::new(EXPORTS)),
+        exports: Downloads::new(),
+        segments: Downloads::new(),
         progress_streams: Arc::new(Semaphore::new(follow::AT_ONCE)),
         questions: ConcurrencyLimit::new(),
         lookups: ConcurrencyLimit::new(),

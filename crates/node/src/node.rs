@@ -153,7 +153,7 @@ impl Node {
             snapshots: Snapshots::new(state.clone()),
         });
         services.runtimes.arrivals.spawn(listen(services.clone(), listener, limits(caches)));
-        let reader = StateReader { log, leases, state, rights };
+        let reader = StateReader { log, leases, state, rights, read_index: Arc::default() };
         let node = Self { credentials, reader, writer, audit, receipts, next_expiry };
         node.spawn_tasks(dialer);
         Ok(node)

@@ -7,7 +7,8 @@ use inforce_ledger::Pin;
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::Position;
 use inforce_rights::Administrators;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::leases::Leases;
 use crate::state::{SharedRights, SharedState, State, with_state};
@@ -16,8 +17,8 @@ use crate::write::{WriteError, wait_until_in_force};
 /// A node that takes longer to apply a committed entry had better send its client to another.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// A vouch that another node had heard before a request was sent has come here after this long.
-const VOUCH_DELAY: Duration = Duration::from_millis(200);
+/// How long a request waits for its turn to ask for a read index.
+const TURN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reads this node's copy of the state. Clones are cheap.
 #[derive(Clone)]
@@ -26,6 +27,8 @@ pub(crate) struct StateReader {
     pub(crate) leases: Arc<Leases>,
     pub(crate) state: SharedState,
     pub(crate) rights: SharedRights,
+    /// The last read index, and when it was asked for.
+    pub(crate) read_index: Arc<Mutex<Option<(Instant, Position)>>>,
 }
 
 impl StateReader {
@@ -41,11 +44,18 @@ impl StateReader {
         self.apply_through(self.log.barrier().await?).await
     }
 
-    /// The same as far as the other nodes' vouches can tell, which adds no entry to the log.
-    pub(crate) async fn catch_up_with_vouches(&self) -> Result<(), WriteError> {
-        sleep(VOUCH_DELAY).await;
-        let vouched = self.leases.highest_vouch_of_majority().ok_or(ProposeError::NotApplied)?;
-        self.apply_through(vouched).await
+    /// The same with no entry in the log, for requests that anybody can cause. One read index is on
+    /// its way at a time, and serves all the calls that came before it was asked for.
+    pub(crate) async fn refresh_rights_unlogged(&self) -> Result<(), WriteError> {
+        let called = Instant::now();
+        let turn = timeout(TURN_TIMEOUT, self.read_index.lock()).await;
+        let mut last = turn.map_err(|_| ProposeError::NotApplied)?;
+        let position = match *last {
+            Some((asked, position)) if asked > called => position,
+            _ => last.insert((Instant::now(), self.log.read_index().await?)).1,
+        };
+        drop(last);
+        self.apply_through(position).await
     }
 
     /// Waits until this node has applied `position`.

@@ -96,8 +96,10 @@ impl RosterDriver<'_> {
 
     /// Only a vouch for `since` shows that a node has been alive and current since then.
     async fn view(&self, members: Members, since: Position) -> View {
-        let look = |state: &State| (state.rosters.clone(), state.head.history.position());
-        let (rosters, applied) = with_state(self.reader.state.clone(), look).await;
+        let look = |state: &State| {
+            (state.rosters.clone(), state.former_members.clone(), state.head.history.position())
+        };
+        let (rosters, former_members, applied) = with_state(self.reader.state.clone(), look).await;
         let service = |name: NodeName| {
             let service = self.reader.leases.service_of(&name)?;
             let vouching = service.vouching && self.reader.leases.vouched_by(&name) >= since;
@@ -111,6 +113,7 @@ impl RosterDriver<'_> {
                 && members.voters.as_ref() == Some(&rosters.latest().0),
             roster: rosters.latest().clone(),
             members: members.nodes,
+            former_members,
         }
     }
 }

@@ -10,6 +10,7 @@ pub(crate) mod provision;
 mod skip;
 mod snapshot;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,8 +22,8 @@ use inforce_index::Delta;
 use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
-    Author, CertificateId, Head, History, Membership, NodeAddress, Origin, Position, Roster,
-    Rosters,
+    Author, CertificateId, Head, History, Membership, NodeAddress, NodeName, Origin, Position,
+    Roster, Rosters,
 };
 use inforce_rights::{Administrators, Issuers};
 use inforce_scim::Directory;
@@ -42,6 +43,8 @@ pub(crate) struct State {
     pub(crate) directory: Directory,
     pub(crate) additions: Additions,
     pub(crate) mode: Mode,
+    /// The nodes that have left, so that removing one again can be told from a misspelling.
+    pub(crate) former_members: BTreeSet<NodeName>,
 }
 
 /// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
@@ -119,8 +122,17 @@ impl NextExpiry {
 impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
         let (head, rosters, administrators, directory, additions, mode) = Default::default();
-        let ledger = Ledger::new()?;
-        Ok(Self { ledger, head, rosters, administrators, directory, additions, mode })
+        let (ledger, former_members) = (Ledger::new()?, BTreeSet::new());
+        Ok(Self {
+            ledger,
+            head,
+            rosters,
+            administrators,
+            directory,
+            additions,
+            mode,
+            former_members,
+        })
     }
 
     pub(crate) fn applied_rights(&self) -> AppliedRights {
@@ -172,6 +184,8 @@ impl State {
                 if let Some(voters) = voters {
                     self.rosters.change(position, Roster(voters.clone()));
                 }
+                let before = self.head.membership.nodes.iter().map(|node| node.name);
+                self.former_members.extend(before.filter(|&it| nodes.iter().all(|n| n.name != it)));
                 self.set_membership(nodes.clone(), self.rosters.latest().clone());
             }
             Body::Skipped { stamp, skipped } => {

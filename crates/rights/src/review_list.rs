@@ -1,21 +1,26 @@
 //! Every recent breaking of the glass, and who has reviewed it. This is replicated state.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use inforce_api::{EmergencyAccess, Name, Review, ReviewPage, ReviewQuery};
+use inforce_api::{EmergencyAccess, Name, Review, ReviewPage, ReviewQuery, unix_ms};
+use inforce_ledger::Edition;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{Done, Refusal};
 
-/// Past this many, the oldest access that has been reviewed is left to the audit trail.
+/// Past this many, an old access is left to the audit trail.
 const MAX_KEPT: usize = 10_000;
 
-/// So that one person can neither take every chart in turn, nor fill the list for everybody else.
-const MAX_UNREVIEWED_EACH: usize = 100;
+/// So that one person cannot take every chart in turn. A whole ward is one access.
+const MAX_EACH: usize = 100;
 
-/// It ends a snapshot, and older snapshots lack it. No access leaves it unreviewed.
+/// The time within which accesses count towards [`MAX_EACH`], reviewed or not.
+const WINDOW_MS: u64 = 3_600_000;
+
+/// It ends a snapshot, and older snapshots lack it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ReviewList(BTreeMap<Position, Arc<EmergencyAccess>>);
 
@@ -57,20 +62,52 @@ impl ReviewList {
         }
     }
 
-    /// Adds an access, if there is room for it.
-    pub fn add(&mut self, access: EmergencyAccess) -> Result<(), Refusal> {
-        let full = |whose| Refusal::Invalid(format!("too many {whose} wait for a review"));
-        let theirs = self.unreviewed().filter(|it| it.subject == access.subject);
-        if theirs.count() == MAX_UNREVIEWED_EACH {
-            return Err(full("of your emergency accesses"));
+    /// Adds an access, unless its person has taken too many within the hour.
+    pub fn add(&mut self, access: EmergencyAccess, edition: Edition) -> Result<(), Refusal> {
+        if edition < Edition::Third {
+            self.check_backlog(&access.subject)?;
+        } else {
+            self.check_rate(&access)?;
         }
-        if self.0.len() == MAX_KEPT {
-            let reviewed = self.since(Position::ZERO).find(|it| it.review.is_some());
-            let oldest = reviewed.ok_or_else(|| full("emergency accesses"))?.position;
-            self.0.remove(&oldest);
+        if let Some(spare) = (self.0.len() == MAX_KEPT).then(|| self.least_missed()).flatten() {
+            self.0.remove(&spare);
         }
         self.0.insert(access.position, access.into());
         Ok(())
+    }
+
+    fn check_rate(&self, new: &EmergencyAccess) -> Result<(), Refusal> {
+        // In either direction, so that a clock that was once ahead holds nobody back for long.
+        let is_recent = |time| unix_ms(time).abs_diff(unix_ms(new.time)) < WINDOW_MS;
+        let theirs = self.since(Position::ZERO).filter(|it| it.subject == new.subject);
+        if theirs.filter(|it| is_recent(it.time)).count() < MAX_EACH {
+            return Ok(());
+        }
+        Err(Refusal::Invalid(format!("you have broken the glass {MAX_EACH} times within 1 hour")))
+    }
+
+    /// The older rule, under which slow reviewers could keep somebody from a chart.
+    fn check_backlog(&self, person: &Name) -> Result<(), Refusal> {
+        let whose = if self.unreviewed().filter(|it| it.subject == *person).count() == MAX_EACH {
+            "of your emergency accesses"
+        } else if self.unreviewed().count() == MAX_KEPT {
+            "emergency accesses"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Invalid(format!("too many {whose} wait for a review")))
+    }
+
+    /// The oldest access that has been reviewed, or else the oldest of whoever has the most. So a
+    /// flood pushes out its sender's own accesses, and still shows.
+    fn least_missed(&self) -> Option<Position> {
+        let reviewed = self.since(Position::ZERO).find(|it| it.review.is_some());
+        let oldest = reviewed.or_else(|| {
+            let mut counts = HashMap::<&Name, usize>::new();
+            self.unreviewed().for_each(|it| *counts.entry(&it.subject).or_default() += 1);
+            self.unreviewed().min_by_key(|it| Reverse(counts[&it.subject]))
+        });
+        oldest.map(|it| it.position)
     }
 
     /// Records the one review of the access at `position`. `issuers` issued the reviewer's token.
@@ -120,18 +157,34 @@ mod tests {
     }
 
     #[test]
-    fn the_list_is_bounded_and_forgets_only_what_was_reviewed() {
+    fn the_second_editions_list_is_bounded_and_forgets_only_what_was_reviewed() {
         let mut list = ReviewList::default();
-        (0..MAX_UNREVIEWED_EACH).for_each(|at| list.add(access(at, 0)).unwrap());
-        assert!(list.add(access(MAX_KEPT, 0)).is_err());
-        let others = (MAX_UNREVIEWED_EACH..MAX_KEPT).map(|at| access(at, at));
+        (0..MAX_EACH).for_each(|at| list.add(access(at, 0), Edition::Second).unwrap());
+        assert!(list.add(access(MAX_KEPT, 0), Edition::Second).is_err());
+        let others = (MAX_EACH..MAX_KEPT).map(|at| access(at, at));
         list.0.extend(others.map(|it| (it.position, it.into())));
-        assert!(list.add(access(MAX_KEPT, 1)).is_err());
+        assert!(list.add(access(MAX_KEPT, 1), Edition::Second).is_err());
 
         let by = "auditor".parse().unwrap();
         let review = Review { position: Position::ZERO, time: time(0), by, note: None };
         list.review(Position(7), review, &[]).unwrap();
-        list.add(access(MAX_KEPT, 0)).unwrap();
+        list.add(access(MAX_KEPT, 0), Edition::Second).unwrap();
         assert_eq!((list.unreviewed().count(), list.get(Position(7))), (MAX_KEPT, None));
+    }
+
+    #[test]
+    fn slow_reviewers_never_refuse_an_emergency_but_a_flood_is_refused() {
+        let mut list = ReviewList::default();
+        let later = |at, person| EmergencyAccess { time: time(WINDOW_MS), ..access(at, person) };
+        list.add(access(0, 1), Edition::CURRENT).unwrap();
+        (1..=MAX_EACH).for_each(|at| list.add(access(at, 0), Edition::CURRENT).unwrap());
+        assert!(list.add(access(MAX_KEPT, 0), Edition::CURRENT).is_err());
+        let others = (MAX_EACH + 1..MAX_KEPT).map(|at| access(at, at));
+        list.0.extend(others.map(|it| (it.position, it.into())));
+
+        list.add(later(MAX_KEPT, 0), Edition::CURRENT).unwrap();
+        list.add(later(MAX_KEPT + 1, 1), Edition::CURRENT).unwrap();
+        let kept = [0, 1, 2, 3].map(|at| list.get(Position(at)).is_some());
+        assert_eq!((list.unreviewed().count(), kept), (MAX_KEPT, [true, false, false, true]));
     }
 }

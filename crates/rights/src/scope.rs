@@ -1,5 +1,7 @@
 //! The right to change only under certain resources.
 
+use std::fmt::Display;
+
 use inforce_api::Name;
 use inforce_ledger::{Edition, Ledger, Op, Request};
 
@@ -39,7 +41,12 @@ pub(crate) fn check(
     if edition == Edition::First {
         return Ok(());
     }
-    ledger.check_ancestry(&request.changes).map_err(|error| {
-        Refusal::Invalid(format!("{error}: that needs the right `change`, without a scope"))
-    })
+    if edition >= Edition::Third {
+        ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
+    }
+    ledger.check_ancestry(&request.changes).map_err(needs_no_scope)
+}
+
+fn needs_no_scope(error: impl Display) -> Refusal {
+    Refusal::Invalid(format!("{error}: that needs the right `change`, without a scope"))
 }

@@ -4,7 +4,9 @@
 //! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the
 //! reach of a suspension is suspended in their own name, at the same position.
 
-use inforce_api::{Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name};
+use inforce_api::{
+    ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name,
+};
 use inforce_ledger::{Edition, Ledger, Op};
 
 use crate::Error;
@@ -40,15 +42,26 @@ impl<'a> Access<'a> {
     /// Whether no user may take `name`. Members share a name's grants and its lock-outs, and the
     /// tokens of a deactivated administrator would work again once the name was active.
     pub(crate) fn is_reserved(&self, name: &Name) -> bool {
+        self.has_members(name) || (self.is_deactivated(name) && (self.is_administrator)(name))
+    }
+
+    pub(crate) fn has_members(&self, name: &Name) -> bool {
         self.ledger.members_of(name, 2).any(|member| member != *name)
-            || (self.is_deactivated(name) && (self.is_administrator)(name))
+    }
+
+    pub(crate) fn is_handed_over(&self, name: &Name) -> bool {
+        self.ledger.is_member(name, ADOPTABLE)
+    }
+
+    /// Whether `name` has a grant, or a group other than the deactivated.
+    pub(crate) fn holds_anything(&self, name: &Name) -> bool {
+        self.ledger.groups_of(name).any(|it| it.as_str() != DEACTIVATED)
+            || self.ledger.grants_of(name).next().is_some()
     }
 
     /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
     pub(crate) fn withholds_access(&self, name: &Name) -> bool {
-        let mut groups = self.ledger.groups_of(name).filter(|it| it.as_str() != DEACTIVATED);
-        self.is_deactivated(name)
-            && (groups.next().is_some() || self.ledger.grants_of(name).next().is_some())
+        self.is_deactivated(name) && self.holds_anything(name)
     }
 
     /// Suspends the group each time, so that the user is locked out whatever was done to it.
@@ -84,8 +97,8 @@ impl<'a> Access<'a> {
         let groups = [before].into_iter().chain((now != before).then_some(now));
         // Only an administrator can deactivate a group, so that counts as a suspension.
         let is_locked = |group| match self.edition {
-            Edition::First => ledger.is_under_suspension(group),
-            _ => ledger.locks_out(group),
+            Edition::First => ledger.is_under_suspension(group, self.edition),
+            _ => ledger.locks_out(group, self.edition),
         };
         let groups = Vec::from_iter(groups.map(|it| (it, is_locked(it))));
         for member in members {
@@ -110,7 +123,7 @@ impl<'a> Access<'a> {
 
     /// Leaves nothing for the next holder of a name, except that a suspension stays with it.
     pub(crate) fn vacate(&mut self, name: &Name) -> Result<(), Error> {
-        if self.ledger.is_under_suspension(name) {
+        if self.ledger.is_under_suspension(name, self.edition) {
             self.take_away(Change::Suspend { subject: name.clone() })?;
         }
         self.take_away(Change::RevokeAll { subject: name.clone() })

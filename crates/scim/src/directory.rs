@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::access::Access;
 use crate::removals::{Entitlement, LastRemovals};
 use crate::schema::{ACTIVE, EMAILS, EXTERNAL_ID, items};
-use crate::{Error, Id, Kind, LogEntry, Object, Operation, Revision};
+use crate::{Error, Id, Kind, LogEntry, Object, Operation, PlainGroups, Revision};
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Directory {
     /// Keys `by_subject` at random, so that no names can be chosen to collide.
     #[serde(skip)]
     hasher: RandomState,
+    /// Snapshots keep these apart from the rest, since those before the third edition lack them.
+    #[serde(skip)]
+    pub plain_groups: PlainGroups,
 }
 
 impl Serialize for Directory {
@@ -109,10 +112,53 @@ impl Directory {
         self.user(subject).is_some()
     }
 
-    /// Shows as inactive the users whom an administrator's `changes` have deactivated, as they do
-    /// when they are repeated after a restore. A provider that sends back what it read then lets
-    /// nobody in.
-    pub fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+    /// Whether a member of `name` would share a person's deactivation: `name` is one of the
+    /// provider's users, or one that it has deleted or renamed.
+    pub fn is_no_group(&self, name: &str, ledger: &Ledger, edition: Edition) -> bool {
+        self.has_user(name)
+            || (edition >= Edition::Third
+                && !self.plain_groups.contains(name)
+                && TypedId::of_subject(name).is_some_and(|it| it.kind == Kind::User.subject_type())
+                && ledger.is_member(name, DEACTIVATED))
+    }
+
+    /// Takes note of an administrator's `changes`, which `ledger` has just applied.
+    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger, edition: Edition) {
+        if edition >= Edition::Third {
+            self.forget_vacated(changes);
+            for change in changes {
+                if let Op::Join { group, .. } = *change {
+                    self.plain_groups.insert(group);
+                }
+            }
+        }
+        if edition >= Edition::Second {
+            self.note_deactivations(changes, ledger);
+        }
+    }
+
+    /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
+    /// Their names may be somebody else's by now, whom a request for the old id must not reach.
+    fn forget_vacated(&mut self, changes: &[Op<'_>]) {
+        for run in changes.windows(3) {
+            // Exactly what `vacate` and `deactivate` write.
+            if let [
+                Op::RevokeAll { subject: vacated },
+                Op::Suspend { subject: DEACTIVATED },
+                Op::Join { subject, group: DEACTIVATED },
+            ] = *run
+                && vacated == subject
+                && let Some((id, _)) = self.user(subject)
+            {
+                self.take(id);
+                self.unlink(id);
+            }
+        }
+    }
+
+    /// Shows as inactive the users whom `changes` have deactivated. A provider that sends back what
+    /// it read then lets nobody in.
+    fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
         let mut seen = HashSet::new();
         for change in changes {
             if let Op::Join { subject, group: DEACTIVATED } = *change
@@ -199,11 +245,11 @@ impl Directory {
             revision.apply(old.as_deref().map(Record::attributes).unwrap_or_default())?;
         let subject = self.free_subject(id.kind, &attributes)?;
         let mut active = attributes.get(ACTIVE).and_then(Value::as_bool);
+        let before = old.as_ref().map(|old| &old.subject);
+        if before != Some(&subject) {
+            self.adopt(id.kind, &subject, entry, access)?;
+        }
         if id.kind == Kind::User && entry.edition >= Edition::Second {
-            let before = old.as_ref().map(|old| &old.subject);
-            if before != Some(&subject) && access.is_reserved(&subject) {
-                return Err(Error::Taken(id.kind.named_by().to_owned()));
-            }
             // The stored `active` may be older than the ledger's state, and so lets nobody in.
             let is_locked = before.is_some_and(|it| access.is_deactivated(it))
                 || access.withholds_access(&subject);
@@ -240,6 +286,34 @@ impl Directory {
         }
         let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
         self.revise_login(active, [before, &subject], entry, access)
+    }
+
+    /// Takes a name that the model may know already, unless it is an administrator's group.
+    ///
+    /// A user may take a name that has never had a member. Refusing would leave the person unknown
+    /// to the directory, and so out of the reach of their deactivation.
+    fn adopt(
+        &mut self,
+        kind: Kind,
+        name: &Name,
+        entry: LogEntry,
+        access: &Access<'_>,
+    ) -> Result<(), Error> {
+        if kind == Kind::User && entry.edition >= Edition::Second && access.is_reserved(name) {
+            return Err(Error::Taken(kind.named_by().to_owned()));
+        }
+        if entry.edition >= Edition::Third && !access.is_handed_over(name) {
+            let is_group = kind == Kind::Group;
+            let guards_grants =
+                self.plain_groups.contains(name) || (is_group && !entry.sender_may_change);
+            if (guards_grants && access.holds_anything(name))
+                || (is_group && access.has_members(name))
+            {
+                return Err(Error::NotHandedOver(name.to_string()));
+            }
+        }
+        self.plain_groups.remove(name);
+        Ok(())
     }
 
     fn revise_login(
@@ -316,10 +390,14 @@ impl Directory {
             Kind::User => self.deactivate(&record.subject, entry, access)?,
             Kind::Group => access.disband(&record.subject)?,
         }
+        self.unlink(id);
+        Ok(())
+    }
+
+    fn unlink(&mut self, id: Id) {
         let (members, groups) = (self.members.clone(), self.groups.clone());
         paired(&members, id).for_each(|member| self.set_member(id, member, false));
         paired(&groups, id).for_each(|group| self.set_member(group, id, false));
-        Ok(())
     }
 
     /// The subject that these attributes name, unless another resource has it.

@@ -1,6 +1,6 @@
 //! SCIM's error responses (RFC 7644 §3.12).
 
-use inforce_api::{MAX_CHANGES, Problem, ProblemKind};
+use inforce_api::{ADOPTABLE, MAX_CHANGES, Problem, ProblemKind};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -39,6 +39,11 @@ pub enum Error {
     /// What can go wrong with any request.
     #[error("{}", .0.detail)]
     Problem(#[from] Problem),
+    /// The name is one of the administrators' groups.
+    #[error(
+        "{0:?} is an administrator's group; one can hand it over with `inforce join NAME {ADOPTABLE}`"
+    )]
+    NotHandedOver(String),
 }
 
 impl Error {
@@ -53,7 +58,7 @@ impl Error {
         match self {
             Self::Problem(problem) => problem.status,
             Self::NotFound => 404,
-            Self::Taken(_) => 409,
+            Self::Taken(_) | Self::NotHandedOver(_) => 409,
             _ => 400,
         }
     }
@@ -80,7 +85,7 @@ impl Error {
             Self::NoTarget => "noTarget",
             Self::Value(_) => "invalidValue",
             Self::Required(_) => "mutability",
-            Self::Taken(_) => "uniqueness",
+            Self::Taken(_) | Self::NotHandedOver(_) => "uniqueness",
             Self::TooMany => "tooMany",
             Self::NotFound | Self::Problem(_) => return None,
         })

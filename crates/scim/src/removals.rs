@@ -23,6 +23,8 @@ pub struct LogEntry {
     pub unix_ms: u64,
     /// The rules that the entry was committed under.
     pub edition: Edition,
+    /// Whether the sender has the right `change` too, and so gains nothing by taking a name.
+    pub sender_may_change: bool,
 }
 
 /// Access that a provider can remove.

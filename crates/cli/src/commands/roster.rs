@@ -93,8 +93,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     };
     let client = options.connection.client()?;
     if let Some(name) = remove {
-        // Nodes take a removal that is already done as a success, and so would a misspelt one.
-        // A replacement whose newcomer is a member is being run again, and so may be complete.
+        // Nodes take the removal of a former member as a success. That is meant only if the
+        // newcomer is a member, and so this is a replacement that is being run again.
         let members = client.members().await?;
         let is_rerun = add.as_ref().is_some_and(|node| members.contains(&node.name));
         ensure!(is_rerun || members.contains(&name), "{name} is not a member");

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use inforce_api::{AuditEntry, AuditQuery, ProblemKind, Timestamp, WriteRequest};
+use inforce_api::{AuditEntry, AuditQuery, ProblemKind, RequestId, Timestamp, WriteRequest};
 use inforce_faults::Wipe;
 use inforce_local::Node;
 use inforce_protocol::Position;
+use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::{sleep, timeout};
@@ -351,4 +352,21 @@ async fn a_backup_and_a_change_of_roster_are_recorded_with_their_actor() {
 
     cluster.run_all(&[&replace]).await;
     assert_eq!(cluster.audit("--actor omar").await.len(), trail.len(), "nothing was left to do");
+}
+
+#[tokio::test]
+async fn clients_that_do_not_read_hold_only_a_few_segments_and_keep_no_export_out() {
+    let cluster = Cluster::start(0).await;
+    // Too long for the sockets' buffers, even compressed.
+    let noise = || String::from_iter((0..25).map(|_| RequestId::random().to_string()));
+    cluster.write((0..40_000).map(|_| reader(noise()).revoke())).await;
+    let spine = cluster.client.audit_segments().await.unwrap().spines.remove(0);
+    let mut unread = Vec::new();
+    for _ in 0..5 {
+        let request = cluster.http(0, Method::GET, "/v1/audit/volume").query(&[("spine", &spine)]);
+        unread.push(request.send().await.unwrap());
+    }
+    let served = Vec::from_iter(unread.iter().map(|it| it.status().is_success()));
+    assert_eq!(served, [true, true, true, true, false]);
+    assert_eq!(cluster.http(0, Method::GET, "/v1/export").send().await.unwrap().status(), 200);
 }

@@ -95,3 +95,25 @@ async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_i
     eventually("there is one again", async || region.exists()).await;
     assert_eq!(fs::metadata(&dir).unwrap().permissions().mode() & 0o7777, 0o2710);
 }
+
+/// A mount, since permissions do not stop root. Its namespaces take no privilege.
+#[tokio::test]
+async fn a_node_whose_data_directory_is_read_only_says_so_and_stops_and_the_others_go_on() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes()[0];
+    let (usual, data) = (node.argv(), node.data.to_str().unwrap());
+    node.stop().await;
+    let script = r#"mount --bind -o ro "$0" "$0" && exec "$@""#;
+    let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, data];
+    node.edit_argv(|argv| drop(argv.splice(..0, wrapper.map(str::to_owned))));
+    node.start().unwrap();
+    eventually("the node stops", async || !node.is_running()).await;
+    let words = node.log_tail();
+    assert!(words.contains("Read-only file system") && words.contains(data), "{words}");
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
+
+    node.edit_argv(|argv| *argv = usual);
+    node.start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+}

@@ -1,17 +1,19 @@
 //! Administrators who sign in at an OpenID Connect provider.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::routing::get;
 use axum::{Json, Router};
 use inforce_api::{AuditQuery, Change, ProblemKind, Timestamp, WriteRequest};
+use inforce_faults::Flow;
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
-use crate::harness::{Cluster, eventually, http, reader};
+use crate::harness::{Cluster, eventually, http, reader, reply};
 
 const AUDIENCE: &str = "inforce";
 
@@ -41,6 +43,10 @@ impl Provider {
     }
 
     async fn naming_by(claim: &str) -> (Self, Cluster) {
+        Self::start_with(claim, false).await
+    }
+
+    async fn start_with(claim: &str, proxied: bool) -> (Self, Cluster) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let issuer = format!("http://{}", listener.local_addr().unwrap());
         let published = Arc::new(Mutex::new(Value::Null));
@@ -53,7 +59,10 @@ impl Provider {
         let flags =
             ["--oidc-issuer", &issuer, "--oidc-audience", AUDIENCE, "--oidc-name-claim", claim];
         let flags = flags.map(String::from).into();
-        let cluster = Cluster::start_with(|config| config.node_args = flags).await;
+        let cluster = Cluster::start_with(|config| {
+            (config.node_args, config.proxied_nodes) = (flags, proxied)
+        })
+        .await;
         cluster.inforce("admin appoint maria --change").run().await.succeeded();
         (Self { issuer, published }, cluster)
     }
@@ -184,4 +193,20 @@ async fn requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log() 
     // The nodes add a few entries of their own.
     let grown = cluster.write([]).await.position.0 - first.position.0;
     assert!(grown < ATTEMPTS, "the log grew by {grown} entries");
+}
+
+#[tokio::test]
+async fn a_node_that_hears_late_does_not_call_a_new_administrator_a_stranger() {
+    let ((provider, cluster), key) = (Provider::start_with("sub", true).await, Key::new("one"));
+    provider.publish(&key);
+    cluster.inforce("drain node-1").run().await.succeeded();
+    cluster.network.set_to("node-1", Flow::Delayed(Duration::from_millis(700)));
+    let change = json!({"appoint": {"name": "omar", "rights": {}}});
+    let appoint = cluster.http(1, Method::POST, "/v1/administrators");
+    let (status, appointed) = reply(appoint.json(&json!({"id": "omar", "change": change}))).await;
+    assert_eq!(status, 200, "{appointed}");
+
+    let token = key.sign(Algorithm::ES256, &provider.claims(json!({"sub": "omar"})));
+    let request = http(Method::GET, format!("{}/v1/status", cluster.nodes()[0].url));
+    assert_eq!(request.bearer_auth(token).send().await.unwrap().status(), 200);
 }

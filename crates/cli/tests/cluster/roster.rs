@@ -54,6 +54,11 @@ async fn every_node_is_replaced_whether_it_leads_or_is_dead() {
             }
             new.start().unwrap();
             roster(&cluster, &format!("replace {} {}", old.name, new.address)).await;
+            if turn == 0 {
+                roster(&cluster, &format!("replace {} {}", old.name, new.address)).await;
+                let misspelt = format!("roster replace nodd-1 {}", new.address);
+                cluster.inforce(&misspelt).run().await.ended(2, "nodd-1 is not a member");
+            }
             // A removed node that nobody stops must do no harm either.
             load.goes_on().await;
         }

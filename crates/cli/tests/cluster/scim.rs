@@ -151,6 +151,34 @@ async fn a_name_is_a_providers_user_or_a_group_whichever_came_first() {
 }
 
 #[tokio::test]
+async fn a_provider_gets_no_administrators_group_even_if_it_is_empty_or_comes_later() {
+    let cluster =
+        Cluster::start_with(|config| config.node_args = vec!["--snapshot-every=10".into()]).await;
+    let token = cluster.appoint("okta", "--provision").await;
+    let provider = Provider { token, ..cluster.provider() };
+    cluster.write(["nights", "group/icu"].map(|name| reader(name).grant())).await;
+    cluster.run_all(&["join ana nights", "leave ana nights"]).await;
+    for _ in 0..30 {
+        cluster.write([]).await;
+    }
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.client.only(0).write(&WriteRequest::new(Vec::new())).await.unwrap();
+
+    assert_eq!(provider.send(Method::POST, "Users", json!({"userName": "nights"})).await.0, 409);
+    let (status, error) =
+        provider.send(Method::POST, "Groups", json!({"displayName": "icu"})).await;
+    assert!(status == 409 && error.to_string().contains("scim/adoptable"), "{error}");
+    cluster.run_all(&["join group/icu scim/adoptable"]).await;
+    provider.create("Groups", json!({"displayName": "icu"})).await;
+
+    let (user, _) = provider.create("Users", json!({"userName": "porters"})).await;
+    assert_eq!(provider.send(Method::DELETE, &user, Value::Null).await.0, 204);
+    cluster.inforce("join ana porters").run().await.ended(1, "cannot have members");
+}
+
+#[tokio::test]
 async fn a_provider_cannot_lift_an_administrators_suspension() {
     let cluster = Cluster::start(1).await;
     let (provider, mut worker) = (cluster.provider(), cluster.worker(0));

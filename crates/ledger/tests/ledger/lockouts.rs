@@ -1,7 +1,7 @@
 //! The safeguards: against what a request really does, and case by case.
 
 use inforce_api::{DEACTIVATED, MAX_CHANGES, Safeguard};
-use inforce_ledger::{Hazard, Ledger, Objection, Op, Outcome, Request};
+use inforce_ledger::{Edition, Hazard, Ledger, Objection, Op, Outcome, Request};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -24,7 +24,7 @@ fn apply(ledger: &mut Ledger, changes: &[Op<'_>]) {
 
 fn objection(ledger: &Ledger, changes: &[Op<'_>]) -> Option<(Hazard, u32)> {
     ledger
-        .objection(changes, &BOTH, |name| name == "hired", |_| false)
+        .objection(changes, &BOTH, |name| name == "hired", |name| name == "hired")
         .map(|it| (it.hazard, it.change))
 }
 
@@ -66,9 +66,14 @@ fn a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume() {
         changes.push(suspend(pick()));
         let refused =
             ledger.objection(&changes, &[Safeguard::LiftsLockout], |_| false, |_| false).is_some();
-        let locked: Vec<_> = NAMES.iter().filter(|it| ledger.is_under_suspension(it)).collect();
+        let locked: Vec<_> =
+            NAMES.iter().filter(|it| ledger.is_under_suspension(it, Edition::CURRENT)).collect();
         apply(&mut ledger, &changes);
-        assert_eq!(refused, locked.iter().any(|it| !ledger.is_under_suspension(it)), "seed {seed}");
+        assert_eq!(
+            refused,
+            locked.iter().any(|it| !ledger.is_under_suspension(it, Edition::CURRENT)),
+            "seed {seed}"
+        );
         refusals += usize::from(refused);
     }
     assert!((100..1_900).contains(&refusals), "{refusals}");
@@ -136,4 +141,18 @@ fn the_largest_request_is_judged_but_not_one_that_reads_far_more_than_it_carries
 
     apply(&mut ledger, &names.iter().map(|name| join("ana", name)).collect::<Vec<_>>());
     assert_eq!(objection(&ledger, &[leave("ana", "0")]), Some((Hazard::MayLiftLockout, 0)));
+}
+
+#[test]
+fn a_walk_above_too_many_groups_is_cut_short_on_the_side_of_the_lock() {
+    let (mut ledger, groups) = (Ledger::new().unwrap(), (0..=20_000).map(|it| it.to_string()));
+    let groups = Vec::from_iter(groups);
+    let joins = Vec::from_iter(groups.iter().map(|group| Op::Join { subject: "ana", group }));
+    apply(&mut ledger, &joins[1..]);
+    assert!(!ledger.locks_out("ana", Edition::CURRENT));
+    apply(&mut ledger, &joins[..1]);
+    assert_eq!(
+        [Edition::Second, Edition::Third].map(|it| ledger.locks_out("ana", it)),
+        [false, true]
+    );
 }

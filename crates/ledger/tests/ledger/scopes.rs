@@ -1,7 +1,7 @@
 //! What is under a resource, and how many links a request leaves above one.
 
 use inforce_api::Name;
-use inforce_ledger::{AncestryError, Edition, Ledger, Op};
+use inforce_ledger::{AncestryError, Edition, Ledger, Op, Triple};
 use rand::prelude::*;
 
 use crate::cases::{NOON, send};
@@ -78,4 +78,25 @@ fn the_work_of_judging_a_move_is_limited() {
     let ledger = ledger_of(links.chain(charts.iter().map(|chart| link(chart, "ward"))));
     assert_eq!(ledger.check_ancestry(&[link("ward", "r1")]), Ok(()));
     assert_eq!(ledger.check_ancestry(&[link("ward", "r59")]), Err(AncestryError::TooManyMoved));
+}
+
+#[test]
+fn actions_on_one_resource_are_counted_after_the_request_and_only_if_it_adds_to_them() {
+    let actions = names(66);
+    let triple = |resource, n: usize| Triple { subject: "ana", action: &actions[n], resource };
+    let grant = |resource, n| Op::Grant { grant: triple(resource, n), expires_unix_ms: None };
+    let revoke = |resource, n| Op::Revoke { grant: triple(resource, n) };
+    let held = (0..64).map(|n| grant("full", n)).chain((0..66).map(|n| grant("over", n)));
+    let ledger = ledger_of(held);
+    for (changes, passes) in [
+        (vec![grant("full", 64)], false),
+        (vec![revoke("full", 65), grant("full", 64)], false),
+        (vec![revoke("full", 0), grant("full", 0), grant("full", 64)], false),
+        (vec![grant("full", 64), revoke("full", 0)], true),
+        (vec![grant("over", 0), revoke("over", 1)], true),
+        ((0..64).map(|n| grant("new", n)).collect(), true),
+        ((0..65).map(|n| grant("new", n)).collect(), false),
+    ] {
+        assert_eq!(ledger.check_crowding(&changes).is_ok(), passes, "{changes:?}");
+    }
 }

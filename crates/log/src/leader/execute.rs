@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
+use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::raft::{ClientWriteResponse, WriteOption};
 
@@ -24,6 +25,11 @@ impl Run {
                 Box::pin(self.change_members(raft, change, basis)).await
             }
             LeaderRequest::HandOver(from) => Box::pin(self.hand_over(raft, from)).await,
+            LeaderRequest::ReadIndex => {
+                let confirmed = Box::pin(raft.get_read_log_id(ReadPolicy::ReadIndex)).await;
+                let (read, _) = confirmed.map_err(|_| NotApplied)?;
+                Ok(Done { id: Some(*read.log_id()), ..Done::default() })
+            }
         }
     }
 

@@ -1,8 +1,11 @@
 //! `/v1/audit`: search, explain, verify, download and trim the audit trail.
 
+use std::io::Write;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_api::{
     Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Paths,
@@ -17,6 +20,8 @@ use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::questions::answer;
 use super::{Api, Shared};
+
+const CHUNK_BYTES: usize = 64 << 10;
 
 /// Search the audit trail
 #[utoipa::path(
@@ -131,7 +136,11 @@ pub(super) async fn volume(
     let name = SegmentMeta::decode(&segment).map(|segment| segment.file_name());
     let read = move |trail: &Reader| trail.file(&name.ok_or(ReadError::NoSuchSegment)?);
     let file = api.consult(position, read).await?;
-    Ok(([(POSITION_HEADER, position.0)], file))
+    // As a download, so that slow clients cannot keep any number of files in memory.
+    let body = api
+        .segments
+        .start(move |pipe| file.chunks(CHUNK_BYTES).try_for_each(|it| pipe.write_all(it)))?;
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], [(POSITION_HEADER, position.0)], body))
 }
 
 /// Delete the oldest part of the trail, on every node

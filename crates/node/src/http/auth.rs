@@ -113,13 +113,13 @@ impl Api {
         Ok(pin)
     }
 
-    /// ConcurrencyLimit away whoever is no administrator, without adding to the log.
+    /// Turns away whoever is no administrator, without adding to the log.
     async fn screen(&self, caller: &Caller) -> Result<(), Problem> {
         match self.judge(caller, Need::Nothing) {
             Ok(_) => return Ok(()),
             Err(Refusal::BadToken) => return Err(Refusal::BadToken.into()),
             // They may have been appointed or resumed a moment ago, through another node.
-            Err(_) => self.node.reader.catch_up_with_vouches().await.map_err(unavailable)?,
+            Err(_) => self.node.reader.refresh_rights_unlogged().await.map_err(unavailable)?,
         }
         Ok(self.judge(caller, Need::Nothing).map(drop)?)
     }

@@ -38,6 +38,6 @@ pub(super) async fn backup(
     api.node.writer.announce(caller.0, Administration::Backup {}).await.map_err(unavailable)??;
     let backup = api.node.log().backup().await.map_err(unavailable)?;
     let position = [(POSITION_HEADER, backup.position().0)];
-    let file = api.download(move |pipe| backup.write_to(pipe))?;
+    let file = api.exports.start(move |pipe| backup.write_to(pipe))?;
     Ok(([(CONTENT_TYPE, "application/octet-stream")], position, file))
 }

@@ -1,28 +1,37 @@
-//! Streams long replies (exports, backups) from a blocking thread, with back-pressure.
+//! Streams long replies (exports, backups, audit segments) from a blocking thread, with back-pressure.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use inforce_api::{Problem, ProblemKind};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
-use super::Api;
+/// Each download takes a thread, and a pin or a file in memory.
+const AT_ONCE: usize = 4;
 
 const CHUNKS_AHEAD: usize = 4;
 
 /// A client that takes no chunk for this long is cut off.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-impl Api {
+/// The downloads of one kind that are in progress.
+pub(super) struct Downloads(Arc<Semaphore>);
+
+impl Downloads {
+    pub(super) fn new() -> Self {
+        Self(Arc::new(Semaphore::new(AT_ONCE)))
+    }
+
     /// A body of whatever `write` writes. It is cut off if that fails.
-    pub(super) fn download(
+    pub(super) fn start(
         &self,
         write: impl FnOnce(&mut Pipe) -> io::Result<()> + Send + 'static,
     ) -> Result<Body, Problem> {
-        let busy = |_| Problem::new(ProblemKind::Overloaded, "too many exports are in progress");
-        let permit = self.exports.clone().try_acquire_owned().map_err(busy)?;
+        let busy = |_| Problem::new(ProblemKind::Overloaded, "too many downloads are in progress");
+        let permit = self.0.clone().try_acquire_owned().map_err(busy)?;
         let (chunks, receiver) = mpsc::channel(CHUNKS_AHEAD);
         tokio::task::spawn_blocking(move || {
             let (mut pipe, _permit) = (Pipe(chunks), permit);

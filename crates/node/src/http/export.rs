@@ -32,7 +32,7 @@ pub(super) async fn export(
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
     let position = [(POSITION_HEADER, pin.position().0)];
-    let file = api.download(move |pipe| {
+    let file = api.exports.start(move |pipe| {
         let mut file = GrantsWriter::new(pipe)?;
         pin.each_grant(|subject, action, resource| file.write(subject, action, resource))?;
         file.finish().map(drop)

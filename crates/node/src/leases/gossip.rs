@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
 use inforce_log::WallClock;
 use inforce_protocol::{
-    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Position, Report, Vouch,
+    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Report, Vouch,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ pub(super) struct Outbox {
     reported: Notify,
     vouched: Notify,
     messages: broadcast::Sender<Frame>,
-    peers: Mutex<BTreeMap<NodeName, (Instant, Service, Position)>>,
+    peers: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
 }
 
 impl Default for Outbox {
@@ -108,14 +108,10 @@ impl Outbox {
         }
     }
 
+    /// What a node is doing, unless it has fallen silent.
     pub(super) fn service_of(&self, node: &NodeName) -> Option<Service> {
-        self.last_word_of(node).map(|(service, _)| service)
-    }
-
-    /// What a node is doing and has vouched for, unless it has fallen silent.
-    fn last_word_of(&self, node: &NodeName) -> Option<(Service, Position)> {
-        let (heard, service, vouched) = *self.peers.lock().get(node)?;
-        (heard.elapsed() < PEER_TIMEOUT).then_some((service, vouched))
+        let (heard, service) = *self.peers.lock().get(node)?;
+        (heard.elapsed() < PEER_TIMEOUT).then_some(service)
     }
 
     async fn await_news(&self) {
@@ -133,20 +129,6 @@ impl Outbox {
         let mut unsent = self.unsent.lock();
         let vouch = unsent.vouch;
         std::mem::replace(&mut unsent, Gossip { vouch, ..Gossip::default() })
-    }
-}
-
-impl Leases {
-    /// The highest vouch of the other nodes, if they and this one make a majority. Every
-    /// acknowledged write has the vouch of one of them, or has been applied here.
-    pub(crate) fn highest_vouch_of_majority(&self) -> Option<Position> {
-        let roster = &self.membership().roster.0;
-        let vouch_of = |node| match self.outbox.last_word_of(node) {
-            None if *node == self.name => Some(Position::ZERO),
-            word => word.map(|(_, vouched)| vouched),
-        };
-        let vouches: Vec<_> = roster.iter().filter_map(vouch_of).collect();
-        vouches.iter().copied().max().filter(|_| vouches.len() > roster.len() / 2)
     }
 }
 
@@ -236,8 +218,7 @@ async fn hear(
             gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
         });
         leases.tally.lock().hear(peer.name, gossip.vouch);
-        let word = (Instant::now(), service, gossip.vouch.position());
-        leases.outbox.peers.lock().insert(peer.name, word);
+        leases.outbox.peers.lock().insert(peer.name, (Instant::now(), service));
         if !answers.is_empty() {
             timeout(PEER_TIMEOUT, link.send(&answers)).await.map_err(|_| LinkError::TimedOut)??;
         }

@@ -18,6 +18,7 @@ const MIN_VOTERS: usize = 2;
 pub(super) struct View {
     pub(super) leader: Option<NodeName>,
     pub(super) members: Vec<NodeAddress>,
+    pub(super) former_members: BTreeSet<NodeName>,
     pub(super) roster: Roster,
     /// Whether the last roster change is in force, and recorded as such (R1).
     pub(super) is_settled: bool,
@@ -90,6 +91,10 @@ impl View {
         if joining == change.remove {
             return Err(Refusal::NoChange);
         }
+        let is_known = |name: &NodeName| self.is_member(name) || self.former_members.contains(name);
+        if let Some(stranger) = change.remove.filter(|name| !is_known(name)) {
+            return Err(Refusal::Stranger(stranger));
+        }
         if let Some(new) = &change.add
             && let Some(old) = self.members.iter().find(|old| old.address == new.address)
             && ![joining, change.remove].contains(&Some(old.name))
@@ -152,6 +157,7 @@ mod tests {
         View {
             leader: Some(1.into()),
             members: (1..=size).map(node).collect(),
+            former_members: BTreeSet::new(),
             roster: Roster((1..=size).map(Into::into).collect()),
             is_settled: true,
             services: (1..=size).map(|number| (number.into(), FIT)).collect(),
@@ -182,7 +188,7 @@ mod tests {
         waits_for(view.step_towards(&change), "in force");
         view.is_settled = true;
         assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::RemoveLearner(1.into()))));
-        view.members.remove(0);
+        view.former_members.insert(view.members.remove(0).name);
         assert_eq!(view.step_towards(&change), Ok(Step::Done));
     }
 

@@ -59,7 +59,8 @@ impl State {
         if !self.ledger.allows(Triple { subject, action: &right, resource }) {
             return Err(Refusal::Lacks(right));
         }
-        Arc::make_mut(&mut self.administrators).review_list.add(access.clone()).map(|()| Done::Now)
+        let review_list = &mut Arc::make_mut(&mut self.administrators).review_list;
+        review_list.add(access.clone(), edition).map(|()| Done::Now)
     }
 
     /// Marks the access at `of` as reviewed by the act's actor.
@@ -79,7 +80,7 @@ impl State {
     }
 
     fn admit(&self, act: &Act, need: Need, edition: Edition, now_ms: u64) -> Result<(), Refusal> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
         self.administrators.admit(&act.actor, need, Context { edition, now_ms, locked_out })?;
         self.mode.admit_change()
     }

@@ -99,7 +99,7 @@ impl State {
             Administration::Review { position: of } => self.review(at, edition, &act, of),
             _ => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
-                let locked_out = &|it: &str| self.ledger.locks_out(it);
+                let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
                 let context = Context { edition, now_ms, locked_out };
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = (self.mode.admit_act(&act.action))
@@ -138,8 +138,8 @@ impl State {
         }
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
-        if edition >= Edition::Second && outcome == Outcome::Applied {
-            self.directory.note_deactivations(&request.changes, &self.ledger);
+        if outcome == Outcome::Applied {
+            self.directory.follow(&request.changes, &self.ledger, edition);
         }
         delta.merge(effect);
         Ok(Ok(outcome))
@@ -166,16 +166,16 @@ impl State {
         credential: Credential,
         (request, refuse): &(Request<'_>, Vec<Safeguard>),
     ) -> Result<Option<Objection>, Refusal> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
         let context = Context { edition, now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_change()?;
         if edition < Edition::Second {
             return Ok(None);
         }
-        let is_user = |name: &str| self.directory.has_user(name);
-        let is_administrator = |name: &str| self.administrators.contains(name);
-        Ok(self.ledger.objection(&request.changes, refuse, is_user, is_administrator))
+        let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger, edition);
+        let exists = |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
+        Ok(self.ledger.objection(&request.changes, refuse, is_no_group, exists))
     }
 
     /// The right may have been lost since an attempt that applied, even by that attempt.

@@ -27,16 +27,16 @@ impl State {
         operation: &Operation,
         Consequences { delta, news, .. }: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
         let context = Context { edition, now_ms: unix_ms, locked_out };
-        let judged = self
-            .administrators
-            .admit(actor, Need::Provision, context)
-            .and(self.mode.admit_change());
-        let entry = LogEntry { arrived: *arrived, position, unix_ms, edition };
         let is_administrator = &|it: &str| self.administrators.contains(it);
         let judged =
-            judged.map(|_| self.directory.apply(operation, &self.ledger, is_administrator, entry));
+            self.administrators.admit(actor, Need::Provision, context).and_then(|rights| {
+                self.mode.admit_change()?;
+                let (arrived, sender_may_change) = (*arrived, rights.change);
+                let entry = LogEntry { arrived, position, unix_ms, edition, sender_may_change };
+                Ok(self.directory.apply(operation, &self.ledger, is_administrator, entry))
+            });
         let reason = operation.reason();
         let mut request = Request {
             id,

@@ -29,6 +29,7 @@ impl State {
             additions,
             self.mode,
             self.administrators.review_list.clone(),
+            (self.directory.plain_groups.clone(), self.former_members.clone()),
         );
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -51,10 +52,21 @@ impl State {
             postcard::take_from_bytes(&rest).map_err(io::Error::other)?;
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (mode, rest) = take_or_default(rest)?;
-        let (review_list, _) = take_or_default(rest)?;
+        let (review_list, rest) = take_or_default(rest)?;
+        let ((plain_groups, former_members), _) = take_or_default(rest)?;
 
         let head = Head { history, ..Head::default() };
-        let mut state = Self { ledger, head, rosters, administrators, directory, additions, mode };
+        let mut state = Self {
+            ledger,
+            head,
+            rosters,
+            administrators,
+            directory,
+            additions,
+            mode,
+            former_members,
+        };
+        state.directory.plain_groups = plain_groups;
         let administrators = Arc::make_mut(&mut state.administrators);
         administrators.issuers = std::mem::take(&mut state.additions.issuers);
         administrators.review_list = review_list;

@@ -1,7 +1,7 @@
 //! The test harness: a SCIM directory and a ledger that advance together, as they do in a node.
 
 use inforce_api::{Change, Grant, Verdict, WriteRequest};
-use inforce_ledger::{Edition, Ledger, Request};
+use inforce_ledger::{Edition, Ledger, Op, Request};
 use inforce_protocol::Position;
 use inforce_scim::{
     Directory, Error, Id, Kind, LogEntry, Operation, Projection, Query, Revision, View,
@@ -14,6 +14,8 @@ pub(crate) struct Hospital {
     /// If set, requests were held up since this position.
     pub(crate) held_since: Option<Position>,
     pub(crate) edition: Edition,
+    /// The changes of each position, as `watch` shows them.
+    pub(crate) written: Vec<Vec<Change>>,
 }
 
 fn view(projection: Projection) -> View {
@@ -31,6 +33,7 @@ impl Hospital {
             directory: Directory::default(),
             held_since: None,
             edition: Edition::CURRENT,
+            written: Vec::new(),
         }
     }
 
@@ -42,6 +45,14 @@ impl Hospital {
     pub(crate) fn write(&mut self, changes: Vec<Change>) {
         let (request, position) = (WriteRequest::new(changes), self.ledger.position().next());
         self.ledger.apply(position, 0, &Request::new(&request, "root")).unwrap();
+        self.written.push(request.changes);
+    }
+
+    /// Changes that the directory takes note of, as it does of an administrator's in a node.
+    pub(crate) fn administer(&mut self, changes: Vec<Change>) {
+        self.write(changes.clone());
+        let changes = Vec::from_iter(changes.iter().map(Op::from));
+        self.directory.follow(&changes, &self.ledger, self.edition);
     }
 
     pub(crate) fn allows(&self, subject: &str) -> bool {
@@ -77,6 +88,7 @@ impl Hospital {
             position: now.next(),
             unix_ms: 0,
             edition: self.edition,
+            sender_may_change: false,
         };
         let provisioned = self.directory.apply(&logged, &self.ledger, &|_| false, entry)?;
         self.directory = provisioned.directory;

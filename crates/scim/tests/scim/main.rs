@@ -4,3 +4,4 @@ mod delayed;
 mod dialects;
 mod harness;
 mod locks;
+mod names;
