@@ -13,7 +13,7 @@ use std::time::Duration;
 use inforce_link::Dialer;
 use inforce_log::WallClock;
 use inforce_protocol::node::{CacheView, Grantor, InForce, SURVEY_EVERY};
-use inforce_protocol::policy::FleetLag;
+use inforce_protocol::policy::{FleetLag, Suppression};
 use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Report, Rosters};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -50,10 +50,15 @@ pub(crate) struct Leases {
 }
 
 /// Starts the node `name`'s leases. It vouches for nothing at first (N4).
-pub(crate) fn start(name: NodeName, dialer: Dialer, lane: &Handle) -> Arc<Leases> {
+pub(crate) fn start(
+    name: NodeName,
+    policy: Suppression,
+    dialer: Dialer,
+    lane: &Handle,
+) -> Arc<Leases> {
     let leases = Arc::new(Leases {
         name,
-        grantor: Mutex::new(Grantor::new(clock::now())),
+        grantor: Mutex::new(Grantor::with_policy(clock::now(), policy)),
         tally: Mutex::default(),
         outbox: Outbox::default(),
         relays: Relays::default(),

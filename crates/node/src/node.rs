@@ -11,7 +11,8 @@ use std::time::Duration;
 use inforce_audit::TrailWriter;
 use inforce_link::{Credentials, Dialer, FileBudget, Identity, Limits};
 use inforce_log::{Log, Phase};
-use inforce_protocol::{NodeAddress, NodeName};
+use inforce_protocol::policy::Suppression;
+use inforce_protocol::{LeaseLength, NodeAddress, NodeName};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::sleep;
@@ -58,6 +59,8 @@ pub struct Config {
     pub min_retention: Duration,
     /// The most caches that may run under one certificate's name.
     pub caches_per_server: NonZeroU32,
+    /// A length of lease that every server may have, however it has delayed writes.
+    pub trusted_lease: Option<LeaseLength>,
 }
 
 /// Why a node could not start.
@@ -102,7 +105,12 @@ impl Node {
         let state = State::empty()?;
         let rights = SharedRights::new(state.applied_rights());
         let state = Arc::new(Mutex::new(state));
-        let leases = leases::start(name, dialer.clone(), &runtimes.vouches);
+        let leases = leases::start(
+            name,
+            Suppression::trusting(config.trusted_lease),
+            dialer.clone(),
+            &runtimes.vouches,
+        );
         let (feed, batcher) =
             Feed::start(&data, leases.watch_in_force(), leases.watch_fleet_lag())?;
         let audit_directory = data.join(AUDIT_DIRECTORY);

@@ -4,6 +4,7 @@
 //! reference, and never sees a floor or a vouch. The simulation shows it by running a random policy.
 
 pub(crate) mod feeder;
+mod fleet;
 pub(crate) mod length;
 mod load;
 mod pauses;

@@ -11,6 +11,7 @@ use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Credentials, NodeAddress};
 use inforce_node::http::{self, Access, Provider, ProviderConfig};
 use inforce_node::{Config, Node};
+use inforce_protocol::LeaseLength;
 use rustix::fs::Mode;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,6 +21,7 @@ use crate::https::Https;
 use crate::output::Output;
 use crate::runtime::interrupted;
 use crate::startup::{become_member, wait_for_port};
+use crate::times::lease_length;
 use crate::watermarks;
 
 /// Run one log node
@@ -60,6 +62,10 @@ pub(crate) struct Args {
     /// The most caches that may run under one certificate's name: private ones, or agents.
     #[arg(long, value_name = "N", default_value = "64")]
     caches_per_server: NonZeroU32,
+    /// Grant leases of up to this length even to a server that has delayed writes. Set it if a few
+    /// distant servers need a far longer --lease than the rest.
+    #[arg(long, value_name = "TIME", value_parser = lease_length)]
+    trusted_lease: Option<LeaseLength>,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.
     #[arg(long, value_name = "ADDR")]
     http: Endpoint,
@@ -183,6 +189,7 @@ async fn serve(args: Args) -> Result<()> {
         snapshot_every,
         min_retention,
         caches_per_server,
+        trusted_lease: args.trusted_lease,
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");

@@ -18,6 +18,10 @@ use crate::{
 /// slowness of the fleet, so with a longer one a slow cache on a short lease is hard to tell apart.
 pub const SURVEY_EVERY: Duration = Duration::from_millis(10);
 
+/// The silent incarnations that are remembered for one server: 2 restarts of 64 private caches.
+const SILENT_EACH: usize = 128;
+const PRUNE_EVERY: Duration = Duration::from_secs(1);
+
 /// A node's lease table, from one start of its process.
 ///
 /// Every method takes `&mut self`, which is what makes a grant atomic with vouching (N1). `now`
@@ -34,6 +38,7 @@ pub struct Grantor<P: Policy = Suppression> {
     /// The incarnation that held the last vouch back. While it still does, no scan is needed.
     laggard: Option<Incarnation>,
     leaseholders: u32,
+    pruned_at: Moment,
     vouch: Vouch,
 }
 
@@ -56,6 +61,7 @@ impl<P: Policy> Grantor<P> {
             records: HashMap::default(),
             laggard: None,
             leaseholders: 0,
+            pruned_at: now,
             vouch: Vouch::default(),
         }
     }
@@ -154,6 +160,9 @@ impl<P: Policy> Grantor<P> {
     /// Forgets what no longer matters, and shows the policy the rest.
     pub fn survey(&mut self, now: Moment) {
         self.records.retain(|_, (record, _)| !record.can_be_forgotten(now));
+        if now.since(self.pruned_at) >= PRUNE_EVERY {
+            self.prune_silent(now);
+        }
         let mut caches = Vec::with_capacity(self.records.len());
         self.leaseholders = 0;
         for (record, account) in self.records.values_mut() {
@@ -206,6 +215,20 @@ impl<P: Policy> Grantor<P> {
         let floor = self.history.mark_from(self.vouch.position().max(read_index).max(overdue));
         assert!(floor.position <= self.history.position(), "N2: a floor has been applied");
         floor
+    }
+
+    /// Every vouch scans the records, so a server that keeps restarting must not pile them up.
+    fn prune_silent(&mut self, now: Moment) {
+        self.pruned_at = now;
+        let silent = self.records.iter().filter(|(_, (record, _))| record.is_silent(now));
+        let mut silent: Vec<_> =
+            silent.map(|(&id, (it, _))| (it.server(), now.since(it.heard_at()), id)).collect();
+        silent.sort_unstable_by_key(|&(server, silent_for, _)| (server, silent_for));
+        for of_one_server in silent.chunk_by(|a, b| a.0 == b.0) {
+            for (_, _, incarnation) in of_one_server.iter().skip(SILENT_EACH) {
+                self.records.remove(incarnation);
+            }
+        }
     }
 
     fn laggard_remains(&mut self, now: Moment) -> bool {

@@ -143,11 +143,14 @@ impl Record {
     }
 
     /// Every lease has run out by then, and a report could no longer shorten a write's wait.
+    pub(super) fn is_silent(&self, now: Moment) -> bool {
+        let silent = now.since(self.heard_at) > MAX_LEASE;
+        assert!(!(silent && self.holds_lease(now)), "N1: an unexpired lease stays on record");
+        silent
+    }
+
     pub(super) fn can_be_forgotten(&self, now: Moment) -> bool {
-        let kept_for = if self.is_enrolled() { REMEMBER_SILENT } else { MAX_LEASE };
-        let forget = now.since(self.heard_at) > kept_for;
-        assert!(!(forget && self.holds_lease(now)), "N1: an unexpired lease stays on record");
-        forget
+        self.is_silent(now) && (!self.is_enrolled() || now.since(self.heard_at) > REMEMBER_SILENT)
     }
 
     fn unexpired(&self, now: Moment) -> impl Iterator<Item = &Granted> {

@@ -49,8 +49,9 @@ impl AdaptiveLength {
     }
 
     /// What to ask the nodes for directly. The feed may be late for the very load that it warned of.
+    /// A little less than was last granted, or a cache whose feed brings no grants would keep that for ever.
     pub(crate) fn direct(&self, now: Moment) -> LeaseLength {
-        LeaseLength::clamped(self.allowing_for(now).max(self.granted))
+        LeaseLength::clamped(self.allowing_for(now).max(self.granted * 15 / 16))
     }
 
     pub(crate) fn scale(&self) -> Scale {

@@ -10,10 +10,6 @@ use super::tuning::{Scale, TOLERATED_LAG};
 use crate::timeline::Timeline;
 use crate::{Moment, Position};
 
-/// The slowest quarter never sets the pace. That is less than the third which one of three nodes
-/// feeds, so a slow feeder cannot get its caches suppressed.
-const STRAGGLERS_ONE_IN: usize = 4;
-
 /// A cache may take this many times as long again as its peers did. The allowance grows with a
 /// burst, or a busy network, just as the spread between healthy caches does.
 const SLACK_FACTOR: u32 = 2;
@@ -39,11 +35,8 @@ impl FleetProgress {
         self.offered.passed(applied).map_or(Duration::ZERO, |since| now.since(since))
     }
 
-    /// Takes note of what the leaseholders have `reported`.
-    pub(super) fn observe(&mut self, now: Moment, reported: &mut [Position]) {
-        let Some(last) = reported.len().checked_sub(1) else { return };
-        let stragglers = (reported.len() / STRAGGLERS_ONE_IN).max(1).min(last);
-        let (_, &mut reached, _) = reported.select_nth_unstable(stragglers);
+    /// Takes note of what all but the stragglers have `reached`.
+    pub(super) fn observe(&mut self, now: Moment, reached: Position) {
         self.reached.raise(now, now, reached);
         if let Some(offered) = self.offered.passed(reached.previous()) {
             self.due.raise(now, now + now.since(offered) * SLACK_FACTOR, reached);

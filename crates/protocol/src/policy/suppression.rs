@@ -3,21 +3,28 @@
 //! A cache that has trailed its peers for 750 ms in all is suppressed until it has kept up for 2 s
 //! ([`lateness`]). A server that crashes, pauses or falls silent repeatedly is suppressed for longer
 //! each time, up to 4.5 s from the start of its last fault ([`flaps`]). One fault alone is free.
+//! Whatever the cause, the delay is also charged to the server's name ([`budgets`]).
 
+mod budgets;
 mod flaps;
 mod lateness;
 mod servers;
 mod spells;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::budgets::Budgets;
 use self::flaps::Outage;
 use self::lateness::Penalty;
 use self::servers::ServerPenalties;
 use self::spells::Spells;
+use super::fleet::{Fleet, Leaseholder};
 use super::progress::FleetProgress;
-use super::tuning::{NODE_STALL, OUTAGE, SHORTEST_ADAPTIVE, STUCK, Scale, TOLERATED_LAG};
+use super::tuning::{
+    FLEET_LEASES_FREE, NODE_STALL, OUTAGE, PROBATION, SHORTEST_ADAPTIVE, STUCK, Scale,
+    TOLERATED_LAG,
+};
 use super::{Cache, Decision, FleetLag, Policy};
 use crate::node::{Record, SURVEY_EVERY};
 use crate::{
@@ -29,25 +36,32 @@ use crate::{
 pub struct Suppression {
     progress: FleetProgress,
     servers: ServerPenalties,
+    budgets: Budgets,
+    /// The operator's word that any server may need a lease of this length.
+    trusted_lease: Duration,
     /// The penalties of incarnations that have left. Each passes to the next incarnation on its
     /// server, or a cache so slow that it has to reload would start afresh each time.
     left_behind: BTreeMap<CacheName, Penalty>,
     surveyed_at: Moment,
-    had_leaseholders: bool,
-    /// The mean length of the adaptive leases at the last survey.
-    usual_lease: Duration,
+    fleet: Fleet,
     fleet_lag: FleetLag,
 }
 
-/// What is held against one incarnation. Boxed to keep the lease table small, since a vouch scans it.
+/// What is held against one incarnation.
 #[derive(Debug, Default)]
-pub struct Account(Option<Box<Watched>>);
+pub struct Account {
+    first_heard: Option<Moment>,
+    /// Boxed to keep the lease table small, since a vouch scans it.
+    watched: Option<Box<Watched>>,
+}
 
 /// An incarnation that has had a lease or has a penalty to answer for, and has not left.
 #[derive(Debug)]
 struct Watched {
     server: CacheName,
     scale: Scale,
+    /// The length that it asked for when it was last granted a lease, or zero.
+    asked: Duration,
     adaptive: bool,
     penalty: Penalty,
     /// It has had no lease and inherited no penalty, so the time that it takes to catch up is free.
@@ -65,20 +79,25 @@ impl Policy for Suppression {
         request: &LeaseRequest,
         Cache { record, account }: Cache<'_, Account>,
     ) -> Decision {
-        let scale = Scale::of_request(request, self.usual_lease);
-        self.charge_past_faults(now, server, request, account);
-        let length = if self.is_suppressed(now, account) {
+        let allowed = self.allowed_length(now, server);
+        let scale = Scale::of_request(request, self.fleet.adaptive_lease, allowed);
+        self.charge_past_faults(now, server, request, scale, account);
+        let length = if self.is_suppressed(now, account) || self.budgets.is_suppressed(now, server)
+        {
             Err(Withheld::Suppressed)
-        } else if !record.may_answer(now) && self.would_only_delay(now, scale, record) {
+        } else if self.fleet.adapts && account.is_on_probation(now)
+            || !record.may_answer(now) && self.would_only_delay(now, scale, record)
+        {
             Err(Withheld::Behind)
         } else {
             let watched = account.watch(now, server, scale);
-            (watched.scale, watched.newcomer) = (scale, false);
+            (watched.scale, watched.asked, watched.newcomer) = (scale, request.length.get(), false);
             watched.adaptive = request.condition.renewal != Renewal::Fixed;
             self.servers.readmit(server, watched.spells.present_since());
-            Ok(self.length(now, request, record))
+            Ok(self.length(now, request, allowed, record))
         };
-        let warning = account.0.as_ref().is_some_and(|it| it.penalty.needs_warning(now, it.scale));
+        let warning =
+            account.watched.as_ref().is_some_and(|it| it.penalty.needs_warning(now, it.scale));
         Decision { length, warning }
     }
 
@@ -87,7 +106,8 @@ impl Policy for Suppression {
     }
 
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
-        let Some(watched) = &mut cache.account.0 else { return };
+        cache.account.first_heard.get_or_insert(now);
+        let Some(watched) = &mut cache.account.watched else { return };
         match report {
             Report::Applied(..) => {
                 let applied = cache.record.applied();
@@ -96,7 +116,7 @@ impl Policy for Suppression {
             // A cache that is behind as it leaves has usually died, and its successor speaks for it.
             Report::Left(_) => {
                 self.charge_silence(now, cache.record, watched);
-                let left = cache.account.0.take().filter(|it| !it.penalty.is_clean(now));
+                let left = cache.account.watched.take().filter(|it| !it.penalty.is_clean(now));
                 self.left_behind.extend(left.map(|it| (it.server, it.penalty)));
             }
         }
@@ -106,26 +126,30 @@ impl Policy for Suppression {
         self.left_behind.retain(|_, penalty| !penalty.is_clean(now));
         self.servers.forget_decayed(now);
         self.find_silent(now, caches);
-        let (mut reported, mut adaptive) = (Vec::with_capacity(caches.len()), (Duration::ZERO, 0));
-        for Cache { record, account } in caches.iter().filter(|it| it.record.holds_lease(now)) {
-            reported.push(record.applied());
-            if account.0.as_ref().is_some_and(|watched| watched.adaptive) {
-                adaptive = (adaptive.0 + record.length(), adaptive.1 + 1);
-            }
-        }
-        self.usual_lease = adaptive.0.checked_div(adaptive.1).unwrap_or_default();
-        (self.surveyed_at, self.had_leaseholders) = (now, !reported.is_empty());
-        self.progress.observe(now, &mut reported);
-        self.fleet_lag =
-            if self.had_leaseholders { self.progress.fleet_lag(now) } else { FleetLag::default() };
+        self.budgets.forget_repaid(now);
+        self.charge_delays(now, caches);
+        let leaseholders: Vec<_> =
+            leaseholders(now, caches).map(|(record, it)| it.as_leaseholder(record)).collect();
+        (self.surveyed_at, self.fleet) = (now, Fleet::of(&leaseholders));
+        self.fleet_lag = self.fleet.reached.map_or_else(FleetLag::default, |reached| {
+            self.progress.observe(now, reached);
+            self.progress.fleet_lag(now)
+        });
     }
 
     fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
-        account.0.as_ref().is_some_and(|watched| watched.penalty.is_suppressed(now))
+        account.watched.as_ref().is_some_and(|it| {
+            it.penalty.is_suppressed(now) || self.budgets.is_suppressed(now, it.server)
+        })
     }
 }
 
 impl Suppression {
+    /// The usual policy, except that no server's record ever costs it a lease of up to `length`.
+    pub fn trusting(length: Option<LeaseLength>) -> Self {
+        Self { trusted_lease: length.map_or(Duration::ZERO, LeaseLength::get), ..Self::default() }
+    }
+
     /// How far the fleet trailed the log at the last survey, not counting its slowest quarter.
     pub fn fleet_lag(&self) -> FleetLag {
         self.fleet_lag
@@ -137,10 +161,10 @@ impl Suppression {
         now: Moment,
         server: CacheName,
         request: &LeaseRequest,
+        scale: Scale,
         account: &mut Account,
     ) {
-        let scale = Scale::of_request(request, self.usual_lease);
-        if let Some(watched) = &mut account.0 {
+        if let Some(watched) = &mut account.watched {
             let pause = request.condition.pause.filter(|_| self.may_judge(now));
             if let Some(pause) = pause
                 && let Some(began) = watched.spells.take_pause(now, pause)
@@ -152,7 +176,7 @@ impl Suppression {
             let watched = account.watch(now, server, scale);
             (watched.penalty, watched.newcomer) = (penalty.inherited(now), false);
         }
-        let present_since = account.0.as_ref().map_or(now, |it| it.spells.present_since());
+        let present_since = account.watched.as_ref().map_or(now, |it| it.spells.present_since());
         let started = now - request.condition.running_for;
         // Watched even if the suppression is over, since it may crash before it gets a lease.
         if let Some(until) = self.servers.suppression(now, server, present_since, started, scale) {
@@ -168,14 +192,26 @@ impl Suppression {
         trails_log && !gaining || self.progress.late_since(now, record.applied(), scale).is_some()
     }
 
+    /// A lease far longer than the fleet's is given on credit, which delaying writes uses up.
+    fn allowed_length(&self, now: Moment, server: CacheName) -> Duration {
+        let usual = self.fleet.asked.unwrap_or(MAX_LEASE).max(SHORTEST_ADAPTIVE);
+        self.budgets.credit(now, server).max(usual * FLEET_LEASES_FREE).max(self.trusted_lease)
+    }
+
     /// What was asked for, or more in a congested fleet, less what would harm a write or the cache itself.
-    fn length(&self, now: Moment, request: &LeaseRequest, record: &Record) -> LeaseLength {
+    fn length(
+        &self,
+        now: Moment,
+        request: &LeaseRequest,
+        allowed: Duration,
+        record: &Record,
+    ) -> LeaseLength {
         // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
         // that a write waits for one lease only, these count from when the cache fell behind.
         // The cache's clock may be an eighth slow.
         let unheard_for = request.condition.unheard_for.min(MAX_LEASE) * 8 / 7;
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
-        let mut length = request.length.get();
+        let mut length = request.length.get().min(allowed);
         if request.condition.renewal == Renewal::Direct {
             length = length.max(self.fleet_lag.rescue_length());
         }
@@ -190,7 +226,21 @@ impl Suppression {
 
     /// A node that has itself been paused or cut off blames nobody.
     fn may_judge(&self, now: Moment) -> bool {
-        now.since(self.surveyed_at) <= NODE_STALL && self.had_leaseholders
+        now.since(self.surveyed_at) <= NODE_STALL && self.fleet.reached.is_some()
+    }
+
+    /// Charges the time since the last survey to each server that writes are waiting for.
+    fn charge_delays(&mut self, now: Moment, caches: &[Cache<'_, Account>]) {
+        if !self.may_judge(now) {
+            return;
+        }
+        let late = leaseholders(now, caches).filter(|(record, it)| {
+            self.progress.late_since(now, record.applied(), it.scale).is_some()
+        });
+        let scale = Scale::adaptive(self.fleet.asked.unwrap_or_default());
+        for server in late.map(|(_, it)| it.server).collect::<BTreeSet<_>>() {
+            self.budgets.charge(now, server, now.since(self.surveyed_at), scale);
+        }
     }
 
     /// Charges each cache that has been silent for an outage, well into which others were heard.
@@ -199,7 +249,7 @@ impl Suppression {
         let may_judge = self.may_judge(now);
         let last_heard = caches.iter().map(|cache| cache.record.heard_at()).max().unwrap_or(now);
         for Cache { record, account } in caches {
-            let Some(watched) = &mut account.0 else { continue };
+            let Some(watched) = &mut account.watched else { continue };
             let (heard_at, outage) = (record.heard_at(), OUTAGE.at(watched.scale));
             if !may_judge {
                 watched.spells.excuse();
@@ -221,16 +271,36 @@ impl Suppression {
     }
 }
 
+fn leaseholders<'a>(
+    now: Moment,
+    caches: &'a [Cache<'_, Account>],
+) -> impl Iterator<Item = (&'a Record, &'a Watched)> {
+    let holding = caches.iter().filter(move |it| it.record.holds_lease(now));
+    holding.filter_map(|it| Some((it.record, it.account.watched.as_deref()?)))
+}
+
 impl Account {
+    /// An incarnation that is gone as soon as it has come would only leave its lease behind.
+    fn is_on_probation(&self, now: Moment) -> bool {
+        let has_had_lease = self.watched.as_ref().is_some_and(|it| !it.asked.is_zero());
+        !has_had_lease && self.first_heard.is_none_or(|at| now.since(at) < PROBATION)
+    }
+
     fn watch(&mut self, now: Moment, server: CacheName, scale: Scale) -> &mut Watched {
-        self.0.get_or_insert_with(|| {
+        self.watched.get_or_insert_with(|| {
             let (penalty, spells) = (Penalty::default(), Spells::new(now));
-            Box::new(Watched { server, scale, adaptive: false, penalty, newcomer: true, spells })
+            let (asked, adaptive) = (Duration::ZERO, false);
+            Box::new(Watched { server, scale, asked, adaptive, penalty, newcomer: true, spells })
         })
     }
 }
 
 impl Watched {
+    fn as_leaseholder(&self, record: &Record) -> Leaseholder<'_> {
+        let adaptive = self.adaptive.then(|| record.length());
+        Leaseholder { server: &self.server, applied: record.applied(), asked: self.asked, adaptive }
+    }
+
     /// The cache has been heard from, and was on time unless it has been `late_since`.
     fn judge(&mut self, now: Moment, late_since: Option<Moment>) {
         let Some(since) = late_since else {

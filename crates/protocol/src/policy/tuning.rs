@@ -26,9 +26,10 @@ impl Scale {
 
     /// An adaptive cache is judged by the `usual` lease of its fleet, and not by its own. Otherwise
     /// a slow cache would earn leniency by being slow.
-    pub(super) fn of_request(request: &LeaseRequest, usual: Duration) -> Self {
+    /// A fixed lease earns leniency only as far as its length is `allowed`.
+    pub(super) fn of_request(request: &LeaseRequest, usual: Duration, allowed: Duration) -> Self {
         match request.condition.renewal {
-            Renewal::Fixed => Self::of(request.length),
+            Renewal::Fixed => Self::of(request.length.min(Self::adaptive(allowed).0)),
             Renewal::Relayed | Renewal::Direct => Self::adaptive(usual),
         }
     }
@@ -81,11 +82,26 @@ pub(super) const LATENESS_SUPPRESSION: Duration = Duration::from_secs(2);
 /// A server must answer within 5 s of the end of its fault. The other 250 ms are for round trips.
 pub(super) const BACK_WITHIN: Duration = Duration::from_millis(4_750);
 
+/// A server earns back 1 ms of credit in this many, and so a whole lease of 2 s in 8.5 minutes.
+pub(super) const CREDIT_ONE_IN: u32 = 256;
+
+/// A server without credit still gets this many times the lease that its fleet asks for. That is
+/// enough for any cache that is near enough not to be late.
+pub(super) const FLEET_LEASES_FREE: u32 = 2;
+
+/// All of a server's caches together may delay writes for 1 ms in this many, beyond
+/// [`DELAY_AT_ONCE`]. In the 5 s after its fault, a server so makes room for a feeder's failure.
+pub(super) const DELAY_ONE_IN: u32 = 8;
+pub(super) const DELAY_AT_ONCE: Threshold = Threshold::micros(3_000_000);
+
+/// Where leases adapt, an incarnation gets none until it has lasted this long.
+pub(super) const PROBATION: Duration = Duration::from_millis(50);
+
 /// A node that has made no survey for this long was paused itself, and blames no cache.
 pub(super) const NODE_STALL: Duration = Duration::from_millis(100);
 
 /// The least that a cache asks for, and so what a silent server costs a write in a healthy fleet.
-pub(super) const SHORTEST_ADAPTIVE: Duration = Duration::from_millis(100);
+pub(crate) const SHORTEST_ADAPTIVE: Duration = Duration::from_millis(100);
 
 /// The most that a cache asks for. The rest of [`MAX_LEASE`] is how far it may trail the log (N2).
 pub(super) const LONGEST_ADAPTIVE: Duration = Duration::from_millis(1_500);

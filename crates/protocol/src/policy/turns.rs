@@ -29,6 +29,15 @@ impl Turns {
         self.round = ROUND.at(scale);
     }
 
+    /// Fits the rounds to a fixed lease that the nodes have `granted` in full, or have shortened.
+    pub(crate) fn follow(&mut self, now: Moment, granted: LeaseLength, roster: &Roster) {
+        let round = ROUND.at(Scale::of(granted));
+        if std::mem::replace(&mut self.round, round) > round {
+            self.next_round = self.next_round.min(now + round);
+            self.next_turn = self.next_turn.min(now + round / roster.majority() as u32);
+        }
+    }
+
     /// Every node has just been asked, so the next turn is a round away, and begins a new round.
     pub(crate) fn restart(&mut self, now: Moment) {
         (self.next_round, self.next_turn) = (now + self.round, now + self.round);

@@ -1,6 +1,7 @@
 //! The protocol through its public interface. The simulation, in `lab/sim`, does the rest.
 
 mod garbage;
+mod hostile;
 mod pauses;
 mod races;
 mod recoveries;

@@ -121,6 +121,17 @@ fn a_feed_that_falls_silent_never_brings_the_deadline_within_19_ms() {
 }
 
 #[test]
+fn a_long_lease_from_a_busy_feeder_does_not_outlast_the_feed() {
+    let mut ride = Ride::settled();
+    ride.load.batch_interval = ms(250);
+    ride.run(ms(3_000));
+    assert!(ride.stage.check_after(ms(500)).is_some());
+    ride.flowing = false;
+    ride.run(ms(10_000));
+    assert_eq!(ride.stage.check_after(ms(500)), None);
+}
+
+#[test]
 fn a_cache_never_turns_to_a_node_that_it_hears_only_through_its_feeder() {
     let mut ride = Ride::settled();
     let favourite = ride.stage.cache.feeder().unwrap();

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use super::{Length, Replica};
 use crate::cache::{Effect, Leases};
+use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
-    Condition, Grant, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal, RequestId, ToFeeder,
-    ToGrantor, Withheld,
+    Condition, Grant, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal, RequestId,
+    ToFeeder, ToGrantor, Withheld,
 };
 
 /// A link that has brought no reply for this long could not bring a usable one.
@@ -70,13 +71,23 @@ impl Replica {
 
     /// Fits the lease length, and the thresholds that stretch with it, to the latest renewal.
     pub(super) fn adapt(&mut self, now: Moment) {
-        let Length::Adaptive(length) = &mut self.length else { return };
+        let length = match &mut self.length {
+            Length::Adaptive(length) => length,
+            &mut Length::Fixed(fixed) => return self.follow_grants(now, fixed),
+        };
         let sent = |node: &NodeName| self.nodes.get(node).map_or(Moment::ZERO, Leases::answered);
         let granted = |node: &NodeName| self.nodes.get(node)?.last_length();
         let roster = &self.head.membership.roster;
         length.renewed(now, roster.reached_by_majority(sent), roster.reached_by_majority(granted));
         self.turns.rescale(length.scale());
         self.pauses.rescale(length.scale());
+    }
+
+    /// A server that has used up its credit gets less than the `fixed` length, and must renew sooner.
+    fn follow_grants(&mut self, now: Moment, fixed: LeaseLength) {
+        let shortest = self.nodes.values().filter_map(Leases::last_length).min().unwrap_or(fixed);
+        let length = shortest.max(LeaseLength::clamped(SHORTEST_ADAPTIVE)).min(fixed);
+        self.turns.follow(now, length, &self.head.membership.roster);
     }
 
     fn take_turn(&mut self, now: Moment) {

@@ -1,0 +1,151 @@
+//! One node, one write after another, and a server that does what harm it can in an adaptive fleet.
+
+use std::time::Duration;
+
+use inforce_protocol::node::{Grantor, SURVEY_EVERY};
+use inforce_protocol::policy::Suppression;
+use inforce_protocol::{
+    Author, Condition, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment,
+    Position, Renewal,
+};
+
+use crate::stage::{Stage, log_of, request, server};
+
+const HONEST_SERVERS: u8 = 3;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+struct Scene {
+    now: Moment,
+    history: History,
+    node: Grantor,
+    /// For how long the last write has waited, and the same for each one before it.
+    waiting: Duration,
+    waits: Vec<Duration>,
+}
+
+impl Scene {
+    fn new(policy: Suppression) -> Self {
+        let mut node = Grantor::with_policy(Moment::ZERO, policy);
+        node.confirm_read_index(Position(1));
+        let (now, history) = (Moment::ZERO + MAX_LEASE, History::default());
+        let mut scene = Self { now, history, node, waiting: Duration::ZERO, waits: Vec::new() };
+        scene.run(ms(1_000), |_| {});
+        scene
+    }
+
+    /// The honest servers apply and renew in every step, and then the rogue makes its `moves`.
+    fn run(&mut self, span: Duration, mut moves: impl FnMut(&mut Self)) {
+        for _ in 0..span.div_duration_f64(SURVEY_EVERY) as u32 {
+            self.now = self.now + SURVEY_EVERY;
+            if self.waiting.is_zero() {
+                self.history.append(Author::Leader { term: 1, run_id: 7 });
+                self.node.advance(self.now, self.history.clone());
+            }
+            for cache in 0..HONEST_SERVERS {
+                let mut asked = request(cache, self.history.mark(), LeaseLength::clamped(ms(100)));
+                asked.condition.renewal = Renewal::Relayed;
+                let reply = self.node.request(self.now, server(&format!("web-{cache}")), asked);
+                assert_eq!((reply.floor.err(), reply.length), (None, asked.length));
+            }
+            moves(self);
+            self.node.survey(self.now);
+            match self.node.vouch(self.now) {
+                Some(_) => self.waits.push(std::mem::take(&mut self.waiting)),
+                None => self.waiting += SURVEY_EVERY,
+            }
+        }
+    }
+
+    /// One of the rogue's incarnations claims to be old, and to have been given the longest lease.
+    fn ask(&mut self, incarnation: u32, applied: Mark) -> Option<Duration> {
+        let request = LeaseRequest {
+            incarnation: Incarnation((u128::from(incarnation) + 1).to_be_bytes()),
+            condition: Condition { running_for: ms(3_600_000), ..Condition::default() },
+            ..request(0, applied, LeaseLength::MAX)
+        };
+        let reply = self.node.request(self.now, server("rogue"), request);
+        reply.floor.is_ok().then(|| reply.length.get())
+    }
+
+    /// The incarnation keeps up for `span`. Returns its last lease.
+    fn behave(&mut self, incarnation: u32, span: Duration) -> Option<Duration> {
+        let mut lease = None;
+        self.run(span, |it| lease = it.ask(incarnation, it.history.mark()));
+        lease
+    }
+}
+
+#[test]
+fn incarnations_that_take_a_lease_and_vanish_delay_nothing_and_do_not_pile_up() {
+    let mut scene = Scene::new(Suppression::default());
+    let mut invented = 0..;
+    scene.run(ms(30_000), |it| _ = it.ask(invented.next().unwrap(), it.history.mark()));
+    assert_eq!(scene.waits.iter().max(), Some(&Duration::ZERO));
+    scene.run(ms(4_000), |_| {});
+    assert_eq!(scene.node.caches(scene.now).count(), 128 + usize::from(HONEST_SERVERS));
+}
+
+#[test]
+fn a_server_that_abandons_a_long_lease_gets_twice_the_fleets_until_it_has_earned_more() {
+    let mut scene = Scene::new(Suppression::default());
+    for incarnation in 0..10 {
+        assert!(scene.behave(incarnation, ms(5_000)).is_some(), "promise 18");
+        scene.run(ms(2_500), |_| {});
+    }
+    scene.waits.retain(|wait| !wait.is_zero());
+    assert!(scene.waits[0] > ms(1_900) && scene.waits[1] < ms(300), "{:?}", scene.waits);
+    assert!(scene.waits[2..].iter().all(|&wait| wait <= ms(200)), "{:?}", scene.waits);
+    assert_eq!(scene.behave(10, ms(520_000)), Some(MAX_LEASE));
+}
+
+#[test]
+fn a_length_that_the_operator_trusts_is_never_shortened() {
+    let mut scene = Scene::new(Suppression::trusting(Some(LeaseLength::MAX)));
+    for incarnation in 0..5 {
+        assert_eq!(scene.behave(incarnation, ms(5_000)), Some(MAX_LEASE));
+        scene.run(ms(2_500), |_| {});
+    }
+}
+
+/// No one incarnation is ever silent, or late for long enough to be suppressed.
+#[test]
+fn siblings_that_take_turns_to_be_late_delay_writes_for_a_quarter_of_the_time_at_most() {
+    const SIBLINGS: u32 = 16;
+    let mut scene = Scene::new(Suppression::default());
+    for late in (0..SIBLINGS).cycle().take(200) {
+        let stuck = scene.history.mark();
+        scene.run(ms(600), |it| {
+            for sibling in 0..SIBLINGS {
+                it.ask(sibling, if sibling == late { stuck } else { it.history.mark() });
+            }
+        });
+    }
+    let delayed: Duration = scene.waits.iter().sum();
+    assert!(delayed < ms(600) * 200 / 4, "{delayed:?}");
+}
+
+#[test]
+fn one_servers_many_lagging_caches_are_not_a_congested_fleet() {
+    let mut scene = Scene::new(Suppression::default());
+    scene.run(ms(200), |it| (0..64).for_each(|cache| _ = it.ask(cache, it.history.mark())));
+    let stuck = scene.history.mark();
+    scene.run(ms(200), |it| (0..64).for_each(|cache| _ = it.ask(cache, stuck)));
+    assert_eq!(scene.node.leaseholders(), 64 + u32::from(HONEST_SERVERS));
+    assert_eq!(scene.node.policy().fleet_lag().behind, Duration::ZERO);
+}
+
+#[test]
+fn a_cache_whose_fixed_lease_is_shortened_renews_in_time() {
+    let mut stage = Stage::with_cache(log_of(1, 7).remove(1), LeaseLength::MAX);
+    for _ in 0..1_000 {
+        let mut replies = stage.grant();
+        replies.iter_mut().for_each(|(_, it)| it.length = LeaseLength::clamped(ms(200)));
+        stage.deliver(replies);
+        stage.wait(ms(5));
+        assert!(stage.check().is_some());
+        stage.tell_cache(inforce_protocol::cache::Replica::tick);
+    }
+}
