@@ -18,6 +18,19 @@ reference model, and with the receipt of a node that was restored from a snapsho
 
 The audit trail's `effective` flags could not serve as `changed`. They are net effects, so of two equal revocations the *last* counts, and a new expiry does not count.
 
+## Roles and wards
+
+At first `still_allowed` asked only about the 3 names revoked. Revoking `clinician` on a ward then said nothing, though the person kept `read` on a chart in it.
+
+| option | verdict |
+| --- | --- |
+| Read all the grants of the subject and its groups | It misses a chart that is under 2 wards, and every revocation would pay for a group of 100,000 grants. |
+| Try each action of the role on each chart | The work is their product. |
+| **Walk down from the resource, and compare the roles of the grants that are met** | Chosen. A plain action on a chart costs nothing more. |
+
+Walking down needs the reverse index, whose pin takes a thread and may wait for a restart's loading. So the ledger counts each
+resource's children, and only a revocation on a parent takes that pin.
+
 ## Retries
 
 | option | verdict |
@@ -60,6 +73,6 @@ Reading each group and parent only once brought that to 4.0, far less than we ex
 
 ## What is missed
 
-- `still_allowed` asks about the 3 names that were revoked, not about each chart under a ward or each action of a role.
+- A revocation on a resource with more than about 5,000 under it is `unchecked`, unless something that remains is found early.
 - All of a request's `leave`s share one bound, so in a burst of thousands most may be `unchecked`.
 - SCIM operations have no receipt, since the protocol has no place for one.

@@ -13,6 +13,7 @@ use crate::clock::LogClock;
 use crate::expiries::Expiries;
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
 use crate::names::Names;
+use crate::parents::Parents;
 use crate::region::new_region;
 use crate::request::{Condition, Op, Request, Triple};
 use crate::reverse::Reverse;
@@ -29,6 +30,7 @@ pub struct Ledger {
     position: Position,
     pub(crate) index: Writer,
     pub(crate) reverse: Reverse,
+    pub(crate) parents: Parents,
     names: Names,
     search_cache: SearchCache,
     pub(crate) expiries: Expiries,
@@ -83,6 +85,7 @@ impl Ledger {
             position: Position::ZERO,
             index: new_region()?,
             reverse: Reverse::new(new_region()?),
+            parents: Parents::default(),
             names: Names::default(),
             search_cache: SearchCache::default(),
             expiries: Expiries::default(),
@@ -100,7 +103,10 @@ impl Ledger {
             let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
             let mut index = new_region()?;
             index.load(&mut from, position)?;
+            let loaded = index.pin();
+            let counting = scope.spawn(move || Parents::of(loaded.view()));
             let reverse = Reverse::load(from)?;
+            let parents = counting.join().expect("counting children cannot fail");
             let names = Names::of(mentions.unwrap_or_else(|| Names::count(index.view())));
             let idempotency = indexing.join().expect("indexing the keys cannot fail");
             let (mut search_cache, effects) = (SearchCache::default(), Effects::default());
@@ -109,6 +115,7 @@ impl Ledger {
                 position,
                 index,
                 reverse,
+                parents,
                 names,
                 search_cache,
                 expiries,
@@ -273,6 +280,7 @@ impl Ledger {
         if !delta.is_empty() {
             self.index.apply(&delta.encode(), self.position)?;
             self.reverse.follow(&delta)?;
+            self.parents.follow(delta.edges());
             self.search_cache.follow(self.index.view(), &delta);
         }
         let states = before.map(|before| [before, self.index.pin()]);

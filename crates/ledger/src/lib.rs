@@ -16,6 +16,7 @@ mod idempotency;
 mod ledger;
 mod lockouts;
 mod names;
+mod parents;
 mod pin;
 mod problem;
 mod queries;

@@ -7,10 +7,11 @@ mod above;
 mod overlay;
 mod paths;
 
+use std::io;
 use std::sync::mpsc::Receiver;
 
 use foldhash::HashSet;
-use inforce_api::{Finding, Receipt};
+use inforce_api::Receipt;
 use inforce_index::{Edge, Id, Pinned, Relation};
 
 use self::overlay::{Intent, Overlay};
@@ -18,25 +19,36 @@ use self::paths::Paths;
 use crate::expiries::ExpiryByGrant;
 use crate::{Ledger, Op};
 
-/// The edges that each of a receipt's 3 searches may read: some tens of milliseconds.
+/// The edges that each of a receipt's searches may read: some tens of milliseconds.
 const STEPS: usize = 200_000;
 
 /// What each change adds to the search for other paths, whose work grows with the request.
 const STEPS_PER_CHANGE: usize = 64;
 
+/// The search for what is left of a role or a ward: 1 ward of 5,000 charts, or a burst of roles.
+const PART_STEPS: usize = 50_000;
+const PART_STEPS_PER_CHANGE: usize = 32;
+
 /// As much of the state before a request as its receipt needs.
 pub struct Baseline {
     index: Pinned,
     expiries: ExpiryByGrant,
-    /// Only if the request suspends somebody.
-    reverse: Option<Receiver<Pinned>>,
+    /// Only if the request suspends somebody, or may revoke on a resource that has children.
+    reverse: Option<io::Result<Receiver<Pinned>>>,
 }
 
 impl Ledger {
     /// Pins what the receipt of `changes` needs. It copies nothing, and waits for nothing.
     pub fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
-        let suspends = changes.iter().any(|op| matches!(op, Op::Suspend { .. }));
-        let reverse = suspends.then(|| self.reverse.pin_later()).and_then(Result::ok);
+        let links = changes.iter().any(|op| matches!(op, Op::SetParent { .. }));
+        let looks_down = |op: &Op<'_>| match *op {
+            Op::Suspend { .. } => true,
+            Op::Revoke { grant } | Op::Grant { grant, expires_unix_ms: Some(_) } => {
+                links || self.parents.contains(self.index.view(), grant.resource)
+            }
+            _ => false,
+        };
+        let reverse = changes.iter().any(looks_down).then(|| self.reverse.pin_later());
         Baseline { index: self.index.pin(), expiries: self.expiries.by_grant().clone(), reverse }
     }
 }
@@ -44,7 +56,8 @@ impl Ledger {
 impl Baseline {
     /// What `changes` do to this state, if the leader's clock reads `unix_ms`.
     pub fn receipt(self, changes: &[Op<'_>], unix_ms: u64) -> Receipt {
-        let reverse = self.reverse.and_then(|pin| pin.recv().ok());
+        let needs_reverse = self.reverse.is_some();
+        let reverse = self.reverse.and_then(|pin| pin.ok()?.recv().ok());
         let mut state = Overlay::new(self.index.view(), &self.expiries);
         let mut receipt = Receipt::default();
         let mut intents = Vec::with_capacity(changes.len());
@@ -54,6 +67,11 @@ impl Baseline {
             intents.push(intent);
         });
         follow_paths(&state, &intents, &mut receipt);
+        if needs_reverse == reverse.is_some() {
+            find_parts(&state, reverse.as_ref(), &intents, &mut receipt);
+        } else {
+            receipt.unchecked.extend(unsettled(&intents, &receipt).iter().map(|it| it.0));
+        }
         count_people(&state, reverse.as_ref(), &intents, &mut receipt);
         receipt.still_allowed.sort_unstable_by_key(|finding| finding.change);
         receipt.unchecked.sort_unstable();
@@ -80,13 +98,41 @@ fn follow_paths(state: &Overlay<'_>, intents: &[Intent], receipt: &mut Receipt) 
                 Intent::Admit(subject) => (paths.locking_out(subject), &mut receipt.still_denied),
                 Intent::Suspend(_) | Intent::Other => continue,
             };
-            if state.is_exhausted() {
-                receipt.unchecked.push(change);
-            } else if let Some(path) = found {
-                list.push(paths.spell_out(change, path).unwrap_or(Finding::bare(change)));
-            }
+            paths.report(change, found, list, &mut receipt.unchecked);
         }
     }
+}
+
+/// Finds what is left of a revoked role, or of a revoked resource that has others under it.
+fn find_parts(
+    state: &Overlay<'_>,
+    reverse: Option<&Pinned>,
+    intents: &[Intent],
+    receipt: &mut Receipt,
+) {
+    let (reverse, mut revoked) = (reverse.map(Pinned::view), unsettled(intents, receipt));
+    state.allow_steps(usize::MAX);
+    revoked.retain(|(_, grant)| {
+        state.edges(Relation::Actions, grant.action).next().is_some()
+            || state.children(reverse, grant.to).next().is_some()
+    });
+    state.allow_steps(PART_STEPS + PART_STEPS_PER_CHANGE * revoked.len());
+    let mut paths = Paths::new(state);
+    for (change, grant) in revoked {
+        let found = paths.allowing_part(grant, reverse);
+        paths.report(change, found, &mut receipt.still_allowed, &mut receipt.unchecked);
+    }
+}
+
+/// The revocations of which `receipt` says nothing yet.
+fn unsettled(intents: &[Intent], receipt: &Receipt) -> Vec<(u32, Edge)> {
+    let found = receipt.still_allowed.iter().map(|finding| finding.change);
+    let settled = HashSet::from_iter(found.chain(receipt.unchecked.iter().copied()));
+    let revoked = (0..).zip(intents).filter_map(|(change, intent)| match *intent {
+        Intent::Revoke(grant) if !settled.contains(&change) => Some((change, grant)),
+        _ => None,
+    });
+    revoked.collect()
 }
 
 /// Counts those who are under the request's suspensions, and have no members of their own.

@@ -1,4 +1,4 @@
-//! A breadth-first walk upward, which remembers the way back and reuses its memory.
+//! A breadth-first walk, mostly upward, which remembers the way back and reuses its memory.
 
 use std::iter::successors;
 

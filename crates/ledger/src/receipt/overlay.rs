@@ -37,8 +37,8 @@ pub(super) struct Overlay<'a> {
     fresh_ids: HashMap<(Space, &'a str), Id>,
     fresh_names: [Vec<&'a str>; Space::ALL.len()],
     deactivated: Id,
-    /// By relation, so that an import's grants do not slow the walks. Memberships and roles are
-    /// here in both directions.
+    /// By relation, so that an import's grants do not slow the walks. Memberships, roles and
+    /// parents are here in both directions.
     added: [BTreeMap<Edge, Expiry>; Relation::ALL.len()],
     /// Edges of `before` that are gone, or that `added` replaces.
     removed: HashSet<Edge>,
@@ -193,6 +193,13 @@ impl<'a> Overlay<'a> {
         self.edges_while(reverse, start_of(Relation::Members, group), |_| true).map(|edge| edge.to)
     }
 
+    /// A receipt goes without `reverse` only if no resource that it asks about has children.
+    pub(super) fn children(&self, reverse: Option<View<'_>>, of: Id) -> impl Iterator<Item = Id> {
+        let first = start_of(Relation::Children, of);
+        let links = reverse.into_iter().flat_map(move |old| self.edges_while(old, first, |_| true));
+        links.map(|edge| edge.to)
+    }
+
     /// The edges of one set from `first` on, for as long as they are `wanted`: the old, then the new.
     pub(super) fn edges_while(
         &self,
@@ -219,6 +226,7 @@ impl<'a> Overlay<'a> {
         let edge = match edge.relation {
             Relation::Members => Edge::link(Relation::Groups, edge.to, edge.from),
             Relation::Actions => Edge::link(Relation::Roles, edge.to, edge.from),
+            Relation::Children => Edge::link(Relation::Parents, edge.to, edge.from),
             _ => edge,
         };
         let owner = match edge.relation {
@@ -303,6 +311,7 @@ fn both_ways(edge: Edge) -> impl Iterator<Item = Edge> {
         Relation::Groups => Some(Relation::Members),
         Relation::Roles => Some(Relation::Actions),
         Relation::Actions => Some(Relation::Roles),
+        Relation::Parents => Some(Relation::Children),
         _ => None,
     };
     std::iter::once(edge).chain(reverse.map(|relation| Edge::link(relation, edge.to, edge.from)))

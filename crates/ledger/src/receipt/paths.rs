@@ -1,8 +1,10 @@
 //! Finds a path by which a check is allowed, or a subject locked out, within the overlay's budget.
 
-use foldhash::HashMap;
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
 use inforce_api::{Because, Finding, Grant, HeldGrant, Name, time};
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::above::Above;
 use super::overlay::Overlay;
@@ -28,14 +30,16 @@ pub(super) struct Paths<'a> {
     walks: [(Option<Id>, Above); Space::ALL.len()],
     /// The edges of groups, roles and parents, which the changes of a burst share.
     shared: HashMap<(Relation, Id), Vec<Edge>>,
+    /// For 2 actions, one that is or is included in each.
+    overlaps: HashMap<(Id, Id), Option<Id>>,
     bytes_left: usize,
 }
 
 impl<'a> Paths<'a> {
     /// What it remembers may be incomplete once the steps are used up, so each search needs its own.
     pub(super) fn new(state: &'a Overlay<'a>) -> Self {
-        let (walks, shared) = Default::default();
-        Self { state, walks, shared, bytes_left: PATH_BYTES }
+        let (walks, shared, overlaps) = Default::default();
+        Self { state, walks, shared, overlaps, bytes_left: PATH_BYTES }
     }
 
     /// A grant of the nearest holder that allows `asked`, unless its subject is locked out.
@@ -55,12 +59,53 @@ impl<'a> Paths<'a> {
                     return grants.iter().copied().find(allows);
                 }
             }
-            resources.ids().take_while(|_| !state.is_exhausted()).find_map(|on| {
-                let first = Edge::grant(holder, Id(0), on);
-                state.edges_while(state.before, first, move |grant| grant.to == on).find(allows)
-            })
+            let resources = resources.ids().take_while(|_| !state.is_exhausted());
+            resources.flat_map(|on| grants_on(state, holder, on)).find(allows)
         })?;
         self.locking_out(asked.from).is_none().then_some(Path::Granted { asked, grant })
+    }
+
+    /// A grant that allows a part of `revoked`: an action of its role, on its resource or under that.
+    pub(super) fn allowing_part(
+        &mut self,
+        revoked: Edge,
+        reverse: Option<View<'_>>,
+    ) -> Option<Path> {
+        let (state, subject) = (self.state, revoked.from);
+        let has_grants = |&holder: &Id| state.edges(Relation::Grants, holder).next().is_some();
+        let holders = Vec::from_iter(self.walk(Space::Subject, subject).ids().filter(has_grants));
+        if holders.is_empty() || self.locking_out(subject).is_some() {
+            return None;
+        }
+        let (mut below, mut searched) = (HashSet::from_iter([revoked.to]), HashSet::default());
+        let mut unvisited = VecDeque::from([revoked.to]);
+        while let Some(resource) = unvisited.pop_front().filter(|_| state.step()) {
+            // A chart under the revoked ward may be under another ward too.
+            let above = self.walk(Space::Resource, resource).ids();
+            let above = Vec::from_iter(above.filter(|&it| searched.insert(it)));
+            let pairs = above.iter().flat_map(|&on| holders.iter().map(move |&by| (by, on)));
+            let pairs = pairs.take_while(|_| !state.is_exhausted());
+            let mut grants = pairs.flat_map(|(holder, on)| grants_on(state, holder, on));
+            if let Some(action) = grants.find_map(|it| self.overlap(revoked.action, it.action)) {
+                return self.allowing(Edge::grant(subject, action, resource));
+            }
+            unvisited.extend(state.children(reverse, resource).filter(|&it| below.insert(it)));
+        }
+        None
+    }
+
+    fn overlap(&mut self, one: Id, other: Id) -> Option<Id> {
+        let state = self.state;
+        *self.overlaps.entry((one, other)).or_insert_with(|| {
+            let [one, other] = [one, other].map(|role| {
+                let mut included = Above::default();
+                included.walk(role, |included, id, place| {
+                    state.edges(Relation::Actions, id).for_each(|it| included.add(it.to, place));
+                });
+                included
+            });
+            one.ids().find(|&action| other.contains(action))
+        })
     }
 
     /// The nearest suspension above `subject`.
@@ -92,8 +137,23 @@ impl<'a> Paths<'a> {
         grants.find_map(|grant| self.allowing(Edge::grant(subject, grant.action, grant.to)))
     }
 
+    /// Adds what was `found` for a change to `findings`, unless the search was cut short.
+    pub(super) fn report(
+        &mut self,
+        change: u32,
+        found: Option<Path>,
+        findings: &mut Vec<Finding>,
+        unchecked: &mut Vec<u32>,
+    ) {
+        if self.state.is_exhausted() {
+            unchecked.push(change);
+        } else if let Some(path) = found {
+            findings.push(self.spell_out(change, path).unwrap_or(Finding::bare(change)));
+        }
+    }
+
     /// Gives `path` its names, while the receipt has room for them.
-    pub(super) fn spell_out(&mut self, change: u32, path: Path) -> Option<Finding> {
+    fn spell_out(&mut self, change: u32, path: Path) -> Option<Finding> {
         let (check, because) = match path {
             Path::Granted { asked, grant } => {
                 let Grant { subject, action, resource } = self.grant(grant)?;
@@ -154,4 +214,9 @@ impl<'a> Paths<'a> {
         self.bytes_left = self.bytes_left.saturating_sub(name.len() + NAME_OVERHEAD);
         Name::new(name).ok()
     }
+}
+
+fn grants_on(state: &Overlay<'_>, holder: Id, resource: Id) -> impl Iterator<Item = Edge> {
+    let first = Edge::grant(holder, Id(0), resource);
+    state.edges_while(state.before, first, move |grant| grant.to == resource)
 }

@@ -6,7 +6,7 @@ use inforce_api::{Change, DEACTIVATED, Finding, Grant, Name, Receipt, WriteReque
 use inforce_ledger::{Ledger, Request};
 
 use crate::histories::assert_reason;
-use crate::reference::{Model, above};
+use crate::reference::{Links, Model, above};
 
 /// Compares `receipt` with what `changes` do to the model `before`.
 pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, receipt: &Receipt) {
@@ -45,7 +45,11 @@ fn withdrawn(before: &Model, after: &Model, change: &Change, now: i64) -> Vec<Gr
         Change::Grant { .. } if admitted(change, now).is_some() => return Vec::new(),
         Change::Grant { subject, action, resource, .. }
         | Change::Revoke { subject, action, resource } => {
-            return vec![Grant::new(subject, action, resource).unwrap()];
+            let (actions, resources) =
+                (below(&after.roles, action), below(&after.parents, resource));
+            let on =
+                |action| resources.iter().map(move |it| Grant::new(subject, action, it).unwrap());
+            return actions.iter().flat_map(|action| on(action.as_str())).collect();
         }
         Change::RevokeAll { subject } => (subject, above(&before.groups, subject)),
         Change::Leave { subject, group } => {
@@ -57,6 +61,12 @@ fn withdrawn(before: &Model, after: &Model, change: &Change, now: i64) -> Vec<Gr
     };
     let grants = before.grants.keys().filter(|grant| holders.contains(&grant.subject));
     grants.map(|grant| Grant { subject: subject.clone(), ..grant.clone() }).collect()
+}
+
+/// `top`, and every name that `links` lead up from to reach it.
+fn below(links: &Links, top: &Name) -> BTreeSet<Name> {
+    let names = links.iter().map(|(lower, _)| lower).chain([top]);
+    names.filter(|name| above(links, name).contains(top)).cloned().collect()
 }
 
 /// The subject to whom `change` is meant to give access.
@@ -133,4 +143,29 @@ fn a_receipt_says_where_its_bounds_cut_it_short() {
 
     let receipt = write(&mut ledger, [Change::Suspend { subject: reader("firm").subject }]);
     assert_eq!((receipt.reached_nobody, receipt.unchecked), (Vec::new(), vec![0]));
+}
+
+#[test]
+fn a_revoked_role_on_a_ward_is_followed_to_its_actions_and_charts_within_a_bound() {
+    let (mut ledger, name) = (Ledger::new().unwrap(), |name: &str| name.parse::<Name>().unwrap());
+    let under = |chart: &str, ward| Change::SetParent { resource: name(chart), parent: name(ward) };
+    let held = |action, resource| Grant::new("ana", action, resource).unwrap();
+    let role = Change::DefineRole { role: name("clinician"), actions: vec![name("read")] };
+    write(&mut ledger, [role, under("chart/1", "ward/4"), under("chart/1", "ward/5")]);
+    let revocation = || [held("clinician", "ward/4").revoke()];
+    for (other, kept) in [
+        (held("read", "ward/4"), Some(held("read", "ward/4"))),
+        (held("read", "chart/1"), Some(held("read", "chart/1"))),
+        (held("clinician", "ward/5"), Some(held("clinician", "chart/1"))),
+        (held("bill", "ward/4"), None),
+        (held("read", "chart/2"), None),
+    ] {
+        write(&mut ledger, [Change::RevokeAll { subject: name("ana") }, other.grant()]);
+        let Receipt { mut still_allowed, unchecked, .. } = write(&mut ledger, revocation());
+        assert_eq!((still_allowed.pop().and_then(|it| it.check), unchecked), (kept, Vec::new()));
+    }
+    write(&mut ledger, (0..5_000).map(|it| under(&format!("bed/{it}"), "ward/4")));
+    assert_eq!(write(&mut ledger, revocation()).unchecked, [0; 0]);
+    write(&mut ledger, (0..50_000).map(|it| under(&format!("bed/{it}"), "ward/4")));
+    assert_eq!(write(&mut ledger, revocation()).unchecked, [0]);
 }
