@@ -40,6 +40,4 @@ took the setgid bit off the region's folder. Each failed its test.
 
 ## Left open
 
-A restarting agent's workers refuse until its successor has loaded. Two releases have never run side by
-side, and a member speaks only one wire version, so the first change of it will need either a downtime
-or a release that speaks both.
+A restarting agent's workers refuse until its successor has loaded. [Versions](versions.md) has how releases run side by side.

@@ -1,6 +1,6 @@
 //! `GET /v1/status`: the cluster and its caches, as one node sees them.
 
-use inforce_protocol::{CacheName, NodeName, Position};
+use inforce_protocol::{CacheName, NodeName, Position, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -42,6 +42,15 @@ pub struct Status {
     pub delaying: Vec<Delay>,
     /// The lengths of the leases that it has granted. Null if none of them is still running.
     pub leases: Option<LeaseLengths>,
+    /// The cluster version, which the log is written in.
+    #[serde(default)]
+    #[schema(value_type = u32, required)]
+    pub version: Version,
+    /// If the answering node's release has a newer version: up to 12 members that lack it, or are
+    /// nodes that it cannot reach. The version rises once there are none.
+    #[serde(default)]
+    #[schema(required)]
+    pub upgrade_waits_for: Vec<String>,
 }
 
 /// The lengths of the caches' latest leases, which grow with load and with late renewals.

@@ -121,3 +121,11 @@ fn entries_of_another_history_are_never_given() {
     let later = stranger.archive(dir.path(), &[6, 9]);
     assert_eq!(replay(&dir, log.at(2)).unwrap(), (6, End::OtherHistory(later)));
 }
+
+#[test]
+fn golden() {
+    let dir = TempDir::new().unwrap();
+    let file = fs::read(Log(vec![1; 3]).archive(dir.path(), &[1, 2, 3])).unwrap();
+    let golden = inforce_golden::Golden::default();
+    golden.shape::<Batch>("a record").bytes("a file", &file).check("archive");
+}

@@ -8,6 +8,8 @@
 
 mod bloom;
 mod entry;
+#[cfg(test)]
+mod golden;
 mod past;
 mod provenance;
 mod reader;

@@ -8,6 +8,7 @@ mod connection;
 mod download;
 mod failure;
 mod https;
+mod member;
 mod operator;
 mod output;
 mod runtime;

@@ -191,3 +191,19 @@ fn nothing_answers_once_the_cache_says_that_it_left() {
     };
     assert_eq!(race(open, close_and_report, after_a_report), [None, Some(None)].into(), "C5");
 }
+
+/// Here, since only under loom is the key of a region's hashes the same in every run.
+#[test]
+fn golden() {
+    let check = || {
+        let writer = populated();
+        let words = (0..).map_while(|at| Some(writer.region.words(at, 1).ok()?[0].get()));
+        // The rest of the label says which machine and file this is.
+        let portable = words.enumerate().filter(|(at, _)| !(2..16).contains(at));
+        let bytes = Vec::from_iter(portable.flat_map(|(_, word)| word.to_le_bytes()));
+        inforce_golden::Golden::default().bytes("a region", &bytes).check("region");
+    };
+    let mut model = loom::model::Builder::new();
+    model.max_branches = 100_000;
+    model.check(move || spawn(check).join().unwrap());
+}

@@ -18,7 +18,7 @@ const QUICK_DELTA_BYTES: usize = 4 << 10;
 
 /// Writes a region that no other writer has written or ever will (C6).
 pub struct Writer {
-    region: Arc<Region>,
+    pub(crate) region: Arc<Region>,
     store: Store,
     gate: Gate,
     reader: Reader,

@@ -12,6 +12,8 @@ mod crowding;
 mod edition;
 mod effects;
 mod expiries;
+#[cfg(test)]
+mod golden;
 mod idempotency;
 mod ledger;
 mod lockouts;

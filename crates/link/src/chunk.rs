@@ -12,7 +12,7 @@ use crate::{LinkError, Receiver, Sender};
 const CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
-struct Chunk<'a> {
+pub(crate) struct Chunk<'a> {
     is_last: bool,
     #[serde(serialize_with = "as_bytes")]
     bytes: &'a [u8],

@@ -1,25 +1,27 @@
 //! A member's certificate, key and trust, reloaded when their files change.
 
 mod files;
+mod open_links;
 mod revocations;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use inforce_protocol::CertificateId;
-use parking_lot::Mutex;
+use inforce_protocol::{CertificateId, Version};
+use parking_lot::{Mutex, RwLock};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, CommonState, ServerConfig};
 use tokio_util::sync::CancellationToken;
 
 use self::files::Loaded;
 pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
+use self::open_links::{OpenLinks, Peer};
 pub use self::revocations::Certificate;
 use self::revocations::Revocations;
 use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
-use crate::{Identity, LinkError, Reloader};
+use crate::{Identity, LinkError, Purpose, Reloader};
 
 /// A member's certificate and key, and the authorities that it trusts. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -31,17 +33,33 @@ struct CredentialsDir {
     identity: Identity,
     loaded: Reloader<Arc<Loaded>>,
     revocations: Mutex<Revocations>,
+    newest_version: Version,
+    cluster_version: RwLock<Version>,
+    open_links: Mutex<OpenLinks>,
 }
 
 impl Credentials {
     /// Reads [`CA_FILE`], [`CERT_FILE`], [`KEY_FILE`] and, if there is one, [`CRL_FILE`].
     pub fn load(dir: impl AsRef<Path>) -> Result<Self, CredentialsError> {
-        let path = dir.as_ref().to_owned();
+        Self::load_speaking(dir.as_ref(), Version::NEWEST)
+    }
+
+    /// The same, for a member that speaks no version after `newest`.
+    pub fn load_speaking(dir: &Path, newest: Version) -> Result<Self, CredentialsError> {
+        let path = dir.to_owned();
         let files = [CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| path.join(name));
-        let read = || Loaded::read(&path).map(Arc::new);
+        let read = || Loaded::read(&path, newest).map(Arc::new);
         let loaded = Reloader::new(files.into(), RECHECK_INTERVAL, read)?;
         let identity = loaded.current(read).identity.clone();
-        Ok(Self(Arc::new(CredentialsDir { path, identity, loaded, revocations: Mutex::default() })))
+        Ok(Self(Arc::new(CredentialsDir {
+            path,
+            identity,
+            loaded,
+            revocations: Mutex::default(),
+            newest_version: newest,
+            cluster_version: RwLock::default(),
+            open_links: Mutex::default(),
+        })))
     }
 
     /// The identity in the certificate. No renewal changes it.
@@ -59,6 +77,27 @@ impl Credentials {
         self.0.revocations.lock().add(certificates);
     }
 
+    /// The newest version that it offers.
+    pub fn newest_version(&self) -> Version {
+        self.0.newest_version
+    }
+
+    /// The highest that [`upgrade`](Self::upgrade) has been told.
+    pub fn cluster_version(&self) -> Version {
+        *self.0.cluster_version.read()
+    }
+
+    /// V1: from now on, a link of an older version carries nothing, and none is made.
+    pub fn upgrade(&self, cluster_version: Version) {
+        let mut known = self.0.cluster_version.write();
+        *known = cluster_version.max(*known);
+    }
+
+    /// The other end and the version of each open link.
+    pub fn open_links(&self) -> Vec<(Identity, Version)> {
+        self.0.open_links.lock().list()
+    }
+
     pub(crate) fn client_config(&self) -> Arc<ClientConfig> {
         self.current().client.clone()
     }
@@ -73,7 +112,9 @@ impl Credentials {
         let Certificate { id, holder: peer } =
             Certificate::of(leaf).ok_or(LinkError::NoIdentity)?;
         let revoked = self.0.revocations.lock().watch(id).ok_or(LinkError::Revoked)?;
-        let confirmed = Instant::now();
+        let agreed = Purpose::agreed(tls).filter(|&(_, it)| it >= self.cluster_version());
+        let (_, version) = agreed.ok_or(LinkError::WireVersion)?;
+        let (peer, confirmed) = (self.0.open_links.lock().add((peer, version)), Instant::now());
         Ok(Admission { credentials: self.clone(), peer, revoked, confirmed, _slot: None })
     }
 
@@ -84,7 +125,8 @@ impl Credentials {
 
     fn current(&self) -> Arc<Loaded> {
         self.0.loaded.current(|| {
-            let new = Loaded::read(&self.0.path).map_err(|error| error.to_string())?;
+            let new = Loaded::read(&self.0.path, self.0.newest_version)
+                .map_err(|error| error.to_string())?;
             if new.identity != self.0.identity {
                 return Err(format!("{} now holds {}'s", self.0.path.display(), new.identity));
             }
@@ -94,11 +136,12 @@ impl Credentials {
     }
 }
 
-/// A peer's permission to use a link, which ends when its certificate is revoked.
+/// A peer's permission to use a link, which ends when its certificate is revoked, or the cluster
+/// leaves the link's version behind.
 #[derive(Clone, Debug)]
 pub(crate) struct Admission {
     credentials: Credentials,
-    peer: Identity,
+    peer: Arc<Peer>,
     revoked: Arc<CancellationToken>,
     confirmed: Instant,
     _slot: Option<Arc<Slot>>,
@@ -110,7 +153,7 @@ impl Admission {
     }
 
     pub(crate) fn peer(&self) -> &Identity {
-        &self.peer
+        &self.peer.0
     }
 
     /// Keeps `slot` until both halves of the link are gone.
@@ -123,6 +166,9 @@ impl Admission {
         if self.confirmed.elapsed() >= RECHECK_INTERVAL {
             self.credentials.refresh();
             self.confirmed = Instant::now();
+        }
+        if self.peer.1 < self.credentials.cluster_version() {
+            return Err(LinkError::WireVersion);
         }
         if self.revoked.is_cancelled() { Err(LinkError::Revoked) } else { Ok(()) }
     }

@@ -3,9 +3,10 @@
 use std::io;
 use std::time::Duration;
 
+use inforce_protocol::Version;
 use rustls::{AlertDescription, CertificateError};
 
-use crate::{HANDSHAKE_TIMEOUT, Identity, Purpose, WIRE_VERSION};
+use crate::{HANDSHAKE_TIMEOUT, Identity, Purpose};
 
 /// Why a link could not be made, or has ended. After any of these, drop the link.
 #[derive(Debug, thiserror::Error)]
@@ -19,9 +20,12 @@ pub enum LinkError {
     /// The next chunk did not come in time.
     #[error("the peer has been silent for {0:?}")]
     Silent(Duration),
-    /// The two ends have no wire version in common.
+    /// The two ends have no version in common that is as new as the cluster's.
     #[error(
-        "the peer does not speak wire version {WIRE_VERSION}: run matching releases of inforce"
+        "no wire version in common with the peer and its cluster: upgrade the older one, or raise \
+         its --max-version. This release speaks {} to {}",
+        Version::OLDEST,
+        Version::NEWEST
     )]
     WireVersion,
     /// The dialer's role may not use the purpose.

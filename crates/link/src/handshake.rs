@@ -32,11 +32,12 @@ const FALL_BACK_AFTER: Duration = Duration::from_secs(1);
 /// The acceptor's first frame. In TLS 1.3 a dialer finishes before its certificate has been
 /// verified, so without this it would learn of a refusal only as a mysteriously closed link.
 #[derive(Serialize, Deserialize)]
-enum Verdict {
+pub(crate) enum Verdict {
     Admitted,
     Forbidden,
     Revoked,
     OverLimit,
+    Outdated,
 }
 
 /// Opens links. Clones are cheap.
@@ -116,7 +117,8 @@ impl Dialer {
         socket::tune(&socket)?;
         let name = ServerName::try_from(peer.to_string()).expect("a name is a DNS label");
         let connector = TlsConnector::from(self.credentials.client_config());
-        let stream = connector.with_alpn(vec![purpose.alpn()]).connect(name, socket).await?;
+        let protocols = purpose.protocols(self.credentials.newest_version()).collect();
+        let stream = connector.with_alpn(protocols).connect(name, socket).await?;
         let (socket, tls) = stream.into_inner();
         let admission = self.credentials.admit(&tls)?;
         if *admission.peer() != peer {
@@ -128,6 +130,7 @@ impl Dialer {
             Verdict::Admitted => Ok(link),
             Verdict::Revoked => Err(LinkError::Revoked),
             Verdict::OverLimit => Err(LinkError::OverLimit),
+            Verdict::Outdated => Err(LinkError::WireVersion),
             Verdict::Forbidden => {
                 Err(LinkError::Forbidden { identity: self.identity().clone(), purpose })
             }
@@ -171,15 +174,13 @@ impl Acceptor {
         let stream = self.handshakes.unless_evicted(HANDSHAKE_GRACE, rest).await;
         let mut stream = stream.ok_or(LinkError::TimedOut)??;
         let tls = stream.get_ref().1;
-        let purpose = Purpose::ALL
-            .into_iter()
-            .find(|purpose| tls.alpn_protocol() == Some(&purpose.alpn()))
-            .ok_or(LinkError::WireVersion)?;
+        let (purpose, _) = Purpose::agreed(tls).ok_or(LinkError::WireVersion)?;
         let admission = self.admit(tls, purpose);
         let verdict = match admission {
             Ok(_) => Verdict::Admitted,
             Err(LinkError::Revoked) => Verdict::Revoked,
             Err(LinkError::OverLimit) => Verdict::OverLimit,
+            Err(LinkError::WireVersion) => Verdict::Outdated,
             Err(_) => Verdict::Forbidden,
         };
         stream.write_all(&Frame::encode(&verdict).0).await?;

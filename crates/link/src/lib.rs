@@ -11,6 +11,8 @@ mod chunk;
 mod credentials;
 mod error;
 mod frame;
+#[cfg(test)]
+mod golden;
 mod handshake;
 mod identity;
 mod link;
@@ -38,7 +40,7 @@ pub use inforce_protocol::NodeAddress;
 pub use link::Link;
 pub use listener::{Limits, Listener};
 pub use pool::{FIRST_BYTES_GRACE, Pool};
-pub use purpose::{MAX_FRAME_BYTES, Purpose, WIRE_VERSION};
+pub use purpose::{MAX_FRAME_BYTES, Purpose};
 pub use receiver::Receiver;
 pub use reloader::Reloader;
 pub use sender::Sender;

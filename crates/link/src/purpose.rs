@@ -2,10 +2,9 @@
 
 use std::fmt;
 
-use crate::Identity;
+use inforce_protocol::Version;
 
-/// Raised whenever a message changes shape. Peers of different versions refuse each other.
-pub const WIRE_VERSION: u32 = 4;
+use crate::Identity;
 
 /// The largest frame of all: room for a request of 64 MiB and its envelope.
 pub const MAX_FRAME_BYTES: usize = 96 << 20;
@@ -76,9 +75,20 @@ impl Purpose {
         }
     }
 
-    /// The application protocol that the TLS handshake agrees on.
-    pub(crate) fn alpn(self) -> Vec<u8> {
-        format!("inforce/{WIRE_VERSION}/{self}").into_bytes()
+    /// The application protocols that a TLS handshake may agree on, the preferred one first.
+    pub(crate) fn protocols(self, newest: Version) -> impl Iterator<Item = Vec<u8>> {
+        newest.and_older().map(move |version| self.protocol(version))
+    }
+
+    /// What a finished handshake has agreed on.
+    pub(crate) fn agreed(tls: &rustls::CommonState) -> Option<(Self, Version)> {
+        let versions = Version::NEWEST.and_older();
+        let mut all = versions.flat_map(|version| Self::ALL.map(|purpose| (purpose, version)));
+        all.find(|(purpose, version)| tls.alpn_protocol() == Some(&purpose.protocol(*version)))
+    }
+
+    fn protocol(self, version: Version) -> Vec<u8> {
+        format!("inforce/{version}/{self}").into_bytes()
     }
 }
 

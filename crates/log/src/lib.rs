@@ -14,6 +14,8 @@ mod config;
 mod disk;
 mod engine;
 mod error;
+#[cfg(test)]
+mod golden;
 mod health;
 mod leader;
 mod lifecycle;

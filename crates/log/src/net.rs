@@ -1,7 +1,7 @@
 //! RPCs between nodes, multiplexed on one link.
 
 mod client;
-mod message;
+pub(crate) mod message;
 mod server;
 mod transfer;
 mod wire;

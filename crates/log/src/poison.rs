@@ -6,7 +6,7 @@
 
 mod command;
 mod hold;
-mod marker;
+pub(crate) mod marker;
 mod refound;
 
 use std::collections::BTreeSet;

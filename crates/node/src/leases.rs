@@ -1,7 +1,7 @@
 //! Drives the protocol's grantor and collector: with the clock, with caches and with other nodes.
 
 mod caches;
-mod gossip;
+pub(crate) mod gossip;
 mod relays;
 mod tally;
 mod waits;

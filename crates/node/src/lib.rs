@@ -10,6 +10,8 @@ mod clock;
 mod feed;
 #[cfg(test)]
 mod fuzz;
+#[cfg(test)]
+mod golden;
 pub mod http;
 mod incarnations;
 mod leases;
@@ -23,6 +25,7 @@ mod revocations;
 mod roster;
 mod runtimes;
 mod state;
+mod upgrade;
 mod write;
 
 pub use audit::upload_segments;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inforce_audit::TrailWriter;
+use inforce_link::Credentials;
 use inforce_log::{Committed, Founding, WriteSnapshot};
 use inforce_protocol::Position;
 
@@ -18,6 +19,7 @@ use crate::state::{Consequences, NextExpiry, SharedRights, SharedState, State};
 
 /// The log calls this on one thread, in the order of its entries.
 pub(crate) struct Machine {
+    pub(crate) credentials: Credentials,
     pub(crate) revocations: Revocations,
     pub(crate) state: SharedState,
     pub(crate) leases: Arc<Leases>,
@@ -27,6 +29,21 @@ pub(crate) struct Machine {
     pub(crate) trail_writer: TrailWriter,
     pub(crate) receipts: Arc<Receipts>,
     pub(crate) stamper: Arc<Stamper>,
+}
+
+impl Machine {
+    /// V1: closes older links, before anything of a newer version can be sent on them.
+    fn follow_version(&self, state: &State) -> io::Result<()> {
+        let (version, newest) = (state.version, self.credentials.newest_version());
+        if version > newest {
+            return Err(io::Error::other(format!(
+                "the cluster is at version {version}, and this node speaks none after {newest}: run \
+                 a newer release, or raise --max-version"
+            )));
+        }
+        self.credentials.upgrade(version);
+        Ok(())
+    }
 }
 
 impl inforce_log::Machine for Machine {
@@ -43,6 +60,7 @@ impl inforce_log::Machine for Machine {
             .iter()
             .map(|entry| state.apply(entry, &mut consequences))
             .collect::<io::Result<_>>()?;
+        self.follow_version(&state)?;
         let position = state.ledger.position();
         // First, so that a change of rights counts here by the time that it is in force here.
         self.rights.send_modify(|rights| {
@@ -83,6 +101,7 @@ impl inforce_log::Machine for Machine {
 
     fn restore(&mut self, from: &mut dyn Read, founding: Option<Founding>) -> io::Result<()> {
         let (restored, trail) = State::restore(from, founding)?;
+        self.follow_version(&restored)?;
         let mut state = self.state.lock();
         *state = restored;
         self.revocations.add(&state.head.membership.revoked);

@@ -28,6 +28,7 @@ use crate::receipts::Receipts;
 use crate::revocations::Revocations;
 use crate::runtimes::Runtimes;
 use crate::state::{NextExpiry, SharedRights, State};
+use crate::upgrade;
 use crate::write::admission::Admission;
 use crate::write::{Writer, housekeeping};
 
@@ -119,6 +120,7 @@ impl Node {
         let (stamper, next_expiry) = (Arc::<Stamper>::default(), NextExpiry::none());
         let receipts = Receipts::start()?;
         let machine = Machine {
+            credentials: credentials.clone(),
             receipts: receipts.clone(),
             revocations: Revocations::load(&data, credentials.clone()),
             next_expiry: next_expiry.clone(),
@@ -174,6 +176,7 @@ impl Node {
         tokio::spawn(housekeeping::settle_roster_changes(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::expire_grants(writer.clone(), self.next_expiry.clone()));
         tokio::spawn(housekeeping::log_last_stamps(writer.clone(), audit.archive.clone()));
+        tokio::spawn(upgrade::raise_version(writer.clone(), self.credentials.clone()));
         tokio::spawn(writer.stamper.clone().run(leases.clone()));
         tokio::spawn(audit.clone().repair(self.name(), state.clone(), dialer));
     }

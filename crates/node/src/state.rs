@@ -5,7 +5,7 @@ mod break_glass;
 mod certificates;
 pub(crate) mod command;
 mod execute;
-mod mode;
+pub(crate) mod mode;
 pub(crate) mod provision;
 mod skip;
 mod snapshot;
@@ -23,7 +23,7 @@ use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
     Author, CertificateId, Head, History, Membership, NodeAddress, NodeName, Origin, Position,
-    Roster, Rosters,
+    Roster, Rosters, Version,
 };
 use inforce_rights::{Administrators, Issuers};
 use inforce_scim::Directory;
@@ -45,6 +45,8 @@ pub(crate) struct State {
     pub(crate) mode: Mode,
     /// The nodes that have left, so that removing one again can be told from a misspelling.
     pub(crate) former_members: BTreeSet<NodeName>,
+    /// The cluster version (V1).
+    pub(crate) version: Version,
 }
 
 /// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
@@ -132,6 +134,7 @@ impl State {
             additions,
             mode,
             former_members,
+            version: Version::default(),
         })
     }
 

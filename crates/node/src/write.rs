@@ -134,7 +134,7 @@ impl Writer {
         !roster.is_empty() && !roster.contains(&self.name)
     }
 
-    fn leads(&self) -> bool {
+    pub(crate) fn leads(&self) -> bool {
         self.log.status().leader == Some(self.name)
     }
 

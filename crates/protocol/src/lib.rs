@@ -25,6 +25,7 @@ pub mod sharing;
 mod time;
 mod timeline;
 mod token;
+mod version;
 
 pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
@@ -40,3 +41,4 @@ pub use reason::Reason;
 pub use roster::{Roster, Rosters};
 pub use time::{BadLeaseLength, LeaseLength, MAX_LEASE, Moment};
 pub use token::{BadToken, Origin, Token};
+pub use version::{BadVersion, Version};

@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use inforce_agent::{Config, Http};
 use inforce_http::{Endpoint, Secret};
-use inforce_link::{Credentials, Dialer, NodeAddress};
+use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::LeaseLength;
 
 use crate::https::Https;
+use crate::member::Member;
 use crate::output::Output;
 use crate::runtime::interrupted;
 use crate::startup::{become_member, wait_for_port};
@@ -23,9 +24,8 @@ use crate::times::lease_length;
   inforce agent --tls tls/server-1 --data /var/lib/inforce --cache /dev/shm/inforce/cache \\
     --node node-1=10.0.0.1:7400 --node node-2=10.0.0.2:7400 --node node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
-    /// The server's credentials, which name it.
-    #[arg(long, value_name = "DIR")]
-    tls: PathBuf,
+    #[command(flatten)]
+    member: Member,
     /// The directory for its checkpoint, which no other agent may use.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -63,8 +63,9 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
-    let Args { tls, data, cache, nodes, routes, lease, share, http, https, search_url, .. } = args;
-    let (stop, dialer) = (interrupted()?, Dialer::new(Credentials::load(&tls)?, routes));
+    let Args { member, data, cache, nodes, routes, lease, share, http, https, search_url, .. } =
+        args;
+    let (stop, dialer) = (interrupted()?, Dialer::new(member.credentials()?, routes));
     let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
     if let Some(endpoint) = &http {
         wait_for_port(endpoint).await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use inforce_console::{OidcClient, Settings};
 use inforce_http::{Endpoint, Listener, Secret};
-use inforce_link::{Credentials, NodeAddress};
+use inforce_link::NodeAddress;
 use inforce_node::http::{self, Access, Provider, ProviderConfig};
 use inforce_node::{Config, Node};
 use inforce_protocol::LeaseLength;
@@ -18,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::https::Https;
+use crate::member::Member;
 use crate::output::Output;
 use crate::runtime::interrupted;
 use crate::startup::{become_member, wait_for_port};
@@ -34,9 +35,8 @@ use crate::watermarks;
     --http 127.0.0.1:7401 --token-file root.token \\
     --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
-    /// The node's credentials, which name it.
-    #[arg(long, value_name = "DIR")]
-    tls: PathBuf,
+    #[command(flatten)]
+    member: Member,
     /// The directory for its log, snapshots and audit trail.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -167,18 +167,20 @@ const MAX_THREADS: usize = 4;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 async fn serve(args: Args) -> Result<()> {
-    let Args { tls, data, listen, peers, routes, snapshot_every, http, https, admission, .. } =
-        args;
+    let Args {
+        member, data, listen, peers, routes, snapshot_every, http, https, admission, ..
+    } = args;
     // Unless it is caught, this signal turns a limit on the size of files into a silent death.
     let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
-    let (stop, credentials) = (interrupted()?, Credentials::load(&tls)?);
+    let (stop, credentials) = (interrupted()?, member.credentials()?);
     let console = inforce_console::router(admission.console())?;
     let access = admission.load()?;
     wait_for_port(&http).await;
     wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
     let (min_retention, caches_per_server) = (args.audit_min_retention, args.caches_per_server);
-    let watermark = watermarks::place(args.watermark_dir.as_deref(), &tls, credentials.identity())?;
+    let watermark =
+        watermarks::place(args.watermark_dir.as_deref(), &member.tls, credentials.identity())?;
     let config = Config {
         credentials,
         data,

@@ -63,6 +63,10 @@ fn summary(status: &Status) -> String {
             "\n{node} cannot reach a majority of the nodes, so this view may be far behind."
         );
     }
+    if !status.upgrade_waits_for.is_empty() {
+        let (version, awaited) = (status.version, status.upgrade_waits_for.join(", "));
+        summary += &format!("\nThe cluster stays at version {version} for {awaited}.");
+    }
     summary
 }
 

@@ -1,5 +1,6 @@
 //! Grants that end by themselves, with a leader and without one.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -26,6 +27,15 @@ async fn metric(cluster: &Cluster, node: usize, prefix: &str) -> f64 {
     let metrics = metrics.text().await.unwrap();
     let line = metrics.lines().find_map(|it| it.strip_prefix(prefix));
     line.unwrap().parse().unwrap()
+}
+
+/// The library that moves a process's wall clock.
+pub(crate) fn build_false_clock(dir: &Path) -> PathBuf {
+    const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/expiry/clock.c");
+    let library = dir.join("clock.so");
+    let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    library
 }
 
 #[tokio::test]
@@ -87,11 +97,8 @@ async fn an_expiry_outlives_compaction_and_the_restart_of_every_node() {
 
 #[tokio::test]
 async fn a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail() {
-    const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/expiry/clock.c");
     let cluster = Cluster::start(0).await;
-    let library = cluster.dir().join("clock.so");
-    let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library).status();
-    assert!(built.unwrap().success());
+    let library = build_false_clock(cluster.dir());
     let switch = |node: usize| cluster.nodes()[node].data.with_extension("ahead");
     for (index, node) in cluster.nodes().iter().enumerate() {
         let preload = format!("LD_PRELOAD={}", library.display());
@@ -107,7 +114,7 @@ async fn a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no
 
     let leader = cluster.client.status().await.unwrap().leader;
     let leader = cluster.nodes().iter().position(|it| Some(it.address.name) == leader).unwrap();
-    std::fs::write(switch(leader), "").unwrap();
+    std::fs::write(switch(leader), (30 * 365 * 86_400).to_string()).unwrap();
     let write = WriteRequest::new(vec![until(next_week, reader("visitor"))]);
     maria.only(leader).write(&write).await.unwrap();
     let trim = TrimRequest { before: next_week, reason: None };

@@ -39,3 +39,4 @@ mod scim;
 mod sharing;
 mod tokens;
 mod up;
+mod upgrades;

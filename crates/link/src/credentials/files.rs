@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use inforce_protocol::CertificateId;
+use inforce_protocol::{CertificateId, Version};
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -49,7 +49,7 @@ pub(super) struct Loaded {
 }
 
 impl Loaded {
-    pub(super) fn read(dir: &Path) -> Result<Self, CredentialsError> {
+    pub(super) fn read(dir: &Path, newest: Version) -> Result<Self, CredentialsError> {
         let provider = Arc::new(provider());
         let (identity, key) = read_own(dir, &provider)?;
         let roots = Arc::new(read_roots(&dir.join(CA_FILE))?);
@@ -58,7 +58,8 @@ impl Loaded {
             if crl_path.exists() { read_all(&crl_path)? } else { Vec::new() };
         let revoked = revoked_by(&lists).map_err(blame(&crl_path))?;
         let certificate = key.cert[0].clone();
-        let (client, server) = configure(provider, roots, lists, key).map_err(blame(dir))?;
+        let (client, mut server) = configure(provider, roots, lists, key).map_err(blame(dir))?;
+        server.alpn_protocols = Purpose::ALL.iter().flat_map(|it| it.protocols(newest)).collect();
         Ok(Self {
             identity,
             certificate,
@@ -145,6 +146,5 @@ fn configure(
         .with_cert_resolver(key);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
-    server.alpn_protocols = Purpose::ALL.map(Purpose::alpn).into();
     Ok((client, server))
 }

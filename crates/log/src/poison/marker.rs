@@ -37,7 +37,7 @@ pub(crate) struct Evidence {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Note {
+pub(crate) struct Note {
     boot: String,
     applying: Option<RangeInclusive<Position>>,
     /// The highest entry that any run has begun to apply.

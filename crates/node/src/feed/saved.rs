@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use inforce_files::AtomicFile;
-use inforce_link::{Frame, WIRE_VERSION};
+use inforce_link::Frame;
 use inforce_protocol::node::Window;
-use inforce_protocol::{FromFeeder, History, Position};
+use inforce_protocol::{FromFeeder, History, Position, Version};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -52,7 +52,7 @@ impl SavedRanges {
         let end = history.position();
         let mut copied = window.borrow().start_of_last(SAVED_BYTES, end);
         let mut body = Vec::new();
-        append(&mut body, &(WIRE_VERSION, history, copied))?;
+        append(&mut body, &(Version::NEWEST, history, copied))?;
         while copied < end {
             let window = window.borrow();
             let ranges = window.after(copied).ok_or(io::Error::other("they are gone already"))?;
@@ -79,9 +79,10 @@ impl SavedRanges {
     fn read(&self, history: &History) -> Option<Window<EncodedRange>> {
         let file = fs::read(self.directory.join(FILE)).ok()?;
         let (hash, body) = file.split_first_chunk()?;
-        let ((version, saved_for, start), mut rest): ((u32, History, Position), _) =
+        let ((version, saved_for, start), mut rest): ((Version, History, Position), _) =
             postcard::take_from_bytes(body).ok()?;
-        if blake3::hash(body) != *hash || version != WIRE_VERSION || saved_for != *history {
+        let is_spoken = Version::NEWEST.and_older().any(|it| it == version);
+        if blake3::hash(body) != *hash || !is_spoken || saved_for != *history {
             return None;
         }
         let (mut window, mut frames) = (Window::new(start, WINDOW_BYTES), Vec::new());

@@ -9,11 +9,12 @@ use inforce_api::{
 };
 use inforce_log::{CachesSeen, Phase};
 use inforce_protocol::node::{CacheView, Standing};
-use inforce_protocol::{NodeAddress, NodeName, Position, Roster};
+use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Version};
 
 use super::Api;
+use crate::upgrade;
 
-/// How many of the caches that a position waits for are named.
+/// How many of the caches that a position or an upgrade waits for are named.
 const WAITING_NAMED: usize = 12;
 
 impl Api {
@@ -66,7 +67,18 @@ impl Api {
                 .filter(|it| it.standing == Standing::Delaying)
                 .map(delay)
                 .collect(),
+            version: self.node.credentials.cluster_version(),
+            upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
         }
+    }
+
+    fn upgrade_waits_for(&self, nodes: &[NodeAddress]) -> Vec<String> {
+        let credentials = &self.node.credentials;
+        if credentials.cluster_version() == Version::NEWEST {
+            return Vec::new();
+        }
+        let members = upgrade::not_speaking(Version::NEWEST, credentials, nodes);
+        members.into_iter().take(WAITING_NAMED).collect()
     }
 
     /// Which caches have `position`, and which it waits for. It is for people to watch: what is

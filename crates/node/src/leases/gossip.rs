@@ -50,7 +50,7 @@ pub(crate) struct Service {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Message {
+pub(crate) struct Message {
     gossip: Gossip,
     service: Service,
     /// The sender's own wall clock.

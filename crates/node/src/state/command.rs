@@ -4,7 +4,7 @@ use bytes::Bytes;
 use inforce_api::RequestId;
 use inforce_audit::InForceStamp;
 use inforce_ledger::Edition;
-use inforce_protocol::Position;
+use inforce_protocol::{Position, Version};
 use inforce_rights::{Act, Actor, Credential};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub(crate) enum Command {
     Stamp(InForceStamp),
     /// Says under which rules the command that follows this is judged.
     Under(Edition),
+    /// Raises the cluster version, since every member speaks this one (V1).
+    Upgrade(Version),
 }
 
 /// Who sent an [`inforce_scim::Operation`], as the log holds it.

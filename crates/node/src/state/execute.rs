@@ -71,6 +71,10 @@ impl State {
                 self.rosters.settle(change);
                 return Ok(Bytes::new());
             }
+            Command::Upgrade(version) => {
+                self.version = self.version.max(version);
+                return Ok(Bytes::new());
+            }
             Command::Stamp(in_force) => {
                 consequences.news.push(TrailInput::InForceStamp(in_force));
                 return Ok(Bytes::new());

@@ -30,6 +30,7 @@ impl State {
             self.mode,
             self.administrators.review_list.clone(),
             (self.directory.plain_groups.clone(), self.former_members.clone()),
+            self.version,
         );
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -53,7 +54,8 @@ impl State {
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (mode, rest) = take_or_default(rest)?;
         let (review_list, rest) = take_or_default(rest)?;
-        let ((plain_groups, former_members), _) = take_or_default(rest)?;
+        let ((plain_groups, former_members), rest) = take_or_default(rest)?;
+        let (version, _) = take_or_default(rest)?;
 
         let head = Head { history, ..Head::default() };
         let mut state = Self {
@@ -65,6 +67,7 @@ impl State {
             additions,
             mode,
             former_members,
+            version,
         };
         state.directory.plain_groups = plain_groups;
         let administrators = Arc::make_mut(&mut state.administrators);

@@ -1,0 +1,14 @@
+//! The formats in the ledger's snapshot, held to their golden file. The node's has a whole snapshot.
+
+use inforce_golden::Golden;
+
+use crate::clock::LogClock;
+use crate::idempotency::Attempt;
+
+#[test]
+fn snapshot() {
+    Golden::default()
+        .shape::<LogClock>("the clock")
+        .shape::<Attempt>("an idempotency key")
+        .check("ledger");
+}
