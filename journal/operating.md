@@ -6,6 +6,8 @@ Units, manifests, alerts and dashboards are usually wrong in ways that only prod
 that was renamed, a metric that never existed, a folder that the wrong user owns. We had no running
 systemd, container engine, Kubernetes or Grafana, and a validator only knows its own format.
 
+The units and the image have since been run for real: see [packages](packages.md).
+
 ## What we do
 
 Each file is held against the real binary as far as it can be.

@@ -74,7 +74,7 @@ spec:
       initContainers:
         # Links rather than copies, so that a renewal or a revocation needs no restart.
         - name: pick-certificate
-          image: inforce:0.1.0
+          image: debian:bookworm-slim # ours has no shell
           command: [sh, -ec]
           args:
             - |

@@ -24,7 +24,7 @@ spec:
       initContainers:
         # The machine makes these for root. Regions inherit the workers' group, 7401.
         - name: hand-over-directories
-          image: inforce:0.1.0
+          image: debian:bookworm-slim # ours has no shell
           command: [sh, -ec]
           args:
             - |

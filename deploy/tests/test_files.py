@@ -32,6 +32,8 @@ def test_a_manifest_fits_its_schema(manifest):
 @pytest.mark.parametrize("pod", PODS, ids=lambda it: it["containers"][0]["name"])
 def test_a_container_gets_past_its_flags_and_names_only_mounted_paths(pod):
     (container,) = pod["containers"]
+    for it in [container, *pod.get("initContainers", [])]:
+        assert not (it["image"].startswith("inforce:") and "command" in it), "it holds no shell"
     (settings,) = (it["data"] for it in MANIFESTS if it["kind"] == "ConfigMap")
     args = [arg.replace("$(NODES)", settings["nodes"]) for arg in container["args"]]
     mounts = [mount["mountPath"] for mount in container["volumeMounts"]]

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 
-use crate::needs::{IP, Need, OPENSSL, ROOT};
-use crate::shell::{sh, sudo};
+use crate::needs::Need;
+use crate::shell::sh;
 use crate::stages::Stage;
 use crate::standards;
 
@@ -14,12 +14,8 @@ const PYTEST: Need =
     Need::PyPi { venv: "target/deploy/venv", packages: "-r deploy/tests/requirements.txt" };
 const PROMETHEUS: Need =
     Need::Debian { package: "prometheus", programs: &["usr/bin/prometheus", "usr/bin/promtool"] };
-const SYSTEMD: Need = Need::Machine { what: "systemd's tools", probe: "systemd-analyze --version" };
 
-pub(crate) const FILES: Stage = Stage {
-    needs: &[ROOT, SYSTEMD, OPENSSL, IP, PROMETHEUS, PYTEST],
-    ..Stage::new("deploy", files)
-};
+pub(crate) const FILES: Stage = Stage { needs: &[PYTEST], ..Stage::new("deploy", files) };
 
 pub(crate) const ALERTS: Stage =
     Stage { needs: &[PROMETHEUS], build: standards::build, ..Stage::new("deploy-alerts", alerts) };
@@ -27,11 +23,10 @@ pub(crate) const ALERTS: Stage =
 fn files() -> Result<()> {
     sh(&format!(
         "cargo build --quiet
-        {BIN}/hadolint deploy/Dockerfile
-        {BIN}/ruff format --check {RUFF} && {BIN}/ruff check {RUFF}
+        {BIN}/ruff format --check {RUFF}
+        {BIN}/ruff check {RUFF}
         {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"
-    ))?;
-    sh(&format!("{}deploy/tests/rehearse.sh target/debug/inforce", sudo()?))
+    ))
 }
 
 fn alerts() -> Result<()> {

@@ -10,6 +10,9 @@ use anyhow::Result;
 
 use crate::shell::logged;
 
+/// A build uses every core for a while, and then one or two for much longer.
+pub(crate) const CORES_FOR_A_BUILD: usize = 2;
+
 pub(crate) struct Job<'a> {
     pub(crate) name: String,
     pub(crate) work: Box<dyn FnOnce() -> Result<()> + Send + 'a>,

@@ -1,6 +1,7 @@
 //! The project's build and test tasks. `cargo xtask test` is all that CI runs.
 
 mod deploy;
+mod dist;
 mod jobs;
 mod mutants;
 mod needs;
@@ -23,6 +24,8 @@ use clap::Parser;
 enum Chore {
     /// Check formatting, lints and house rules, and run every test
     Test(test::Args),
+    /// Build every package into target/dist
+    Dist,
     /// Check only the house rules
     Tidy,
     /// Measure what each SDK adds to a check in Rust
@@ -42,6 +45,7 @@ fn run(chore: Chore) -> Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
     match chore {
         Chore::Test(args) => test::run(&args),
+        Chore::Dist => dist::run(),
         Chore::Tidy => tidy::run(),
         Chore::Overhead => sdks::overhead(),
         Chore::Mutants(args) => mutants::run(&args),

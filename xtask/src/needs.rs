@@ -17,8 +17,12 @@ pub(crate) enum Need {
     Debian { package: &'static str, programs: &'static [&'static str] },
     /// Arguments for `pip install`, in a virtual environment.
     PyPi { venv: &'static str, packages: &'static str },
+    /// A program for `cargo install`, as `NAME@VERSION`.
+    Crate(&'static str),
     /// What the task's own commands fetch, in words.
     Announced(&'static str),
+    /// A list that several tasks share.
+    All(&'static [Need]),
 }
 
 pub(crate) const CURL: Need = Need::Debian { package: "curl", programs: &["usr/bin/curl"] };
@@ -55,7 +59,7 @@ impl fmt::Display for Lacking {
 
 /// Says what meeting `needs` will fetch.
 pub(crate) fn announce<'a>(needs: impl IntoIterator<Item = &'a Need>) {
-    let fetched: BTreeSet<_> = needs.into_iter().filter_map(|need| need.fetches()).collect();
+    let fetched: BTreeSet<_> = needs.into_iter().flat_map(|need| need.fetches()).collect();
     eprintln!("Nothing is installed on this machine. Besides cargo's crates, this fetches:");
     fetched.iter().for_each(|line| eprintln!("  {line}"));
     if fetched.is_empty() {
@@ -78,15 +82,17 @@ pub(crate) fn meet(needs: &[Need]) -> Result<()> {
 }
 
 impl Need {
-    fn fetches(self) -> Option<String> {
+    fn fetches(self) -> Vec<String> {
         match self {
-            Self::Machine { .. } => None,
-            Self::Debian { programs, .. } if on_path(programs) => None,
+            Self::Machine { .. } => vec![],
+            Self::Debian { programs, .. } if on_path(programs) => vec![],
             Self::Debian { package, .. } => {
-                Some(format!("Debian: {package} and what it lacks here, into target/tools"))
+                vec![format!("Debian: {package} and what it lacks here, into target/tools")]
             }
-            Self::PyPi { venv, packages } => Some(format!("PyPI: {packages}, into {venv}")),
-            Self::Announced(words) => Some(words.to_owned()),
+            Self::PyPi { venv, packages } => vec![format!("PyPI: {packages}, into {venv}")],
+            Self::Crate(name) => vec![format!("cargo install: {name}, into target/tools")],
+            Self::Announced(words) => vec![words.to_owned()],
+            Self::All(needs) => needs.iter().flat_map(|need| need.fetches()).collect(),
         }
     }
 
@@ -105,7 +111,11 @@ impl Need {
                     {venv}/bin/pip install --quiet {packages}"
                 ))
             }
+            Self::Crate(name) => {
+                sh(&format!("cargo install --quiet --locked --debug --root target/tools {name}"))
+            }
             Self::Announced(_) => Ok(()),
+            Self::All(needs) => needs.iter().try_for_each(|need| need.meet()),
         }
     }
 }

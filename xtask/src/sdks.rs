@@ -1,6 +1,8 @@
 //! The SDKs: each is installed by its documented command, then put through the conformance suite
 //! and its example. What is built for them goes under `target/sdks`.
 
+use std::sync::{Mutex, PoisonError};
+
 use anyhow::Result;
 
 use crate::needs::{self, Need, OPENSSL};
@@ -8,21 +10,25 @@ use crate::shell::sh;
 use crate::stages::{Stage, build_binaries};
 
 const VENV: &str = "target/sdks/venv";
-const BIN: &str = "target/sdks/venv/bin";
+pub(crate) const BIN: &str = "target/sdks/venv/bin";
 const CC: &str = "cc -std=c99 -O2 -Wall -Wextra -Werror -I sdks/c/include";
 
 /// The suite itself is written in Python.
-const SUITE: Need = Need::PyPi { venv: VENV, packages: "-r sdks/conformance/requirements.txt" };
+pub(crate) const SUITE: Need =
+    Need::PyPi { venv: VENV, packages: "-r sdks/conformance/requirements.txt" };
 const FLASK: Need =
     Need::PyPi { venv: VENV, packages: "-r examples/ward-records/requirements.txt" };
 const MATURIN: Need = Need::Announced("PyPI: maturin, into target/tools");
 const TYPESCRIPT: Need =
     Need::Announced("npm: sdks/conformance/node/package.json, into node_modules beside it");
-const MAVEN: Need = Need::Announced("Maven: sdks/java/pom.xml and its plugins, into target/tools");
+pub(crate) const MAVEN: Need =
+    Need::Announced("Maven: sdks/java/pom.xml and its plugins, into target/tools");
 
 pub(crate) const PYTHON: Stage = Stage {
     needs: &[OPENSSL, SUITE, FLASK, MATURIN],
-    build: || build_python().and_then(|()| lint_python()).and_then(|()| build_binaries()),
+    build: || {
+        in_turn(|| build_python().and_then(|()| lint_python())).and_then(|()| build_binaries())
+    },
     ..Stage::new("python", || {
         pytest("sdks/conformance -k python")?;
         pytest("examples/ward-records")
@@ -31,19 +37,19 @@ pub(crate) const PYTHON: Stage = Stage {
 
 pub(crate) const NODE: Stage = Stage {
     needs: &[needs::NODE, OPENSSL, SUITE, TYPESCRIPT],
-    build: || build_node().and_then(|()| lint_node()).and_then(|()| build_binaries()),
+    build: || in_turn(|| build_node().and_then(|()| lint_node())).and_then(|()| build_binaries()),
     ..Stage::new("node", || conform("nodejs"))
 };
 
 pub(crate) const GO: Stage = Stage {
     needs: &[needs::GO, OPENSSL, SUITE],
-    build: || build_go().and_then(|()| lint_go()).and_then(|()| build_binaries()),
+    build: || in_turn(|| build_go().and_then(|()| lint_go())).and_then(|()| build_binaries()),
     ..Stage::new("go", || conform("golang"))
 };
 
 pub(crate) const JAVA: Stage = Stage {
     needs: &[needs::JAVA, OPENSSL, SUITE, MAVEN],
-    build: || build_java().and_then(|()| build_binaries()),
+    build: || in_turn(build_java).and_then(|()| build_binaries()),
     ..Stage::new("java", || conform("java"))
 };
 
@@ -53,6 +59,13 @@ pub(crate) const C: Stage = Stage {
     build: || build_c("--package inforce", "debug").and_then(|()| build_binaries()),
     ..Stage::new("c", || conform("c99"))
 };
+
+/// An SDK's build writes beside its sources and in `target/release`, and so does `cargo xtask dist`.
+pub(crate) fn in_turn(build: fn() -> Result<()>) -> Result<()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    build()
+}
 
 fn lint_python() -> Result<()> {
     let ruff =

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use crate::needs::{CURL, NODE, Need, OPENSSL};
 use crate::shell::sh;
-use crate::{deploy, sdks, standards, tidy};
+use crate::{deploy, dist, sdks, standards, tidy};
 
 pub(crate) struct Stage {
     pub(crate) name: &'static str,
@@ -45,7 +45,17 @@ pub(crate) const GROUPS: &[Group] = &[
     // With the binary of `cargo build`.
     Group {
         cores_each: ONE_CLUSTER,
-        stages: &[CONSOLE, sdks::JAVA, sdks::PYTHON, sdks::NODE, sdks::GO, sdks::C, deploy::FILES],
+        stages: &[
+            CONSOLE,
+            dist::SERVERS,
+            dist::SDKS,
+            sdks::JAVA,
+            sdks::PYTHON,
+            sdks::NODE,
+            sdks::GO,
+            sdks::C,
+            deploy::FILES,
+        ],
     },
     // The first is long enough for every kind of fault; the second has the other layout and size.
     // Both hold a fixed lease to its length. The third has the default, and is judged by what was

@@ -6,12 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::jobs::{self, Done, Job};
+use crate::jobs::{self, CORES_FOR_A_BUILD, Done, Job};
 use crate::needs::{self, Lacking};
 use crate::stages::{GROUPS, Stage};
-
-/// A build uses every core for a while, and then one or two for much longer.
-const CORES_FOR_A_BUILD: usize = 2;
 
 #[derive(clap::Args)]
 #[command(after_help = format!("Stages: {}", stages().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
