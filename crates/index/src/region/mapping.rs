@@ -6,6 +6,9 @@
 
 #![expect(unsafe_code, reason = "shared memory has to become a slice somewhere")]
 
+#[cfg(target_os = "linux")]
+mod sigbus;
+
 use std::fs::File;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -19,6 +22,7 @@ const WORD_BYTES: usize = size_of::<Word>();
 
 /// As many words as an address can count. Only address space is reserved for them.
 const MAX_WORDS: usize = u32::MAX as usize;
+const MAX_BYTES: usize = MAX_WORDS * WORD_BYTES;
 
 /// 64 MiB. Some systems set aside swap for all of a mapping that has no file.
 const IN_PROCESS_WORDS: usize = 8 << 20;
@@ -32,6 +36,9 @@ pub(crate) enum Access {
 /// A file that only grows, mapped once. With no file, ordinary memory that a fork copies.
 pub(crate) struct Mapping {
     file: Option<File>,
+    /// Ahead of `map`, so that it is dropped first.
+    #[cfg(target_os = "linux")]
+    _guard: Option<sigbus::SigbusGuard>,
     map: MmapRaw,
     /// How many words the file is known to have. It may have more by now.
     backed: AtomicUsize,
@@ -40,19 +47,31 @@ pub(crate) struct Mapping {
 impl Mapping {
     pub(crate) fn new(file: File, access: Access) -> io::Result<Self> {
         let mut options = MmapOptions::new();
-        options.len(MAX_WORDS * WORD_BYTES);
+        options.len(MAX_BYTES);
         let map = match access {
             Access::Read => options.map_raw_read_only(&file)?,
             Access::Write => options.map_raw(&file)?,
         };
         // A worker's core dump has no business holding everybody's permissions.
         os::keep_out_of_core_dumps(&map);
-        Ok(Self { file: Some(file), map, backed: AtomicUsize::new(0) })
+        Ok(Self {
+            file: Some(file),
+            #[cfg(target_os = "linux")]
+            _guard: Some(sigbus::SigbusGuard::new(&map)),
+            map,
+            backed: AtomicUsize::new(0),
+        })
     }
 
     pub(crate) fn in_process() -> io::Result<Self> {
         let map = MmapOptions::new().len(IN_PROCESS_WORDS * WORD_BYTES).map_anon()?.into();
-        Ok(Self { file: None, map, backed: AtomicUsize::new(IN_PROCESS_WORDS) })
+        Ok(Self {
+            file: None,
+            #[cfg(target_os = "linux")]
+            _guard: None,
+            map,
+            backed: AtomicUsize::new(IN_PROCESS_WORDS),
+        })
     }
 
     pub(crate) fn file(&self) -> Option<&File> {

@@ -2,11 +2,13 @@
 //!
 //! These tests need `unshare`, and either root or unprivileged user namespaces.
 
+use std::fs;
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
 
-use inforce_index::{Delta, Id, Space, WriteError, Writer};
+use inforce_index::{Delta, Id, Pinned, Space, WriteError, Writer};
 use inforce_protocol::{Incarnation, Origin, Position};
 use inforce_worker::{Cache, Refusal};
 
@@ -26,6 +28,22 @@ fn run_in(namespaces: &[&str], path: &Path) {
     assert!(ran, "{}", String::from_utf8_lossy(&output.stderr));
 }
 
+fn mount_tmpfs(cache: &Path, options: &str) {
+    let mut mount = Command::new("mount");
+    mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(cache.parent().unwrap());
+    assert!(mount.status().unwrap().success());
+}
+
+/// A region of many pages, and a pin that reads them without a look at the deadline, as a check does
+/// that was paused after its own look.
+fn paused_reader(path: &Path) -> (Writer, Pinned) {
+    let (mut writer, mut names) = (agent(path, 1, 5, true), Delta::default());
+    (1..20_000).for_each(|id| names.set_name(Space::Subject, Id(id), Some(&id.to_string())));
+    writer.apply(&names.encode(), Position(6)).unwrap();
+    let pinned = writer.pin();
+    (writer, pinned)
+}
+
 #[test]
 fn a_deadline_from_another_time_namespace_is_not_trusted() {
     if let Some((_, path)) = role() {
@@ -43,11 +61,7 @@ fn a_full_file_system_is_an_error_that_says_how_much_is_needed() {
         let (path, _directory) = temp_path();
         return run_in(&["--mount"], &path);
     };
-    let mount = |options: &str| {
-        let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(path.parent().unwrap());
-        assert!(mount.status().unwrap().success());
-    };
+    let mount = |options: &str| mount_tmpfs(&path, options);
     let create = |path| Writer::create(path, Origin(1), Incarnation([0; 16])).unwrap();
     let mut large = Delta::default();
     (1..200_000).for_each(|id| large.set_name(Space::Subject, Id(id), Some(&format!("{id:020}"))));
@@ -67,4 +81,36 @@ fn a_full_file_system_is_an_error_that_says_how_much_is_needed() {
     assert!(needed_mb * 1_000_000 < 2 * source.bytes(), "{needed_mb} MB is far too much");
     mount(&format!("size={}", needed_mb * 1_000_000));
     create(Some(&path)).load(&snapshot[..], Position(1)).unwrap();
+}
+
+#[test]
+fn a_reader_outlives_its_region_being_freed_on_a_full_file_system() {
+    let Some((_, path)) = role() else {
+        let (path, _directory) = temp_path();
+        return run_in(&["--mount"], &path);
+    };
+    mount_tmpfs(&path, "size=4m");
+    let (writer, pinned) = paused_reader(&path);
+    let cache = Cache::open(&path);
+    assert!(cache.check("ana", "read", "chart").unwrap().allowed);
+    writer.gate().close();
+    drop(writer);
+    fs::write(path.with_file_name("filler"), vec![1; 4 << 20]).unwrap_err();
+
+    assert!(matches!(pinned.write_snapshot(Vec::new()), Err(WriteError::Freed)));
+    assert!(cache.check("ana", "read", "chart").is_err());
+}
+
+/// Zeroes in a region that still answers could hide a suspension.
+#[test]
+fn any_other_sigbus_is_left_to_the_host() {
+    const SIGBUS: i32 = 7;
+    let Some((_, path)) = role() else {
+        let (path, _directory) = temp_path();
+        let ended = this_test(&["prlimit", "--core=0"], "inside", &path).output().unwrap();
+        return assert_eq!(ended.status.signal(), Some(SIGBUS), "{ended:?}");
+    };
+    let (_writer, pinned) = paused_reader(&path);
+    fs::File::options().write(true).open(&path).unwrap().set_len(4_096).unwrap();
+    pinned.write_snapshot(Vec::new()).ok();
 }
