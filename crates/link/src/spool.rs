@@ -33,6 +33,11 @@ impl Spool {
         frames.wait_for(|all| all.len() > place).await.ok().map(|all| all[place].clone())
     }
 
+    /// The size of the frames that have come so far.
+    pub fn bytes(&self) -> usize {
+        self.0.borrow().iter().map(Frame::size).sum()
+    }
+
     /// Sends all but the first `skipped` frames, waiting for those that are yet to come.
     pub async fn send(&self, link: &mut Link, skipped: usize) -> Result<(), LinkError> {
         let mut next = skipped;

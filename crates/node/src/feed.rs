@@ -22,7 +22,7 @@ use tokio::sync::watch;
 pub(crate) use self::batcher::Batcher;
 use self::pacing::{LONGEST_INTERVAL, Pacing};
 use self::saved::SavedRanges;
-pub(crate) use self::snapshots::Snapshots;
+pub(crate) use self::snapshots::{Snapshot, Snapshots};
 pub(crate) use self::subscriber::Subscriber;
 
 /// How much of the log a cache can miss and still need no snapshot: hours, at 500 changes a second.
@@ -65,6 +65,8 @@ impl EncodedRange {
 pub(crate) struct Feed {
     window: watch::Sender<Window<EncodedRange>>,
     pacing: Pacing,
+    /// Each subscriber that has a seat holds a clone.
+    seated: Arc<()>,
     in_force: watch::Receiver<Position>,
     fleet_lag: watch::Receiver<FleetLag>,
     /// The end of the last burst that was announced.
@@ -82,6 +84,7 @@ impl Feed {
         let feed = Arc::new(Self {
             window,
             pacing: Pacing::default(),
+            seated: Arc::default(),
             in_force,
             fleet_lag,
             burst_upto: 0.into(),
@@ -112,8 +115,9 @@ impl Feed {
         }
     }
 
-    /// How many caches this node feeds.
+    /// How many caches this node feeds, counting only a few for each server. One server with many
+    /// links would otherwise space every other's ranges.
     pub(crate) fn subscribers(&self) -> usize {
-        self.window.receiver_count()
+        Arc::strong_count(&self.seated) - 1
     }
 }

@@ -1,57 +1,37 @@
-//! Admission control for caches: how fast a server may bring new incarnations, and ask for leases.
+//! Admission control for caches: how fast a server may bring new incarnations, and what it may ask for.
 //!
 //! A node keeps a record of every incarnation that it hears of, and may not drop one that holds a
 //! lease. So the bound is here, before the grantor. A link speaks for one incarnation only, and is
 //! closed if that is not admitted, which to the cache is a lost message and costs only time.
 
+mod allowance;
+mod bucket;
+
 use std::collections::{HashMap, VecDeque};
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use inforce_link::LinkError;
 use inforce_protocol::{CacheName, Incarnation};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+pub(crate) use self::allowance::Allowance;
+use self::bucket::{Bucket, Rate};
+
 /// A server may start all its caches this many times over, before its rate limit applies.
 const RESTARTS_AT_ONCE: u32 = 2;
 
-/// After that, the time in which it may start them all again: 4 a second, for 64.
-const RESTART_EVERY: Duration = Duration::from_secs(16);
+/// After that, it may start them all again in this many seconds, which leaves a server in a crash
+/// loop time to be back within 5 s.
+const RESTART_SECONDS: u32 = 2;
 
 /// All servers together: 10 times the largest fleet at once, and 1,000 a second.
-const FLEET: Rate = Rate { every: Duration::from_millis(1), burst: 100_000 };
-
-/// Lease requests a second, for each cache that a server may have. A lease of 500 ms takes under 10.
-const REQUESTS_EACH: u32 = 50;
+const FLEET: Rate = Rate::per_second(1_000, 100_000);
 
 /// Beyond this many servers, those that have no link and owe nothing are forgotten.
 const SERVERS_KEPT: usize = 16_384;
-
-#[derive(Clone, Copy)]
-struct Rate {
-    every: Duration,
-    burst: u32,
-}
-
-/// A token bucket, kept as the time at which it will be full again.
-struct Bucket {
-    rate: Rate,
-    full_at: Instant,
-}
-
-impl Bucket {
-    /// How long it is until there is a token.
-    fn wait(&self, now: Instant) -> Duration {
-        let missing = self.full_at.saturating_duration_since(now);
-        missing.saturating_sub(self.rate.every * (self.rate.burst - 1))
-    }
-
-    fn take(&mut self, now: Instant) {
-        self.full_at = self.full_at.max(now) + self.rate.every;
-    }
-}
 
 /// The incarnations that each server has named lately.
 pub(crate) struct Incarnations {
@@ -68,18 +48,18 @@ struct Server {
     /// Last named last. These may dial again for free.
     known: VecDeque<Incarnation>,
     starts: Bucket,
-    requests: Arc<Mutex<Bucket>>,
+    allowance: Arc<Allowance>,
 }
 
 /// The one incarnation that a link may speak for.
 pub(crate) struct Permit {
     incarnation: Incarnation,
-    requests: Arc<Mutex<Bucket>>,
+    pub(crate) allowance: Arc<Allowance>,
 }
 
 impl Incarnations {
     pub(crate) fn new(caches_each: NonZeroU32) -> Self {
-        let starts = Bucket { rate: FLEET, full_at: Instant::now() };
+        let starts = Bucket::full(Instant::now(), FLEET);
         let admitted = Mutex::new(Admitted { servers: HashMap::new(), starts });
         Self { caches_each: caches_each.get(), admitted }
     }
@@ -92,15 +72,12 @@ impl Incarnations {
         incarnation: Incarnation,
     ) -> Result<Permit, LinkError> {
         let Admitted { servers, starts } = &mut *self.admitted.lock();
-        if servers.len() >= SERVERS_KEPT && servers.len() == servers.capacity() {
-            servers.retain(|_, it| Arc::strong_count(&it.requests) > 1 || it.starts.full_at > now);
-        }
-        let server = servers.entry(server).or_insert_with(|| self.new_server(now));
+        let server = self.server(now, servers, server);
         if let Some(place) = server.known.iter().position(|&known| known == incarnation) {
             server.known.remove(place);
         } else if server.starts.wait(now).is_zero() && starts.wait(now).is_zero() {
-            server.starts.take(now);
-            starts.take(now);
+            server.starts.book(now, 1);
+            starts.book(now, 1);
         } else {
             return Err(LinkError::OverLimit);
         }
@@ -108,20 +85,40 @@ impl Incarnations {
             server.known.pop_front();
         }
         server.known.push_back(incarnation);
-        Ok(Permit { incarnation, requests: Arc::clone(&server.requests) })
+        Ok(Permit { incarnation, allowance: Arc::clone(&server.allowance) })
     }
 
-    fn new_server(&self, now: Instant) -> Server {
-        let bucket = |period: Duration, each: u32, times: u32| {
-            let count = self.caches_each.saturating_mul(each);
-            let rate = Rate { every: period / count, burst: count.saturating_mul(times) };
-            Bucket { rate, full_at: now }
-        };
-        Server {
-            known: VecDeque::new(),
-            starts: bucket(RESTART_EVERY, 1, RESTARTS_AT_ONCE),
-            requests: Arc::new(Mutex::new(bucket(Duration::from_secs(1), REQUESTS_EACH, 1))),
+    /// The allowance of `server`, for a link that speaks for no incarnation.
+    pub(crate) fn allowance(&self, now: Instant, server: CacheName) -> Arc<Allowance> {
+        Arc::clone(&self.server(now, &mut self.admitted.lock().servers, server).allowance)
+    }
+
+    fn server<'a>(
+        &self,
+        now: Instant,
+        servers: &'a mut HashMap<CacheName, Server>,
+        name: CacheName,
+    ) -> &'a mut Server {
+        if servers.len() >= SERVERS_KEPT && servers.len() == servers.capacity() {
+            servers.retain(|_, it| !it.can_be_forgotten(now));
         }
+        servers.entry(name).or_insert_with(|| Server::new(now, self.caches_each))
+    }
+}
+
+impl Server {
+    fn new(now: Instant, caches: u32) -> Self {
+        let burst = caches.saturating_mul(RESTARTS_AT_ONCE);
+        Self {
+            known: VecDeque::new(),
+            starts: Bucket::full(now, Rate::per_second(caches.div_ceil(RESTART_SECONDS), burst)),
+            allowance: Arc::new(Allowance::new(now, caches)),
+        }
+    }
+
+    fn can_be_forgotten(&self, now: Instant) -> bool {
+        let has_links = Arc::strong_count(&self.allowance) > 1;
+        !has_links && self.starts.is_full(now) && self.allowance.is_repaid(now)
     }
 }
 
@@ -131,12 +128,7 @@ impl Permit {
         if incarnation != self.incarnation {
             return Err(LinkError::OverLimit);
         }
-        let wait = {
-            let (mut requests, now) = (self.requests.lock(), Instant::now());
-            let wait = requests.wait(now);
-            requests.take(now);
-            wait
-        };
+        let wait = self.allowance.book_request(Instant::now());
         if !wait.is_zero() {
             sleep(wait).await;
         }
@@ -146,6 +138,8 @@ impl Permit {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     fn admitted(
@@ -164,7 +158,17 @@ mod tests {
         assert_eq!(admitted(&all, now, "rogue", 0..10_000), 128);
         assert_eq!(admitted(&all, now, "rogue", 0..128), 128);
         assert_eq!(admitted(&all, now, "honest", 0..64), 64);
-        assert_eq!(admitted(&all, now + Duration::from_secs(2), "rogue", 10_000..20_000), 8);
+        assert_eq!(admitted(&all, now + Duration::from_secs(2), "rogue", 10_000..20_000), 64);
+    }
+
+    #[test]
+    fn a_server_with_64_caches_has_them_all_back_2_s_after_a_crash_loop() {
+        let (all, start) = (Incarnations::new(64.try_into().unwrap()), Instant::now());
+        let after = |ms: u128| start + Duration::from_millis(ms as u64);
+        for crash in 0..100 {
+            admitted(&all, after(crash * 100), "ward", crash * 64..(crash + 1) * 64);
+        }
+        assert_eq!(admitted(&all, after(12_000), "ward", 6_400..6_464), 64);
     }
 
     #[test]

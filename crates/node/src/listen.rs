@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::audit::{self, Audit};
-use crate::feed::{Feed, Snapshots, Subscriber};
+use crate::feed::{Feed, Snapshot, Snapshots, Subscriber};
 use crate::incarnations::Incarnations;
 use crate::leases::{self, Leases, RelayHandle};
 use crate::runtimes::Runtimes;
@@ -78,15 +78,17 @@ async fn greet(
 async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let first = link.receive_within(HELLO_TIMEOUT).await?;
     match first {
-        // Until then the node may be far behind, and the cache is better off with another.
+        // Until then the node may be far behind, and may not know that the certificate is revoked.
         _ if !node.leases.is_granting() => {}
-        ToFeeder::Load => node.snapshots.recent().send(link).await?,
+        ToFeeder::Load => lend_snapshot(&node, name, async |it| it.send(link).await).await?,
         ToFeeder::Follow { incarnation, applied, relayed } => {
-            node.incarnations.admit(Instant::now(), name, incarnation)?;
+            let allowance = node.incarnations.admit(Instant::now(), name, incarnation)?.allowance;
             hand_over(&node.runtimes.feeds.clone(), link, async move |link| {
-                let relay = relayed.then(|| RelayHandle::open(&node.leases, name, incarnation));
+                let relay = relayed
+                    .then(|| RelayHandle::open(&node.leases, name, incarnation, allowance.clone()));
                 let incarnation = leases::qualify(name, incarnation);
-                let subscriber = Subscriber::new(&node.feed, &node.leases, incarnation, relay);
+                let subscriber =
+                    Subscriber::new(&node.feed, &node.leases, &allowance, incarnation, relay);
                 subscriber.serve(applied, link).await
             })
         }
@@ -98,9 +100,23 @@ async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Res
 async fn share_snapshot(node: &Services, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let offer = link.receive_within(HELLO_TIMEOUT).await?;
     if node.leases.is_granting() {
-        node.snapshots.recent().share(name, offer, link).await?;
+        lend_snapshot(node, name, async |it| it.share(name, offer, link).await).await?;
     }
     Ok(())
+}
+
+/// Charges the server for as much of the snapshot as was written, whether it has read that or not.
+async fn lend_snapshot(
+    node: &Services,
+    name: CacheName,
+    send: impl AsyncFnOnce(&Snapshot) -> Result<(), LinkError>,
+) -> Result<(), LinkError> {
+    let allowance = node.incarnations.allowance(Instant::now(), name);
+    allowance.admit_snapshot(Instant::now())?;
+    let snapshot = node.snapshots.recent();
+    let sent = send(&snapshot).await;
+    allowance.charge_snapshot(Instant::now(), snapshot.bytes());
+    sent
 }
 
 fn hand_over<F>(runtime: &Handle, mut link: Link, serve: impl FnOnce(Link) -> F + Send + 'static)

@@ -1,8 +1,9 @@
 //! Mutual TLS between members: roles, renewal, revocation and foreign authorities.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use inforce_index::Reader;
@@ -11,7 +12,7 @@ use inforce_link::{
 };
 use inforce_protocol::{
     Condition, FromFeeder, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId,
-    ToFeeder, ToGrantor,
+    ToFeeder, ToGrantor, Withheld,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -23,6 +24,17 @@ use crate::harness::{Cluster, eventually, reader};
 
 fn dialer(tls: &Path) -> Dialer {
     Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
+}
+
+fn request(incarnation: u8) -> LeaseRequest {
+    let (incarnation, length) = (Incarnation([incarnation; 16]), MAX_LEASE.try_into().unwrap());
+    let (id, applied, condition) = Default::default();
+    LeaseRequest { incarnation, id, length, applied, condition }
+}
+
+async fn ask(link: &mut Link, incarnation: u8) -> Result<LeaseReply, LinkError> {
+    link.send(&ToGrantor::Request(request(incarnation))).await?;
+    link.receive().await
 }
 
 #[tokio::test]
@@ -162,6 +174,75 @@ async fn a_node_that_has_restarted_refuses_revoked_certificates_before_it_has_ap
 }
 
 #[tokio::test]
+async fn a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing() {
+    let cluster = Cluster::start(1).await;
+    let (thief, nodes) = (dialer(&cluster.server(0).tls), cluster.nodes());
+    cluster.inforce("cert revoke tls/server-1/cert.pem").run().await.ended(0, "in force");
+    nodes.iter().for_each(|node| node.kill());
+    std::fs::remove_dir_all(&nodes[0].data).unwrap();
+    nodes[0].start().unwrap();
+    let dial = async |purpose| thief.dial(&nodes[0].address, purpose).await;
+    eventually("it listens", async || dial(Purpose::Lease).await.is_ok()).await;
+
+    let LeaseRequest { incarnation, applied, .. } = request(0);
+    for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, applied, relayed: true }] {
+        let mut feed = dial(Purpose::Feed).await.unwrap();
+        feed.send(&first).await.unwrap();
+        feed.receive_frame().await.unwrap_err();
+    }
+    let mut lease = dial(Purpose::Lease).await.unwrap();
+    nodes[1..].iter().for_each(|node| node.start().unwrap());
+    // It asks all through the repair, until the node learns of the revocation and hangs up.
+    while let Ok(reply) = ask(&mut lease, 0).await {
+        assert_eq!((reply.floor, reply.latest), (Err(Withheld::Starting), Mark::default()));
+    }
+    assert!(matches!(dial(Purpose::Lease).await, Err(LinkError::Revoked)));
+}
+
+#[tokio::test]
+async fn relayed_and_direct_requests_share_one_rate_limit() {
+    const A_SECOND: f64 = 100.0;
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.node_args = vec!["--caches-per-server=2".into()];
+    })
+    .await;
+    let (rogue, node) = (dialer(&cluster.server(0).tls), &cluster.nodes()[0].address);
+    cluster.server(0).kill();
+    let dial = async |purpose| loop {
+        if let Ok(link) = rogue.dial(node, purpose).await {
+            break link;
+        }
+    };
+    let (answered, start) = (Cell::new(0.0), Instant::now());
+    let direct = async {
+        let mut link = dial(Purpose::Lease).await;
+        loop {
+            ask(&mut link, 0).await.unwrap();
+            answered.update(|it| it + 1.0);
+        }
+    };
+    let relayed = [0, 1].map(async |id| {
+        let (mut link, request) = (dial(Purpose::Feed).await, request(id));
+        let (incarnation, applied) = (request.incarnation, request.applied);
+        link.send(&ToFeeder::Follow { incarnation, applied, relayed: true }).await.unwrap();
+        let length = Duration::from_millis(20).try_into().unwrap();
+        while answered.get() < 8.0 * A_SECOND {
+            if let FromFeeder::Grants(_) = link.receive().await.unwrap() {
+                link.send(&ToFeeder::Renew(LeaseRequest { length, ..request })).await.unwrap();
+                answered.update(|it| it + 1.0);
+            }
+        }
+    });
+    tokio::select! {
+        () = direct => {}
+        _ = join_all(relayed) => {}
+    }
+    let took = start.elapsed().as_secs_f64();
+    assert!(answered.get() < A_SECOND * (took + 1.1), "{answered:?} in {took} s");
+}
+
+#[tokio::test]
 async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
     let cluster = Cluster::start(1).await;
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
@@ -197,13 +278,6 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
         if let Ok(link) = rogue.dial(node, purpose).await {
             break link;
         }
-    };
-    let ask = async |link: &mut Link, id| {
-        let (incarnation, length) = (Incarnation([id; 16]), MAX_LEASE.try_into().unwrap());
-        let (id, applied, condition) = Default::default();
-        let request = LeaseRequest { incarnation, id, length, applied, condition };
-        link.send(&ToGrantor::Request(request)).await?;
-        link.receive::<LeaseReply>().await
     };
     let mut links = [dial(Purpose::Lease).await, dial(Purpose::Lease).await];
     assert!(matches!(rogue.dial(node, Purpose::Lease).await, Err(LinkError::OverLimit)));

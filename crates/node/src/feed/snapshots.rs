@@ -14,7 +14,7 @@ use inforce_protocol::FromFeeder;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use self::snapshot::Snapshot;
+pub(crate) use self::snapshot::Snapshot;
 use super::PART_BYTES;
 use crate::state::SharedState;
 

@@ -3,16 +3,19 @@
 use std::pin::pin;
 use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use inforce_link::{Frame, Link, LinkError, Receiver, Sender};
 use inforce_protocol::node::Window;
 use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, Report, ToFeeder};
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::pacing::Stopwatch;
 use super::{EncodedRange, Feed};
+use crate::incarnations::Allowance;
 use crate::leases::{Leases, RelayHandle};
 
 /// A cache that is catching up gets this many ranges in one write.
@@ -28,6 +31,9 @@ const SPARE_REPORTS: isize = 16;
 pub(crate) struct Subscriber<'a> {
     feed: &'a Feed,
     leases: &'a Leases,
+    allowance: &'a Allowance,
+    opened: Instant,
+    seat: OnceLock<(OwnedSemaphorePermit, Arc<()>)>,
     incarnation: Incarnation,
     /// None for a cache with a fixed lease.
     relay: Option<RelayHandle<'a>>,
@@ -39,11 +45,13 @@ impl<'a> Subscriber<'a> {
     pub(crate) fn new(
         feed: &'a Feed,
         leases: &'a Leases,
+        allowance: &'a Allowance,
         incarnation: Incarnation,
         relay: Option<RelayHandle<'a>>,
     ) -> Self {
         let (stopwatch, reports_due) = (Mutex::default(), SPARE_REPORTS.into());
-        Self { feed, leases, incarnation, relay, stopwatch, reports_due }
+        let (opened, seat) = (Instant::now(), OnceLock::new());
+        Self { feed, leases, allowance, opened, seat, incarnation, relay, stopwatch, reports_due }
     }
 
     /// Feeds the cache, which has `applied` this much, until the link ends.
@@ -61,8 +69,11 @@ impl<'a> Subscriber<'a> {
         let mut heartbeat = pin!(sleep(Duration::ZERO));
         let (mut frames, mut was_in_burst) = (Vec::new(), false);
         loop {
-            if !self.take_ranges(&window.borrow_and_update(), &mut sent, &mut frames) {
-                return link.send(&FromFeeder::Compacted).await;
+            let taken = self.take_ranges(&window.borrow_and_update(), &mut sent, &mut frames);
+            match taken {
+                None => return link.send(&FromFeeder::Compacted).await,
+                Some(Duration::ZERO) => {}
+                Some(wait) => sleep(wait).await,
             }
             if let Some(relay) = &self.relay {
                 let load = self.feed.load();
@@ -88,21 +99,36 @@ impl<'a> Subscriber<'a> {
         }
     }
 
-    /// Adds to `frames` the ranges that follow `sent`. Returns false if some of those are gone.
+    /// Adds to `frames` the ranges that follow `sent`, unless some of those are gone. Returns how long
+    /// they must wait for the server's allowance.
     fn take_ranges(
         &self,
         window: &Window<EncodedRange>,
         sent: &mut Position,
         frames: &mut Vec<Frame>,
-    ) -> bool {
-        let Some(ranges) = window.after(*sent) else { return false };
-        let taken =
-            ranges.take(RANGES_A_WRITE).inspect(|(_, it)| frames.extend_from_slice(&it.frames));
+    ) -> Option<Duration> {
+        let mut past = 0;
+        let taken = window.after(*sent)?.take(RANGES_A_WRITE).inspect(|(_, it)| {
+            frames.extend_from_slice(&it.frames);
+            past += if it.at < self.opened { it.bytes() } else { 0 };
+        });
         if let Some((upto, last)) = taken.last() {
             self.stopwatch.lock().start(upto, last.at);
             *sent = upto;
         }
-        true
+        Some(match past {
+            0 => Duration::ZERO,
+            bytes => self.allowance.book_past_ranges(Instant::now(), bytes),
+        })
+    }
+
+    /// Whether this link counts when ranges are paced. It takes a seat as soon as one is free.
+    fn is_seated(&self) -> bool {
+        self.seat.get().is_some()
+            || self
+                .allowance
+                .take_seat()
+                .is_some_and(|seat| self.seat.set((seat, Arc::clone(&self.feed.seated))).is_ok())
     }
 
     async fn hear_reports(&self, mut link: Receiver) -> Result<(), LinkError> {
@@ -117,7 +143,9 @@ impl<'a> Subscriber<'a> {
             if !relayed {
                 self.leases.report(Report::Applied(self.incarnation, mark));
             }
-            if let Some(queued) = self.stopwatch.lock().stop(mark.position, Instant::now()) {
+            if self.is_seated()
+                && let Some(queued) = self.stopwatch.lock().stop(mark.position, Instant::now())
+            {
                 self.feed.pacing.observe(queued, self.feed.subscribers());
             }
         }

@@ -45,6 +45,9 @@ impl TurnedAway {
 
 /// Answers a cache's requests until it leaves. If the link ends first, its leases stand: its
 /// workers may still be reading (C5).
+///
+/// A node that has not caught up cannot know whether the cache's certificate is revoked. So it says
+/// only that it is starting, and passes nothing on to the other nodes.
 pub(crate) async fn serve_cache(
     leases: &Leases,
     incarnations: &Incarnations,
@@ -66,16 +69,19 @@ pub(crate) async fn serve_cache(
                 let request =
                     LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };
                 let reply = leases.update(|grantor, now| grantor.request(now, server, request));
+                let mut reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 if reply.floor == Err(Withheld::Starting) {
                     leases.turned_away.note(server, asked.applied.position);
+                    (reply.latest, reply.origin) = Default::default();
                 }
-                let reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 timeout(IDLE_TIMEOUT, link.send(&reply))
                     .await
                     .map_err(|_| LinkError::TimedOut)??;
             }
             ToGrantor::Left(incarnation) => {
-                leases.report(Report::Left(qualify(server, incarnation)));
+                if leases.is_granting() {
+                    leases.report(Report::Left(qualify(server, incarnation)));
+                }
                 return Ok(());
             }
         }

@@ -2,15 +2,16 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_protocol::node::Relay;
 use inforce_protocol::policy::FeedLoad;
-use inforce_protocol::{CacheName, Grant, Incarnation, LeaseReply, LeaseRequest, NodeName};
+use inforce_protocol::{CacheName, Grant, Incarnation, LeaseReply, LeaseRequest, Moment, NodeName};
 use parking_lot::Mutex;
 
 use super::{Leases, qualify};
 use crate::clock;
+use crate::incarnations::Allowance;
 
 /// The relay of each cache that this node feeds, by its qualified incarnation.
 #[derive(Default)]
@@ -36,13 +37,30 @@ pub(crate) struct RelayHandle<'a> {
     chosen: Incarnation,
     qualified: Incarnation,
     relay: Arc<Mutex<Relay>>,
+    allowance: Arc<Allowance>,
+    /// Each delivery prompts a request, so the server's rate limit spaces the deliveries. Holding the
+    /// requests back instead would hold up the reports that they carry, and so writes.
+    next_delivery: Mutex<Moment>,
 }
 
 impl<'a> RelayHandle<'a> {
-    pub(crate) fn open(leases: &'a Leases, server: CacheName, chosen: Incarnation) -> Self {
+    pub(crate) fn open(
+        leases: &'a Leases,
+        server: CacheName,
+        chosen: Incarnation,
+        allowance: Arc<Allowance>,
+    ) -> Self {
         let (qualified, relay) = (qualify(server, chosen), Arc::default());
         leases.relays.0.lock().insert(qualified, Arc::clone(&relay));
-        Self { leases, server, chosen, qualified, relay }
+        Self {
+            leases,
+            server,
+            chosen,
+            qualified,
+            relay,
+            allowance,
+            next_delivery: Mutex::default(),
+        }
     }
 
     /// Relays the cache's request, unless it asks more often than it is prompted.
@@ -60,13 +78,19 @@ impl<'a> RelayHandle<'a> {
 
     /// See [`Relay::deliver`].
     pub(crate) fn deliver(&self, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
-        let mut grants = self.relay.lock().deliver(clock::now(), load, with_range)?;
+        let (now, mut next_delivery) = (clock::now(), self.next_delivery.lock());
+        if now < *next_delivery {
+            return None;
+        }
+        let mut grants = self.relay.lock().deliver(now, load, with_range)?;
+        *next_delivery = now + self.allowance.book_request(Instant::now());
         grants.iter_mut().for_each(|grant| grant.reply.incarnation = self.chosen);
         Some(grants)
     }
 
     pub(crate) fn until_heartbeat(&self, load: FeedLoad) -> Duration {
-        self.relay.lock().next_heartbeat(load).since(clock::now())
+        let heartbeat = self.relay.lock().next_heartbeat(load);
+        heartbeat.max(*self.next_delivery.lock()).since(clock::now())
     }
 
     fn put_to_all(&self, request: LeaseRequest) {

@@ -46,6 +46,11 @@ impl Snapshot {
         self.begun.elapsed() < SHARED_FOR
     }
 
+    /// How much of it has been written.
+    pub(crate) fn bytes(&self) -> usize {
+        self.frames.bytes()
+    }
+
     /// Hangs up on whoever is still loading it.
     pub(super) fn withdraw(&self) {
         self.withdrawn.cancel();

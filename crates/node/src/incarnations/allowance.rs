@@ -1,0 +1,117 @@
+//! What all of one server's links together may take from a node.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::bucket::{Bucket, Rate};
+use inforce_link::LinkError;
+
+/// Lease requests a second, for each cache that a server may have. A lease of 500 ms takes under 10.
+const REQUESTS_EACH: u32 = 50;
+
+/// The rates below are in KiB, for a server with up to this many caches, and grow beyond that.
+const USUAL_CACHES: u32 = 64;
+
+/// 8 GiB at once, which is 20 snapshots of 60 million grants, and then 32 MiB a second.
+const SNAPSHOTS: Rate = Rate::per_second(32 << 10, 8 << 20);
+
+/// A snapshot costs this much besides its size, or small ones would be free.
+const SNAPSHOT_OVERHEAD: usize = 1 << 20;
+
+/// Twice a feed's whole window at once, and then 4 MiB a second.
+const PAST_RANGES: Rate = Rate::per_second(4 << 10, 512 << 10);
+
+/// The feed links of one server that count when ranges are paced. With 1 node of 3 down, each of the
+/// others feeds this many of a server's 8 private caches.
+const SEATS: usize = 4;
+
+/// One server's rate limits. Each is a bucket of its own, so loading never holds up a renewal.
+pub(crate) struct Allowance {
+    requests: Mutex<Bucket>,
+    snapshots: Mutex<Bucket>,
+    past_ranges: Mutex<Bucket>,
+    seats: Arc<Semaphore>,
+}
+
+impl Allowance {
+    pub(super) fn new(now: Instant, caches: u32) -> Self {
+        let requests = caches.saturating_mul(REQUESTS_EACH);
+        let bucket = |rate| Mutex::new(Bucket::full(now, rate));
+        Self {
+            requests: bucket(Rate::per_second(requests, requests)),
+            snapshots: bucket(SNAPSHOTS.times(caches.div_ceil(USUAL_CACHES))),
+            past_ranges: bucket(PAST_RANGES.times(caches.div_ceil(USUAL_CACHES))),
+            seats: Arc::new(Semaphore::new(SEATS)),
+        }
+    }
+
+    /// Books a lease request, direct or relayed. Returns how long the link must wait for it.
+    pub(crate) fn book_request(&self, now: Instant) -> Duration {
+        self.requests.lock().book(now, 1)
+    }
+
+    /// Books `bytes` of the log from before a link was opened. Returns how long to wait for them.
+    pub(crate) fn book_past_ranges(&self, now: Instant, bytes: usize) -> Duration {
+        self.past_ranges.lock().book(now, kib(bytes))
+    }
+
+    /// Fails while earlier snapshots are unpaid. The cache then tries another node.
+    pub(crate) fn admit_snapshot(&self, now: Instant) -> Result<(), LinkError> {
+        self.snapshots.lock().wait(now).is_zero().then_some(()).ok_or(LinkError::OverLimit)
+    }
+
+    /// A snapshot is paid for afterwards, since it is sent while it is written.
+    pub(crate) fn charge_snapshot(&self, now: Instant, bytes: usize) {
+        self.snapshots.lock().book(now, kib(SNAPSHOT_OVERHEAD + bytes));
+    }
+
+    /// One of the server's few seats among a feed's subscribers, if any is free.
+    pub(crate) fn take_seat(&self) -> Option<OwnedSemaphorePermit> {
+        Arc::clone(&self.seats).try_acquire_owned().ok()
+    }
+
+    /// Whether a new allowance would allow no more bytes.
+    pub(super) fn is_repaid(&self, now: Instant) -> bool {
+        self.snapshots.lock().is_full(now) && self.past_ranges.lock().is_full(now)
+    }
+}
+
+fn kib(bytes: usize) -> u32 {
+    bytes.div_ceil(1 << 10).try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_servers_64_links_get_4_seats_and_pass_them_on() {
+        let server = Allowance::new(Instant::now(), 64);
+        let mut seats: Vec<_> = (0..64).filter_map(|_| server.take_seat()).collect();
+        assert_eq!(seats.len(), 4);
+        seats.pop();
+        assert!(server.take_seat().is_some());
+    }
+
+    #[test]
+    fn a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews() {
+        let start = Instant::now();
+        let (server, hour) = (Allowance::new(start, 64), Duration::from_secs(3_600));
+        let (mut mib, mut next_range) = (0, start);
+        for now in (0..36_000).map(|tenth| start + hour * tenth / 36_000) {
+            if server.admit_snapshot(now).is_ok() {
+                server.charge_snapshot(now, 400 << 20);
+                mib += 400;
+            }
+            if now >= next_range {
+                next_range = now + server.book_past_ranges(now, 10 << 20);
+                mib += 10;
+            }
+            assert!(server.book_request(now).is_zero());
+        }
+        assert!((36..=38).contains(&(mib / hour.as_secs())), "{mib} MiB");
+    }
+}
