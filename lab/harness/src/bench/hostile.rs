@@ -1,5 +1,6 @@
 //! Slow and hostile clients and servers, set on every node while the load runs.
 
+mod impostor;
 mod links;
 
 use std::io::{self, Read, Write};
@@ -44,6 +45,19 @@ pub(crate) fn during<T>(
         let result = measured();
         attackers.into_iter().try_for_each(|it| it.join().expect("an attacker does not panic"))?;
         Ok(result)
+    })
+}
+
+/// Runs `measured` for `length`, while one server fails on purpose.
+pub(crate) fn with_impostor<T>(
+    fleet: &Fleet,
+    length: Duration,
+    measured: impl FnOnce() -> T,
+) -> Result<T> {
+    thread::scope(|scope| {
+        let attacker = scope.spawn(move || impostor::attack(fleet, Instant::now() + length));
+        let result = measured();
+        attacker.join().expect("an attacker does not panic").map(|()| result)
     })
 }
 

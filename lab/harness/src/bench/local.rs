@@ -67,10 +67,10 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
                 (writes.join().expect("the load does not panic"), checks)
             })
         };
-        let (writes, checks) = if scenario == Scenario::Hostile {
-            hostile::during(&fleet, scenario.length(&size), play)?
-        } else {
-            play()
+        let (writes, checks) = match scenario {
+            Scenario::Hostile => hostile::during(&fleet, scenario.length(&size), play)?,
+            Scenario::Impostor => hostile::with_impostor(&fleet, scenario.length(&size), play)?,
+            _ => play(),
         };
         report.add(scenario, &writes?, &checks?)?;
     }

@@ -54,7 +54,7 @@ pub(crate) enum Scenario {
     /// 5,000 changes a second
     Flood,
     /// Clients that stall, guess tokens and send malformed bodies, silent connections, and servers
-    /// that hoard links and invent incarnations, on every node
+    /// that hoard links, invent incarnations and download without end, on every node
     Hostile,
     /// 256 administrators send requests of 20,000 changes, back to back
     Overload,
@@ -72,6 +72,8 @@ pub(crate) enum Scenario {
     AgentPaused,
     /// Every agent is stopped cleanly and started again, a tenth of them at a time
     RollingUpgrade,
+    /// One server keeps up until it has leases, then stalls and vanishes, again and again
+    Impostor,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -148,6 +150,7 @@ impl Scenario {
             self,
             Self::Baseline
                 | Self::Hostile
+                | Self::Impostor
                 | Self::LeaderKilled
                 | Self::LeaderFrozen
                 | Self::FeederKilled

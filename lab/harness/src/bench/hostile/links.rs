@@ -1,4 +1,4 @@
-//! Attacks on a node's link port: by a stranger, and by two servers whose certificates are stolen.
+//! Attacks on a node's link port: by a stranger, and by three servers whose certificates are stolen.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use inforce_link::{Authority, Credentials, Dialer, Identity, Link, LinkError, Purpose};
 use inforce_local::Fleet;
 use inforce_protocol::{
-    Condition, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, NodeAddress, Position,
+    Condition, Incarnation, LeaseLength, LeaseReply, LeaseRequest, Mark, NodeAddress, Position,
     RequestId, ToFeeder, ToGrantor,
 };
 use tokio::net::TcpStream;
@@ -25,40 +25,53 @@ const BETWEEN_LINKS: Duration = Duration::from_millis(10);
 const INVENTED_A_LINK: usize = 100;
 const BETWEEN_INVENTIONS: Duration = Duration::from_millis(10);
 
+/// The log has no end, so a download is given up after this long.
+const ONE_DOWNLOAD: Duration = Duration::from_millis(100);
+
 /// Attacks every node until `until`. It is an error if an attack never reached one.
 pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
     let (hoarder, inventor) = (&steal(fleet, "hoarder")?, &steal(fleet, "inventor")?);
+    let glutton = &steal(fleet, "glutton")?;
     let nodes = fleet.node_addresses();
     let attacks = nodes.iter().map(async |node| {
         // Tasks of their own, or the first node's would use up the turns of all other attacks.
         let silence = join_all((0..SILENT).map(|_| spawn_local(keep_silent(node.clone(), until))));
-        let (silent, feeds, leases, invented) = tokio::join!(
+        let (silent, feeds, leases, invented, downloads) = tokio::join!(
             silence,
             hoard(hoarder, node, Purpose::Feed, until),
             hoard(hoarder, node, Purpose::Lease, until),
             invent(inventor, node, until),
+            download(glutton, node, until),
         );
         let silent: usize = silent.into_iter().flatten().sum();
         eprintln!(
-            "{} took {silent} silent connections, {feeds} feed links, {leases} lease links and \
-             {invented} invented incarnations",
+            "{} took {silent} silent connections, {feeds} feed links, {leases} lease links, \
+             {invented} invented incarnations and {downloads} downloads",
             node.name
         );
-        ensure!(![silent, feeds, leases, invented].contains(&0), "an attack missed {}", node.name);
+        ensure!(
+            ![silent, feeds, leases, invented, downloads].contains(&0),
+            "an attack missed {}",
+            node.name
+        );
         Ok(())
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, try_join_all(attacks)).map(drop)
 }
 
-fn steal(fleet: &Fleet, name: &str) -> Result<Dialer> {
+pub(super) fn steal(fleet: &Fleet, name: &str) -> Result<Dialer> {
     let (authority, tls) = (Authority::open(&fleet.dir().join("ca"))?, fleet.dir().join(name));
     authority.issue(&Identity::Cache(name.parse()?), Authority::DEFAULT_LIFETIME, &tls)?;
     Ok(Dialer::new(Credentials::load(tls)?, Vec::new()))
 }
 
 /// Repeats `attempt` after each `pause`, and adds up what it returns.
-async fn repeat(until: Instant, pause: Duration, mut attempt: impl AsyncFnMut() -> usize) -> usize {
+pub(super) async fn repeat(
+    until: Instant,
+    pause: Duration,
+    mut attempt: impl AsyncFnMut() -> usize,
+) -> usize {
     let mut sum = 0;
     let attempts = async {
         loop {
@@ -96,6 +109,23 @@ async fn hoard(dialer: &Dialer, node: &NodeAddress, purpose: Purpose, until: Ins
     repeat(until, BETWEEN_LINKS, attempt).await
 }
 
+/// Asks for a snapshot and for the whole log, again and again.
+async fn download(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
+    let (incarnation, applied) = (Incarnation([0; 16]), Mark::default());
+    let attempt = async || {
+        let mut served = 0;
+        for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, applied, relayed: false }] {
+            let Ok(mut link) = dialer.dial(node, Purpose::Feed).await else { continue };
+            link.send(&first).await.ok();
+            served += usize::from(link.receive_frame().await.is_ok());
+            let drain = async { while link.receive_frame().await.is_ok() {} };
+            timeout(ONE_DOWNLOAD, drain).await.ok();
+        }
+        served
+    };
+    repeat(until, BETWEEN_LINKS, attempt).await
+}
+
 async fn invent(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
     let attempt = async || {
         let Ok(mut link) = dialer.dial(node, Purpose::Lease).await else { return 0 };
@@ -108,15 +138,22 @@ async fn invent(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
     repeat(until, BETWEEN_INVENTIONS, attempt).await
 }
 
-/// A new incarnation claims to be old and up to date, takes the longest lease, and falls silent.
+/// A new incarnation claims to be up to date, takes what lease it can, and falls silent.
 async fn take_lease(link: &mut Link) -> Result<(), LinkError> {
-    let (incarnation, mut applied) = (Incarnation(rand::random()), Mark::default());
-    let length = MAX_LEASE.try_into().expect("the longest lease is a lease");
+    let incarnation = Incarnation(rand::random());
+    let latest = ask(link, incarnation, Mark::default()).await?.latest;
+    ask(link, incarnation, latest).await.map(drop)
+}
+
+/// Claims an old process, and that the operator has fixed the longest lease.
+pub(super) async fn ask(
+    link: &mut Link,
+    incarnation: Incarnation,
+    applied: Mark,
+) -> Result<LeaseReply, LinkError> {
+    let (id, length) = (RequestId::default(), LeaseLength::MAX);
     let condition = Condition { running_for: Duration::from_secs(3_600), ..Condition::default() };
-    for id in [0, 1].map(RequestId) {
-        let request = LeaseRequest { incarnation, id, length, applied, condition };
-        link.send(&ToGrantor::Request(request)).await?;
-        applied = link.receive::<LeaseReply>().await?.latest;
-    }
-    Ok(())
+    let request = LeaseRequest { incarnation, id, length, applied, condition };
+    link.send(&ToGrantor::Request(request)).await?;
+    link.receive().await
 }
