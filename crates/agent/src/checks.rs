@@ -7,14 +7,19 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use inforce_api::{
-    CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind, Verdict,
+    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind,
+    Verdict,
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
-use inforce_worker::{Answered, CheckError, Demand, FALLBACK_HEADER, Question, Wait};
+use inforce_worker::{
+    Answered, CheckError, Demand, FALLBACK_HEADER, Question, Reply, Scope, Unanswerable, Wait,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::api::{Api, Caller, Shared};
+
+const FALLBACK: &str = "fallback";
 
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
@@ -35,8 +40,8 @@ pub(crate) async fn one(
     body: Body,
 ) -> Result<Json<CheckReply>, Problem> {
     let (request, _memory) = api.bodies.json(body).await?;
-    let CheckRequest { subject, action, resource, at_least, wait_ms } = request;
-    let checks = vec![Grant { subject, action, resource }];
+    let CheckRequest { subject, action, resource, store, model, at_least, wait_ms } = request;
+    let checks = vec![Check { subject, action, resource, store, model }];
     let reply = api.decide(&ChecksRequest { checks, at_least, wait_ms }).await?;
     Ok(Json(CheckReply { decision: reply.decisions[0], position: reply.position }))
 }
@@ -56,7 +61,7 @@ pub(crate) async fn many(
 ) -> Result<Json<ChecksReply>, Problem> {
     let (request, _memory) = api.bodies.json(body).await?;
     // The worker that falls back records the check. No header may hide a request altogether.
-    let event = if headers.contains_key(FALLBACK_HEADER) { "fallback" } else { "check" };
+    let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { "check" };
     api.decide_as(event, &request).await.map(Json)
 }
 
@@ -71,12 +76,17 @@ impl Api {
         event: &str,
         request: &ChecksRequest,
     ) -> Result<ChecksReply, Problem> {
-        let questions: Vec<_> = request.checks.iter().map(question).collect();
+        let questions: Vec<_> = request.checks.iter().map(question).collect::<Result<_, _>>()?;
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
         if let Some(decisions) = &self.decisions {
             decisions.record(event, &questions, &allowed, &asked);
+        }
+        if event == FALLBACK
+            && let Err(CheckError::Unanswerable(_)) = asked
+        {
+            return self.unanswerable(&questions, &mut allowed);
         }
         let Answered { token, .. } = asked.map_err(|error| {
             self.count(if error.is_retryable() { "refused" } else { "error" }, questions.len());
@@ -86,11 +96,27 @@ impl Api {
         self.count("allow", allows);
         self.count("deny", allowed.len() - allows);
         let decisions = allowed.into_iter().map(Verdict::of).collect();
-        Ok(ChecksReply { decisions, position: token.position, token })
+        Ok(ChecksReply { decisions, position: token.position, token, unanswerable: None })
+    }
+
+    /// A worker needs an error with its position, to tell whether it is stale.
+    fn unanswerable(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+    ) -> Result<ChecksReply, Problem> {
+        self.count("error", questions.len());
+        let reply = self.cache.reply(questions, allowed).map_err(|it| problem(it.into()))?;
+        let Reply { token, unanswerable: Some(why) } = reply else {
+            return Err(Problem::new(ProblemKind::NotCurrent, "the store has just changed"));
+        };
+        let unanswerable = Some(why.code().to_owned());
+        Ok(ChecksReply { decisions: Vec::new(), position: token.position, token, unanswerable })
     }
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.
     pub(crate) async fn decide_plain(&self, checks: Vec<Grant>) -> Result<ChecksReply, Problem> {
+        let checks = checks.into_iter().map(Check::from).collect();
         self.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await
     }
 
@@ -131,13 +157,27 @@ impl Api {
     }
 }
 
-fn question(Grant { subject, action, resource }: &Grant) -> Question<'_> {
-    Question { subject, action, resource }
+fn question(
+    Check { subject, action, resource, store, model }: &Check,
+) -> Result<Question<'_>, Problem> {
+    if model.is_some() && store.is_none() {
+        return Err(Problem::new(ProblemKind::BadRequest, "a `model` needs a `store`"));
+    }
+    let scope = store.as_deref().map(|store| Scope { store, model: model.as_deref() });
+    Ok(Question { subject, action, resource, scope })
 }
 
 fn problem(error: CheckError) -> Problem {
     match error {
         CheckError::NotCurrent(refusal) => Problem::new(ProblemKind::NotCurrent, refusal),
-        CheckError::BadName(_) => Problem::new(ProblemKind::BadRequest, error),
+        CheckError::Unanswerable(Unanswerable::NoStore | Unanswerable::NoModel) => {
+            Problem::new(ProblemKind::NotFound, error)
+        }
+        CheckError::Unanswerable(Unanswerable::TooComplex) => {
+            Problem::new(ProblemKind::TooComplex, error)
+        }
+        CheckError::BadName(_) | CheckError::Unanswerable(_) => {
+            Problem::new(ProblemKind::BadRequest, error)
+        }
     }
 }

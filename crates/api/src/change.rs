@@ -1,10 +1,11 @@
 //! The changes that an administrator can make, and the conditions that a batch can depend on.
 
 use jiff::Timestamp;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{BadText, Name, bounded};
+use crate::{BadText, ModelJson, Name, StoreName, Ulid, bounded};
 
 /// The most actions that one `define_role` may list.
 pub const MAX_ROLE_ACTIONS: usize = 10_000;
@@ -61,7 +62,8 @@ pub enum Change {
     /// Takes exactly that grant away.
     Revoke { subject: Name, action: Name, resource: Name },
     /// Removes every grant and membership of `subject`. Its own members and any suspension stay,
-    /// and so does an identity provider's deactivation.
+    /// and so does an identity provider's deactivation. In every store it removes the tuples whose
+    /// user it is, except those that can deny.
     RevokeAll { subject: Name },
     /// Locks `subject` out whatever it holds, and all its members, however deeply nested.
     Suspend { subject: Name },
@@ -78,9 +80,61 @@ pub enum Change {
     SetParent { resource: Name, parent: Name },
     /// Takes `resource` out from under `parent`.
     UnsetParent { resource: Name, parent: Name },
+    /// Creates a store of tuples, with this `id` if given. It answers to its `name` too. If another
+    /// does already, that is an error unless `allow_same_name`. This must be the only change.
+    CreateStore {
+        name: StoreName,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        id: Option<Ulid>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        allow_same_name: bool,
+    },
+    /// Deletes a store, its models and its tuples. This must be the only change.
+    DeleteStore { store: StoreName },
+    /// Makes `definition` the store's newest model, with this `id` if given. Older ones still answer
+    /// the checks that are pinned to them. This must be the only change.
+    WriteModel {
+        store: StoreName,
+        definition: ModelJson,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        id: Option<Ulid>,
+    },
+    /// Makes every check that is pinned to an older `model` an error. This must be the only change.
+    RetireModel { store: StoreName, model: Ulid },
+    /// Gives `user` the `relation` on `object`, until `expires_at` as for a grant. The store's newest
+    /// model, or else `model`, must admit it. If `strict`, the store must not have had it.
+    WriteTuple {
+        store: StoreName,
+        user: Name,
+        relation: Name,
+        object: Name,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        model: Option<Ulid>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>, format = DateTime)]
+        expires_at: Option<Timestamp>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        strict: bool,
+    },
+    /// Removes exactly that tuple, whatever the model says. If `strict`, the store must have had it.
+    DeleteTuple {
+        store: StoreName,
+        user: Name,
+        relation: Name,
+        object: Name,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        strict: bool,
+    },
 }
 
 impl Change {
+    /// Whether it is about a store, its models or its tuples.
+    pub fn concerns_store(&self) -> bool {
+        use Change::{CreateStore, DeleteStore, DeleteTuple, RetireModel, WriteModel, WriteTuple};
+        matches!(self, CreateStore { .. } | DeleteStore { .. } | WriteModel { .. })
+            || matches!(self, RetireModel { .. } | WriteTuple { .. } | DeleteTuple { .. })
+    }
+
     pub(crate) fn listed_actions(&self) -> usize {
         if let Self::DefineRole { actions, .. } = self { actions.len() } else { 0 }
     }
@@ -101,6 +155,17 @@ struct Fields {
     #[serde(default, deserialize_with = "actions")]
     actions: Option<Vec<Name>>,
     parent: Option<Name>,
+    store: Option<StoreName>,
+    name: Option<StoreName>,
+    id: Option<Ulid>,
+    allow_same_name: Option<bool>,
+    definition: Option<ModelJson>,
+    model: Option<Ulid>,
+    user: Option<Name>,
+    relation: Option<Name>,
+    object: Option<Name>,
+    strict: Option<bool>,
+    condition: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -116,6 +181,12 @@ enum Op {
     DefineRole,
     SetParent,
     UnsetParent,
+    CreateStore,
+    DeleteStore,
+    WriteModel,
+    RetireModel,
+    WriteTuple,
+    DeleteTuple,
 }
 
 fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
@@ -135,6 +206,16 @@ impl Fields {
             ("role", self.role.is_some()),
             ("actions", self.actions.is_some()),
             ("parent", self.parent.is_some()),
+            ("store", self.store.is_some()),
+            ("name", self.name.is_some()),
+            ("id", self.id.is_some()),
+            ("allow_same_name", self.allow_same_name.is_some()),
+            ("definition", self.definition.is_some()),
+            ("model", self.model.is_some()),
+            ("user", self.user.is_some()),
+            ("relation", self.relation.is_some()),
+            ("object", self.object.is_some()),
+            ("strict", self.strict.is_some()),
         ];
         fields.into_iter().find_map(|(name, given)| given.then_some(name))
     }
@@ -145,13 +226,19 @@ impl TryFrom<Fields> for Change {
 
     fn try_from(mut fields: Fields) -> Result<Self, String> {
         macro_rules! take {
-            ($op:ident { $($field:ident),+ $(; $optional:ident)? }) => {
+            ($op:ident { $($field:ident),+ $(; $($optional:ident),* $(; $flag:ident)?)? }) => {
                 Self::$op {
                     $($field: fields.$field.take()
                         .ok_or(concat!("missing field `", stringify!($field), "`"))?,)+
-                    $($optional: fields.$optional.take())?
+                    $(
+                        $($optional: fields.$optional.take(),)*
+                        $($flag: fields.$flag.take().unwrap_or(false))?
+                    )?
                 }
             };
+        }
+        if fields.condition.is_some() {
+            return Err("a tuple with a condition is not supported".to_owned());
         }
         let change = match fields.op {
             Op::Grant => take!(Grant { subject, action, resource; expires_at }),
@@ -164,6 +251,14 @@ impl TryFrom<Fields> for Change {
             Op::DefineRole => take!(DefineRole { role, actions }),
             Op::SetParent => take!(SetParent { resource, parent }),
             Op::UnsetParent => take!(UnsetParent { resource, parent }),
+            Op::CreateStore => take!(CreateStore { name; id; allow_same_name }),
+            Op::DeleteStore => take!(DeleteStore { store }),
+            Op::WriteModel => take!(WriteModel { store, definition; id }),
+            Op::RetireModel => take!(RetireModel { store, model }),
+            Op::WriteTuple => {
+                take!(WriteTuple { store, user, relation, object; model, expires_at; strict })
+            }
+            Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),
         };
         match fields.left_over() {
             Some(field) => Err(format!("this op takes no field `{field}`")),

@@ -4,7 +4,7 @@ use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Grant, Name, bounded};
+use crate::{Grant, Name, StoreName, Ulid, bounded};
 
 /// The most checks in one request.
 pub const MAX_CHECKS: usize = 1_000;
@@ -19,6 +19,13 @@ pub struct CheckRequest {
     pub action: Name,
     /// What they do it to.
     pub resource: Name,
+    /// A store's id or name. Its model then answers, and the three names are a user, a relation and
+    /// an object, such as `user:ana`, `viewer` and `doc:1`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
+    /// The id of one of that store's models. By default, the newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<Ulid>,
     /// A write's token: the check is refused unless it reflects that write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -31,7 +38,32 @@ pub struct CheckRequest {
 
 impl From<Grant> for CheckRequest {
     fn from(Grant { subject, action, resource }: Grant) -> Self {
-        Self { subject, action, resource, at_least: None, wait_ms: None }
+        Self { subject, action, resource, store: None, model: None, at_least: None, wait_ms: None }
+    }
+}
+
+/// One of many checks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Check {
+    /// Who acts.
+    pub subject: Name,
+    /// What they do.
+    pub action: Name,
+    /// What they do it to.
+    pub resource: Name,
+    /// A store's id or name. Its model then answers, and the three names are a user, a relation and
+    /// an object, such as `user:ana`, `viewer` and `doc:1`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
+    /// The id of one of that store's models. By default, the newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<Ulid>,
+}
+
+impl From<Grant> for Check {
+    fn from(Grant { subject, action, resource }: Grant) -> Self {
+        Self { subject, action, resource, store: None, model: None }
     }
 }
 
@@ -42,7 +74,7 @@ pub struct ChecksRequest {
     /// What to check.
     #[serde(deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")]
     #[schema(max_items = 1_000)]
-    pub checks: Vec<Grant>,
+    pub checks: Vec<Check>,
     /// A write's token: the checks are refused unless they reflect that write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -91,4 +123,7 @@ pub struct ChecksReply {
     /// The same as a token, so that a client of several agents can pass it on as `at_least`.
     #[schema(value_type = String)]
     pub token: Token,
+    /// Only for a worker that falls back: why a check has no answer there. `decisions` is then empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unanswerable: Option<String>,
 }

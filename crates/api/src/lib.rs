@@ -25,6 +25,7 @@ mod rights;
 mod roster;
 mod status;
 mod stored;
+mod stores;
 mod time;
 mod typed;
 mod write;
@@ -39,11 +40,11 @@ pub use break_glass::{
     MAX_BREAK_GLASS_SECONDS, ReviewPage, ReviewQuery, ReviewRequest,
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
-pub use check::{CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
+pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
 pub use explanation::{Because, Explanation};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use jiff::Timestamp;
-pub use name::{BadText, Name, Reason, RequestId};
+pub use name::{BadText, Name, Reason, RequestId, StoreName};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize};
 pub use paths::{Link, MAX_PATHS, Paths, Provenance};
 pub use problem::{Outcome, Problem, ProblemKind};
@@ -66,6 +67,9 @@ pub use status::{
 pub use stored::{
     Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, Review, Rights,
     RightsChange, RosterChange, Safeguard,
+};
+pub use stores::{
+    BadUlid, ModelInfo, ModelJson, ModelQuery, StoreInfo, StoresPage, StoresQuery, Ulid,
 };
 pub use time::{time, unix_ms};
 pub use typed::{ADOPTABLE, BadTypedId, DEACTIVATED, TypedId};

@@ -141,6 +141,11 @@ text! {
     Reason, "a reason", 0..=4096
 }
 
+text! {
+    /// A store's name. Wherever a store is referred to, its id will do too.
+    StoreName, "a store's name", 1..=255
+}
+
 impl RequestId {
     /// A random key, which nobody else will choose.
     pub fn random() -> Self {

@@ -54,6 +54,14 @@ pub enum ProblemKind {
     Unavailable,
     /// The cache cannot prove that it is current, so it refuses the check.
     NotCurrent,
+    /// A model breaks a rule of models.
+    InvalidModel,
+    /// A tuple is misspelled, or its store's model does not admit it.
+    InvalidTuple,
+    /// A change clashes with what its store has: a name, an id, a tuple or a limit.
+    Conflict,
+    /// A check under a model would go too deep or too wide. It is neither allowed nor denied.
+    TooComplex,
     /// A fault in the server, or a kind that this version does not know.
     #[serde(other)]
     Internal,
@@ -77,6 +85,10 @@ impl ProblemKind {
             Self::UnknownSubject => (409, "Unknown name"),
             Self::LiftsLockout => (409, "Would lift a lock-out"),
             Self::NotAGroup => (409, "Not a group"),
+            Self::InvalidModel => (400, "Invalid model"),
+            Self::InvalidTuple => (400, "Invalid tuple"),
+            Self::Conflict => (409, "Conflict"),
+            Self::TooComplex => (422, "Check too complex"),
             Self::Gone => (410, "No longer kept"),
             Self::PreconditionFailed => (412, "Precondition failed"),
             Self::TooLarge => (413, "Request too large"),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Grant, WriteReply};
+use crate::{Because, Grant, Ulid, WriteReply};
 
 /// The reply of `POST /v1/changes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -14,6 +14,9 @@ pub struct ChangesReply {
     /// Nothing was applied, and the receipt says what would have happened.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dry_run: bool,
+    /// The id of the store or the model that the request created.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created: Option<Ulid>,
     /// What happened.
     #[serde(flatten)]
     pub receipt: Option<Receipt>,

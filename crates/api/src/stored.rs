@@ -37,6 +37,8 @@ pub enum FactKind {
     Role,
     /// Resource, parent.
     Parent,
+    /// User, label, object. The ends are named as subjects, and the label as `STORE:doc#viewer@user`.
+    Tuple,
 }
 
 /// A request that is about the service itself.

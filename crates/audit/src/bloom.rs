@@ -67,6 +67,9 @@ fn add_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
     for op in &record.request.changes {
         match *op {
             Op::RevokeAll { subject } => probes.push(Probe::of(subject)),
+            Op::WriteTuple { .. } | Op::DeleteTuple { .. } => {
+                probes.extend(op.ends().iter().flatten().map(|end| Probe::of(end)));
+            }
             _ => probes.extend(op.fact().iter().flat_map(of_fact)),
         }
     }

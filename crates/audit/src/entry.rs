@@ -1,9 +1,11 @@
 //! Converts a stored record to the API's `AuditEntry`, keeping only what a query asks about.
 
 use std::collections::HashSet;
+use std::fmt::Debug;
+use std::str::FromStr;
 
-use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, time};
-use inforce_ledger::{Fact, Op};
+use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, Ulid, time};
+use inforce_ledger::{Fact, Op, TupleKey};
 
 use crate::bloom::administrator;
 use crate::segment::ChainedRecord;
@@ -50,6 +52,8 @@ pub(crate) fn matching(
         }
     }
     bytes += changes().take(shown).map(weight_of_change).sum::<usize>();
+    let created =
+        record.request.created(linked.link.position).filter(|_| record.effective == [true]);
     let entry = AuditEntry {
         position: linked.link.position,
         time: time(linked.link.unix_ms),
@@ -59,7 +63,7 @@ pub(crate) fn matching(
         id: record.request.id.parse().ok(),
         reason: record.request.reason.and_then(|reason| reason.parse().ok()),
         outcome: record.outcome,
-        changes: changes().take(shown).map(change).collect(),
+        changes: changes().take(shown).map(|op| change(op, created.as_ref())).collect(),
         change_count: record.request.changes.len(),
         effects: (!record.did_as_asked()).then_some(listed),
         effects_omitted,
@@ -78,6 +82,10 @@ fn weight_of_change(op: &Op<'_>) -> usize {
     match op {
         Op::RevokeAll { subject } => weight([*subject]),
         Op::DefineRole { role, actions } => weight(actions.iter().chain([role]).copied()),
+        Op::WriteModel { definition, .. } => weight([*definition]),
+        Op::WriteTuple { tuple, .. } | Op::DeleteTuple { tuple, .. } => {
+            weight([tuple.store, tuple.user, tuple.relation, tuple.object])
+        }
         _ => op.fact().map_or(0, |(fact, _)| weight(fact.names())),
     }
 }
@@ -86,7 +94,13 @@ fn change_matches(op: &Op<'_>, query: &AuditQuery, groups: &Groups<'_>) -> bool 
     match (op, op.fact()) {
         (_, Some((fact, _))) => fact_matches(&fact, query, groups),
         (Op::RevokeAll { subject }, None) => names_match(query, &[subject], &[]),
-        (_, None) => names_match(query, &[], &[]),
+        (_, None) => match op.ends() {
+            Some([user, object]) => {
+                let fact = Fact { kind: FactKind::Tuple, from: &*user, action: "", to: &*object };
+                fact_matches(&fact, query, groups)
+            }
+            None => names_match(query, &[], &[]),
+        },
     }
 }
 
@@ -94,7 +108,7 @@ fn fact_matches(fact: &Fact<&str>, query: &AuditQuery, groups: &Groups<'_>) -> b
     let &Fact { kind, from, to, .. } = fact;
     let holder = query.subject.as_deref().filter(|_| groups.contains(from)).unwrap_or(from);
     match kind {
-        FactKind::Grant => names_match(query, &[holder], &[to]),
+        FactKind::Grant | FactKind::Tuple => names_match(query, &[holder], &[to]),
         FactKind::Membership | FactKind::Suspension => names_match(query, &[holder, to], &[]),
         FactKind::Parent => names_match(query, &[], &[from, to]),
         FactKind::Role => names_match(query, &[], &[]),
@@ -113,7 +127,9 @@ fn effect((fact, added): (Fact<&str>, bool)) -> Effect {
     Effect { added, fact: fact.kind, names: fact.names().map(name).collect() }
 }
 
-fn change(op: &Op<'_>) -> Change {
+/// `created` is the id that the log gave to a store or a model.
+fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
+    let id = |chosen: Option<&str>| created.cloned().or(chosen.map(valid));
     match *op {
         Op::Grant { grant, expires_unix_ms } => Change::Grant {
             subject: name(grant.subject),
@@ -143,7 +159,36 @@ fn change(op: &Op<'_>) -> Change {
         Op::UnsetParent { resource, parent } => {
             Change::UnsetParent { resource: name(resource), parent: name(parent) }
         }
+        Op::CreateStore { name, id: chosen, allow_same_name } => {
+            Change::CreateStore { name: valid(name), id: id(chosen), allow_same_name }
+        }
+        Op::DeleteStore { store } => Change::DeleteStore { store: valid(store) },
+        Op::WriteModel { store, definition, id: chosen } => Change::WriteModel {
+            store: valid(store),
+            definition: valid(definition),
+            id: id(chosen),
+        },
+        Op::RetireModel { store, model } => {
+            Change::RetireModel { store: valid(store), model: valid(model) }
+        }
+        Op::WriteTuple { tuple, model, expires_unix_ms, strict } => {
+            let (store, [user, relation, object]) = spelled(tuple);
+            let (model, expires_at) = (model.map(valid), expires_unix_ms.map(time));
+            Change::WriteTuple { store, user, relation, object, model, expires_at, strict }
+        }
+        Op::DeleteTuple { tuple, strict } => {
+            let (store, [user, relation, object]) = spelled(tuple);
+            Change::DeleteTuple { store, user, relation, object, strict }
+        }
     }
+}
+
+fn spelled(TupleKey { store, user, relation, object }: TupleKey<'_>) -> (StoreName, [Name; 3]) {
+    (valid(store), [user, relation, object].map(name))
+}
+
+fn valid<T: FromStr<Err: Debug>>(text: &str) -> T {
+    text.parse().expect("a request is validated before the log")
 }
 
 pub(crate) fn name(text: &str) -> Name {

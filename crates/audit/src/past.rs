@@ -94,7 +94,7 @@ fn onward(fact: &Fact<String>) -> Vec<Start> {
     match fact.kind {
         FactKind::Membership => subject_starts(&fact.to),
         FactKind::Role | FactKind::Parent => vec![(fact.kind, fact.to.clone())],
-        FactKind::Grant | FactKind::Suspension => Vec::new(),
+        FactKind::Grant | FactKind::Suspension | FactKind::Tuple => Vec::new(),
     }
 }
 
@@ -115,6 +115,8 @@ fn ledger_of(facts: &[Fact<String>]) -> Result<Ledger, inforce_ledger::Error> {
                 roles.entry(to).or_default().push(from);
                 continue;
             }
+            // A check of grants walks none.
+            FactKind::Tuple => continue,
         });
     }
     changes.extend(roles.into_iter().map(|(role, actions)| Op::DefineRole { role, actions }));

@@ -25,6 +25,7 @@ mod roster;
 mod seal;
 mod skip;
 mod status;
+mod store;
 mod up;
 mod watch;
 
@@ -47,6 +48,10 @@ pub(crate) enum Command {
     Check(check::Args),
     #[command(flatten)]
     Ask(query::Command),
+    #[command(subcommand)]
+    Store(store::StoreCommand),
+    #[command(subcommand)]
+    Model(store::ModelCommand),
     Audit(audit::Args),
     Watch(watch::Args),
     #[command(subcommand)]
@@ -84,6 +89,8 @@ impl Command {
             Self::Import(args) => block_on(import::run(args, output))?,
             Self::Export(args) => block_on(export::run(args, output))?,
             Self::Ask(command) => block_on(query::run(command, output))?,
+            Self::Store(command) => return block_on(store::store(command, output)),
+            Self::Model(command) => return block_on(store::model(command, output)),
             Self::Audit(args) => block_on(audit::run(args, output))?,
             Self::Watch(args) => block_on(watch::run(args, output))?,
             Self::Admin(command) => block_on(admin::run(command, output))?,

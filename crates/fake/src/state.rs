@@ -41,14 +41,22 @@ impl State {
             None => self.ledger.apply(next, unix_ms, &request).map_err(out_of_room)?,
         };
         self.feed(&delta)?;
+        while self.ledger.needs_sweep() {
+            let delta = self.ledger.sweep(self.ledger.position().next()).map_err(out_of_room)?;
+            self.feed(&delta)?;
+        }
+        if outcome.must_wait() {
+            return self.write(write);
+        }
         outcome.accept(&request.changes)?;
-        let mut position = self.ledger.position();
+        let mut position = if write.dry_run { self.ledger.position() } else { next };
         if let Outcome::Repeated { first } = outcome {
             (position, receipt) = (first, self.receipts[&first].clone());
         } else if !write.dry_run {
             self.receipts.insert(position, receipt.clone());
         }
-        Ok(self.reply(position, receipt, write.dry_run))
+        let created = request.created(position).filter(|_| !write.dry_run);
+        Ok(ChangesReply { created, ..self.reply(position, receipt, write.dry_run) })
     }
 
     pub(crate) fn advance(&mut self, by: Duration) -> Result<(), Problem> {
@@ -77,7 +85,13 @@ impl State {
     fn reply(&self, position: Position, receipt: Receipt, dry_run: bool) -> ChangesReply {
         let token = Token { origin: self.origin, position };
         let write = WriteReply { position, token, waited_ms: 0, caches: 1, fenced: 0 };
-        ChangesReply { write, dry_run, receipt: Some(receipt), receipt_unavailable: false }
+        ChangesReply {
+            write,
+            dry_run,
+            created: None,
+            receipt: Some(receipt),
+            receipt_unavailable: false,
+        }
     }
 }
 

@@ -4,10 +4,13 @@
 //! a role that includes it, on the resource or one of its ancestors; and neither it nor any of its
 //! groups is suspended. No walk has a bound, so every question has an answer.
 
+use inforce_model::Tuple;
+
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::layout::record::Record;
 use crate::layout::state::State;
+use crate::relate::{self, Scope, Stop, Unanswerable};
 use crate::walk::{Reached, Walk, visit_all};
 use crate::{Edge, Id, Relation, Space};
 
@@ -20,6 +23,16 @@ pub struct Question<'a> {
     pub action: &'a str,
     /// What they want to do it to.
     pub resource: &'a str,
+    /// With a scope, a model answers, and the three names are a user, a relation and an object.
+    pub scope: Option<Scope<'a>>,
+}
+
+impl<'a> Question<'a> {
+    /// A question about grants.
+    #[inline]
+    pub const fn new(subject: &'a str, action: &'a str, resource: &'a str) -> Self {
+        Self { subject, action, resource, scope: None }
+    }
 }
 
 /// An answer, and the fact that settled it.
@@ -35,12 +48,22 @@ pub enum Verdict {
 
 /// Whether `question` is allowed. A name that the state does not know holds nothing.
 #[inline]
-pub(crate) fn allows(state: State, question: &Question) -> Result<bool, Damaged> {
+pub(crate) fn allows(state: State, question: &Question) -> Result<bool, Stop> {
+    if let Some(scope) = question.scope {
+        return relates(state, scope, question);
+    }
     let names = [question.subject, question.action, question.resource].map(str::as_bytes);
     match state.find_each(names)? {
         Some(found) => Ok(matches!(decide(state, found)?, Verdict::Granted(_))),
         None => Ok(false),
     }
+}
+
+/// Apart, so that a check of grants does not pay for its stack.
+#[inline(never)]
+fn relates(state: State, scope: Scope, question: &Question) -> Result<bool, Stop> {
+    let tuple = Tuple::parse(question.subject, question.action, question.resource);
+    relate::check(&state, scope, tuple.map_err(Unanswerable::from)?, &mut ())
 }
 
 /// Decides for a subject, an action and a resource, given with their records.

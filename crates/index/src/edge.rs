@@ -15,9 +15,9 @@ impl Id {
 /// A family of names. The same text in two spaces names two things.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Space {
-    /// Subjects and groups.
+    /// Subjects and groups, and the objects of tuples.
     Subject,
-    /// Actions and roles.
+    /// Actions and roles, and under reserved names the records of [plans](crate::relate::plan).
     Action,
     /// Resources, parents among them.
     Resource,
@@ -53,11 +53,25 @@ pub enum Relation {
     Actions,
     /// The reverse of `Parents`.
     Children,
+    /// From a plain user to the objects of its tuples. This is those tuples' home.
+    Objects,
+    /// From an object to the usersets and wildcards of its tuples. This is those tuples' home.
+    Usersets,
+    /// Mirrors the `Objects` that `from` follows, at the object.
+    Links,
+    /// Mirrors the `Usersets` that nest a group in its own relation, at the inner group.
+    Nestings,
+    /// The entries of a store, a model or a definition: see [`plan`](crate::relate::plan).
+    Plan,
+    /// The reverse of `Objects`.
+    Users,
+    /// The reverse of `Usersets`.
+    Shares,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 16] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -67,25 +81,45 @@ impl Relation {
         Self::Members,
         Self::Actions,
         Self::Children,
+        Self::Objects,
+        Self::Usersets,
+        Self::Links,
+        Self::Nestings,
+        Self::Plan,
+        Self::Users,
+        Self::Shares,
     ];
 
     /// The space that its edges leave from.
     pub const fn space(self) -> Space {
         match self {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
-            Self::Roles | Self::Actions => Space::Action,
+            Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
+            Self::Users | Self::Shares => Space::Subject,
+            Self::Roles | Self::Actions | Self::Plan => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
     }
 
-    /// Whether it is a fact of its own, and not the reverse of one.
+    /// Whether caches hold it, and not only the nodes' reverse index.
     pub const fn is_forward(self) -> bool {
-        (self as u8) < Self::Holders as u8
+        use Relation::{Actions, Children, Holders, Members, Shares, Users};
+        !matches!(self, Holders | Members | Actions | Children | Users | Shares)
+    }
+
+    /// Whether its edges are tuples: `to` is then a label, and `action` is the other end.
+    pub const fn holds_tuples(self) -> bool {
+        use Relation::{Links, Nestings, Objects, Shares, Users, Usersets};
+        matches!(self, Objects | Usersets | Links | Nestings | Users | Shares)
     }
 
     const fn reversed(self) -> Option<Self> {
         match self {
-            Self::Suspended => None,
+            Self::Suspended | Self::Links | Self::Nestings | Self::Plan => None,
+            Self::Objects => Some(Self::Users),
+            Self::Usersets => Some(Self::Shares),
+            Self::Users => Some(Self::Objects),
+            Self::Shares => Some(Self::Usersets),
             Self::Grants => Some(Self::Holders),
             Self::Groups => Some(Self::Members),
             Self::Roles => Some(Self::Actions),
@@ -107,7 +141,7 @@ pub struct Edge {
     pub from: Id,
     /// Where it leads.
     pub to: Id,
-    /// The action or role of a grant. Zero in other relations.
+    /// The action or role of a grant. For [tuples](Relation::holds_tuples), their other end.
     pub action: Id,
 }
 
@@ -130,7 +164,39 @@ impl Edge {
     /// The same fact, seen from its other end. A suspension has no other end.
     pub fn reversed(self) -> Option<Self> {
         let relation = self.relation.reversed()?;
-        Some(Self { relation, from: self.to, to: self.from, action: self.action })
+        Some(if relation.holds_tuples() {
+            Self::tuple(relation, self.action, self.to, self.from)
+        } else {
+            Self { relation, from: self.to, to: self.from, action: self.action }
+        })
+    }
+
+    /// A tuple in the record of `from`. Its label comes first, so a label's tuples lie together.
+    pub const fn tuple(relation: Relation, from: Id, label: Id, other_end: Id) -> Self {
+        Self { relation, from, to: label, action: other_end }
+    }
+
+    /// The mirror of a tuple that is at its home.
+    pub const fn mirrored(self) -> Option<Self> {
+        match self.relation {
+            Relation::Objects => {
+                Some(Self::tuple(Relation::Links, self.action, self.to, self.from))
+            }
+            Relation::Usersets => {
+                Some(Self::tuple(Relation::Nestings, self.action, self.to, self.from))
+            }
+            _ => None,
+        }
+    }
+
+    /// The tuple that this edge mirrors, or else the edge itself.
+    #[must_use]
+    pub const fn at_home(self) -> Self {
+        match self.relation {
+            Relation::Links => Self::tuple(Relation::Objects, self.action, self.to, self.from),
+            Relation::Nestings => Self::tuple(Relation::Usersets, self.action, self.to, self.from),
+            _ => self,
+        }
     }
 
     pub(crate) const fn key(self) -> Key {

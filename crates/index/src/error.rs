@@ -5,10 +5,11 @@ use std::io;
 use inforce_protocol::Position;
 
 use crate::Reason;
+use crate::relate::Unanswerable;
 
 /// Words that make no sense: either the region is corrupt, or the reader was overtaken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Damaged;
+pub struct Damaged;
 
 /// Why a writer could not do as asked. Readers still see the last position that was published.
 #[derive(Debug, thiserror::Error)]
@@ -114,6 +115,9 @@ pub enum ReadError {
     /// Memory was reused under every attempt to read.
     #[error("the cache changed faster than this process could read it")]
     Overtaken,
+    /// The state is current, but has no answer to one of the questions.
+    #[error("{1}")]
+    Unanswerable(Position, Unanswerable),
 }
 
 impl From<Damaged> for ReadError {

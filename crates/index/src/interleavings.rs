@@ -80,7 +80,7 @@ fn open(writer: &mut Writer) {
 }
 
 fn may_ana_read(reader: &Reader) -> Seen {
-    let question = Question { subject: "ana", action: "read", resource: "chart" };
+    let question = Question { scope: None, subject: "ana", action: "read", resource: "chart" };
     let mut allowed = [false];
     match reader.check(&[question], &mut allowed) {
         Ok(position) => Some((position.0, allowed[0])),

@@ -17,6 +17,7 @@
 //! | `write` | allocation, and rewriting records |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
+//! | [`relate`] | what tuples mean under a model |
 
 mod changes;
 mod decide;
@@ -29,6 +30,7 @@ mod interleavings;
 mod layout;
 mod reader;
 mod region;
+pub mod relate;
 mod snapshot;
 mod view;
 mod walk;
@@ -38,7 +40,7 @@ mod writer;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
-pub use error::{OpenError, ReadError, WriteError};
+pub use error::{Damaged, OpenError, ReadError, WriteError};
 pub use gate::Gate;
 pub use inforce_protocol::Reason;
 pub use reader::Reader;

@@ -13,6 +13,7 @@ use crate::region::header::Header;
 use crate::region::mapping::{Access, UnforkedFlag};
 use crate::region::word::after_reading;
 use crate::region::{Region, os};
+use crate::relate::Stop;
 use crate::{OpenError, Question, ReadError, boottime, decide, gate};
 
 /// A reader is overtaken only by sleeping through many batches, so twice in a row is already rare.
@@ -84,7 +85,10 @@ impl Reader {
         assert_eq!(questions.len(), allowed.len(), "one answer for each question");
         let outcome = self.read(|state| {
             for (question, allowed) in questions.iter().zip(&mut *allowed) {
-                *allowed = decide::allows(state, question)?;
+                *allowed = decide::allows(state, question).map_err(|stop| match stop {
+                    Stop::Damaged => ReadError::Damaged,
+                    Stop::Unanswerable(why) => ReadError::Unanswerable(state.position, why),
+                })?;
             }
             Ok(())
         });

@@ -69,7 +69,7 @@ impl Pinned {
 /// and a node whose memory is corrupt must stop.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
-    state: State<'a>,
+    pub(crate) state: State<'a>,
     id_limits: IdLimits,
     shortcuts: Option<&'a Shortcuts>,
 }
@@ -96,13 +96,13 @@ impl<'a> View<'a> {
 
     /// The name that this id has.
     pub fn name(self, space: Space, id: Id) -> Option<String> {
-        let name = self.record(space, id)?.name;
+        let name = self.stored(space, id)?.name;
         (name.length > 0).then(|| intact(String::from_utf8(name.to_vec())))
     }
 
     /// The same as bytes in `buffer`, so that reading millions of names allocates nothing.
     pub fn name_in(self, space: Space, id: Id, buffer: &mut Vec<u8>) -> Option<&[u8]> {
-        self.record(space, id)?.name.copy_to(buffer);
+        self.stored(space, id)?.name.copy_to(buffer);
         (!buffer.is_empty()).then_some(buffer)
     }
 
@@ -141,7 +141,7 @@ impl<'a> View<'a> {
     /// The same, starting at `first` or, if that does not exist, the next edge of its set.
     pub fn edges_from(self, first: Edge) -> impl Iterator<Item = Edge> + use<'a> {
         let Edge { relation, from, .. } = first;
-        let record = self.record(relation.space(), from);
+        let record = self.stored(relation.space(), from);
         let mut keys = record.and_then(|it| intact(self.state.keys(it, relation, first.key())));
         std::iter::from_fn(move || intact(keys.as_mut()?.next()))
             .map(move |key| Edge::with_key(relation, from, key))
@@ -154,7 +154,7 @@ impl<'a> View<'a> {
 
     /// What a check would answer, and why. It runs the very code that workers run.
     pub fn decide(self, subject: Id, action: Id, resource: Id) -> Verdict {
-        let with_record = |space, id| Some((id, self.record(space, id)?));
+        let with_record = |space, id| Some((id, self.stored(space, id)?));
         match (
             with_record(Space::Subject, subject),
             with_record(Space::Action, action),
@@ -173,7 +173,7 @@ impl<'a> View<'a> {
 
     /// The first `most` of those.
     pub fn reach_nearest(self, relation: Relation, from: Id, most: usize) -> Vec<Id> {
-        let Some(record) = self.record(relation.space(), from) else { return vec![from] };
+        let Some(record) = self.stored(relation.space(), from) else { return vec![from] };
         let mut reached = Reached::new();
         let mut walk = intact(Walk::new(self.state, relation, (from, record), &mut reached));
         successors(Some(from), |_| intact(walk.next())).take(most).collect()
@@ -194,7 +194,7 @@ impl<'a> View<'a> {
         })
     }
 
-    fn record(self, space: Space, id: Id) -> Option<Record<'a>> {
+    pub(crate) fn stored(self, space: Space, id: Id) -> Option<Record<'a>> {
         let Some(shortcuts) = self.shortcuts else { return intact(self.state.record(space, id)) };
         let head =
             Some(intact(intact(self.state.heads(space)).get(id))).filter(|&head| head != 0)?;

@@ -54,7 +54,7 @@ impl Reached {
     }
 
     #[inline]
-    fn push(&mut self, id: Id) {
+    pub(crate) fn push(&mut self, id: Id) {
         if self.few.try_push(id).is_err() {
             self.spill(id);
         }

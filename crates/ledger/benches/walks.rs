@@ -75,7 +75,7 @@ fn check(what: &str, ledger: &Ledger, subject: &str) {
     let mut checks = 0;
     while began.elapsed() < TIMED_FOR {
         checks += 1;
-        let question = Question { subject, action: "read", resource: "chart" };
+        let question = Question::new(subject, "read", "chart");
         reader.check(&[question], &mut allowed).unwrap();
     }
     println!("{what}: {} in {:.2?}", allowed[0], began.elapsed() / checks);

@@ -3,15 +3,21 @@
 //! Each change becomes steps that assign to single edges. The last step on an edge wins, and only
 //! those that differ from the state reach the delta.
 
+mod stores;
+
+use std::borrow::Cow;
+
 use foldhash::HashMap;
 use inforce_api::DEACTIVATED;
 use inforce_index::{Delta, Edge, Id, Pinned, Relation, Space, View};
 
+use crate::effects::is_fact;
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
-use crate::request::{Op, Triple};
+use crate::request::{Op, Triple, TupleKey};
 use crate::reverse::Reverse;
+use crate::stores::Stores;
 use crate::{Effects, STRIDE};
 
 pub(crate) struct Batch<'a> {
@@ -21,8 +27,13 @@ pub(crate) struct Batch<'a> {
     /// Taken only if a change needs it, since that waits for the reverse index to catch up.
     reverse_pin: Option<Pinned>,
     names: &'a mut Names,
+    pub(crate) stores: &'a mut Stores,
+    /// Labels that are forgotten once the batch no longer needs them.
+    dropped_labels: Vec<u32>,
+    /// Whether the batch is one change to a store or a model, which always has an effect.
+    is_restructuring: bool,
     /// Names that the state does not have yet.
-    fresh: HashMap<(Space, &'a str), Id>,
+    fresh: HashMap<(Space, Cow<'a, str>), Id>,
     steps: Vec<Step>,
     /// For each owner of edges, how many steps came before it was last emptied.
     emptied: HashMap<Owner, usize>,
@@ -53,17 +64,41 @@ enum Owner {
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn new(view: View<'a>, reverse: &'a Reverse, names: &'a mut Names) -> Self {
-        let (fresh, steps, emptied) = Default::default();
-        Self { view, reverse, reverse_pin: None, names, fresh, steps, emptied, changes: 0 }
+    pub(crate) fn new(
+        view: View<'a>,
+        reverse: &'a Reverse,
+        names: &'a mut Names,
+        stores: &'a mut Stores,
+    ) -> Self {
+        let (reverse_pin, dropped_labels, is_restructuring) = Default::default();
+        let (fresh, steps, emptied, changes) = Default::default();
+        Self {
+            view,
+            reverse,
+            reverse_pin,
+            names,
+            stores,
+            dropped_labels,
+            is_restructuring,
+            fresh,
+            steps,
+            emptied,
+            changes,
+        }
     }
 
     /// Adds changes that the leader appended at `unix_ms`.
     pub(crate) fn extend(&mut self, ops: &[Op<'a>], unix_ms: u64) {
         for ops in ops.chunks(STRIDE) {
             self.view.prefetch_names(ops.iter().flat_map(Op::costly_names));
+            let ends = Vec::from_iter(ops.iter().filter_map(Op::ends));
+            self.view.prefetch_names(ends.iter().flatten().map(|end| (Space::Subject, &**end)));
             ops.iter().for_each(|op| self.push(op, unix_ms));
         }
+    }
+
+    pub(crate) fn add(&mut self, edge: Edge) {
+        self.step(edge, Presence::Present);
     }
 
     pub(crate) fn remove(&mut self, edge: Edge) {
@@ -75,7 +110,11 @@ impl<'a> Batch<'a> {
         let steps = self.last_steps();
         steps.iter().for_each(|step| expiries.set(step.edge, step.outcome.expiry()));
         let changed = self.changed_by(&steps);
-        let effects = effects(self.changes, &steps, &changed);
+        let mut effects = effects(self.changes, &steps, &changed);
+        if self.is_restructuring {
+            effects.effective.fill(true);
+        }
+        self.dropped_labels.iter().for_each(|label| _ = self.stores.labels.remove(label));
         let edges = |present| changed.iter().filter(move |it| it.1 == present).map(|it| it.0);
         let mut delta: Delta = changed.iter().copied().collect();
 
@@ -91,7 +130,7 @@ impl<'a> Batch<'a> {
         fresh.sort_unstable_by_key(|&((space, _), id)| (space, id));
         for ((space, name), id) in fresh {
             if !self.names.release(space, id) {
-                delta.set_name(space, id, Some(name));
+                delta.set_name(space, id, Some(&name));
             }
         }
         (delta, effects)
@@ -99,11 +138,13 @@ impl<'a> Batch<'a> {
 
     fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
         use Presence::{Absent, Present, Until};
+        let until = |expiry| match expiry {
+            None => Present,
+            Some(time) if time > unix_ms => Until(time),
+            Some(_) => Absent,
+        };
         match *op {
-            Op::Grant { grant, expires_unix_ms: None } => self.grant(grant, Present),
-            Op::Grant { grant, expires_unix_ms: Some(time) } => {
-                self.grant(grant, if time > unix_ms { Until(time) } else { Absent });
-            }
+            Op::Grant { grant, expires_unix_ms } => self.grant(grant, until(expires_unix_ms)),
             Op::Revoke { grant } => self.grant(grant, Absent),
             Op::RevokeAll { subject } => self.revoke_all(subject),
             Op::Suspend { subject } => self.suspension(subject, Present),
@@ -113,6 +154,16 @@ impl<'a> Batch<'a> {
             Op::DefineRole { role, ref actions } => self.define_role(role, actions),
             Op::SetParent { resource, parent } => self.parent(resource, parent, Present),
             Op::UnsetParent { resource, parent } => self.parent(resource, parent, Absent),
+            Op::WriteTuple { tuple, expires_unix_ms, .. } => {
+                self.tuple(tuple, until(expires_unix_ms))
+            }
+            Op::DeleteTuple { tuple, .. } => self.tuple(tuple, Absent),
+            Op::CreateStore { .. }
+            | Op::DeleteStore { .. }
+            | Op::WriteModel { .. }
+            | Op::RetireModel { .. } => {
+                unreachable!("{op:?} stands alone")
+            }
         }
         if let (Some((_, adds)), Some(step)) = (op.fact(), self.steps.last_mut()) {
             step.spelled_by = (adds == (step.outcome != Absent)).then_some(self.changes);
@@ -126,6 +177,7 @@ impl<'a> Batch<'a> {
             let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
             if emptied.is_some_and(|&emptied| place < emptied)
                 && self.lock_of(step.edge.from) != Some(step.edge)
+                && !self.stores.can_deny(step.edge)
             {
                 (step.outcome, step.spelled_by) = (Presence::Absent, None);
             }
@@ -134,6 +186,12 @@ impl<'a> Batch<'a> {
         steps.reverse();
         steps.sort_by_key(|step| step.edge);
         steps.dedup_by_key(|step| step.edge);
+        let mirrors = steps.iter().filter_map(|step| {
+            let outcome =
+                if step.outcome == Presence::Absent { step.outcome } else { Presence::Present };
+            Some(Step { edge: self.stores.mirror(step.edge)?, outcome, spelled_by: None })
+        });
+        steps.append(&mut mirrors.collect());
         steps
     }
 
@@ -150,6 +208,15 @@ impl<'a> Batch<'a> {
         let action = self.id(Space::Action, grant.action);
         let resource = self.id(Space::Resource, grant.resource);
         self.step(Edge::grant(subject, action, resource), outcome);
+    }
+
+    fn tuple(&mut self, key: TupleKey<'a>, outcome: Presence) {
+        let home = self.stores.home(self.view, key);
+        if let Some(edge) =
+            home.and_then(|it| it.edge(|end| Some(self.built_id(Space::Subject, end))))
+        {
+            self.step(edge, outcome);
+        }
     }
 
     fn suspension(&mut self, subject: &'a str, outcome: Presence) {
@@ -169,18 +236,17 @@ impl<'a> Batch<'a> {
 
     fn revoke_all(&mut self, subject: &'a str) {
         let (view, subject) = (self.view, self.id(Space::Subject, subject));
-        let held = [Relation::Grants, Relation::Groups].map(|kind| view.edges(kind, subject));
-        let lock = self.lock_of(subject);
-        self.empty(
-            Owner::Subject(subject),
-            held.into_iter().flatten().filter(|&edge| Some(edge) != lock),
-        );
+        let held = [Relation::Grants, Relation::Groups, Relation::Objects];
+        let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
+        let (lock, stores) = (self.lock_of(subject), self.stores.clone());
+        let is_spared = |edge| Some(edge) == lock || stores.can_deny(edge);
+        self.empty(Owner::Subject(subject), held.filter(|&edge| !is_spared(edge)));
     }
 
     /// A provider's deactivation has the form of a membership, but is a lock like a suspension, so
     /// emptying the subject spares it.
     fn lock_of(&self, subject: Id) -> Option<Edge> {
-        let fresh = || self.fresh.get(&(Space::Subject, DEACTIVATED)).copied();
+        let fresh = || self.fresh.get(&(Space::Subject, DEACTIVATED.into())).copied();
         let group = self.view.id(Space::Subject, DEACTIVATED).or_else(fresh)?;
         Some(Edge::link(Relation::Groups, subject, group))
     }
@@ -211,8 +277,16 @@ impl<'a> Batch<'a> {
 
     /// A name that ends up in no edge, as in a revocation of nothing, gives its id back.
     fn id(&mut self, space: Space, name: &'a str) -> Id {
-        let fresh = || *self.fresh.entry((space, name)).or_insert_with(|| self.names.take(space));
-        self.view.id(space, name).unwrap_or_else(fresh)
+        self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.into()))
+    }
+
+    /// The same, for a name that the request does not spell out.
+    fn built_id(&mut self, space: Space, name: &str) -> Id {
+        self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.to_owned().into()))
+    }
+
+    fn fresh_id(&mut self, space: Space, name: Cow<'a, str>) -> Id {
+        *self.fresh.entry((space, name)).or_insert_with(|| self.names.take(space))
     }
 }
 
@@ -229,7 +303,8 @@ fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
     for &(edge, present) in changed {
         match steps.find(|step| step.edge == edge).and_then(|step| step.spelled_by) {
             Some(change) => effects.effective[change as usize] = true,
-            None => effects.implied.push((edge, present)),
+            None if is_fact(edge) => effects.implied.push((edge, present)),
+            None => {}
         }
     }
     effects
@@ -238,7 +313,9 @@ fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
 impl Owner {
     fn of(edge: Edge) -> Option<Self> {
         match edge.relation {
-            Relation::Grants | Relation::Groups => Some(Self::Subject(edge.from)),
+            Relation::Grants | Relation::Groups | Relation::Objects => {
+                Some(Self::Subject(edge.from))
+            }
             Relation::Roles => Some(Self::Role(edge.to)),
             _ => None,
         }

@@ -2,11 +2,13 @@
 
 use foldhash::HashMap;
 use inforce_api::FactKind;
-use inforce_index::{Edge, Id, Pinned, Relation, Space};
+use inforce_index::relate::plan;
+use inforce_index::{Edge, Id, Pinned, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
 use crate::names::mentioned_by;
 use crate::pin::name_of;
+use crate::stores::from_user;
 use crate::{Op, Pin, Triple};
 
 /// An edge of the state, by its names. The names that its kind does not have are empty.
@@ -16,9 +18,9 @@ pub struct Fact<S> {
     pub kind: FactKind,
     /// The subject, action or resource from which a check finds it.
     pub from: S,
-    /// A grant's action.
+    /// A grant's action, or a tuple's label.
     pub action: S,
-    /// The resource, group, role or parent.
+    /// The resource, group, role, parent or object.
     pub to: S,
 }
 
@@ -72,13 +74,18 @@ impl Effects {
             let view = if added { after } else { before }.view();
             let place = |(space, id)| {
                 *places.entry((space, id, added)).or_insert_with(|| {
-                    names.push(name_of(view, space, id));
+                    names.push(public_name(view, space, id));
                     names.len() as u32 - 1
                 })
             };
             (fact_of(edge, place), added)
         });
         Implied { facts: facts.collect(), names }
+    }
+
+    /// Whether the position had no change, and added and removed no fact.
+    pub fn is_empty(&self) -> bool {
+        self.effective.is_empty() && self.implied.is_empty()
     }
 
     /// The memory that it holds.
@@ -110,7 +117,7 @@ impl<'a> Op<'a> {
             Self::UnsetParent { resource, parent } => {
                 (link(FactKind::Parent, resource, parent), false)
             }
-            Self::RevokeAll { .. } | Self::DefineRole { .. } => return None,
+            _ => return None,
         })
     }
 }
@@ -136,13 +143,26 @@ impl Fact<String> {
 }
 
 /// Each kind of fact, the relation that holds it, and the space that it starts in.
-const KINDS: [(FactKind, Relation, Space); 5] = [
+const KINDS: [(FactKind, Relation, Space); 7] = [
     (FactKind::Grant, Relation::Grants, Space::Subject),
     (FactKind::Membership, Relation::Groups, Space::Subject),
     (FactKind::Suspension, Relation::Suspended, Space::Subject),
     (FactKind::Role, Relation::Roles, Space::Action),
     (FactKind::Parent, Relation::Parents, Space::Resource),
+    (FactKind::Tuple, Relation::Objects, Space::Subject),
+    (FactKind::Tuple, Relation::Usersets, Space::Subject),
 ];
+
+/// Whether the audit trail has this edge. It has no mirrors, and keeps a model in place of its plan.
+pub(crate) fn is_fact(edge: Edge) -> bool {
+    KINDS.iter().any(|it| it.1 == edge.relation)
+}
+
+/// A name as facts have it, in which a label lacks its NUL.
+fn public_name(view: View<'_>, space: Space, id: Id) -> String {
+    let name = name_of(view, space, id);
+    name.strip_prefix(plan::RESERVED).map(str::to_owned).unwrap_or(name)
+}
 
 impl Pin {
     /// The facts of one kind that start from one name.
@@ -155,13 +175,17 @@ impl Pin {
         let (_, relation, space) =
             KINDS.into_iter().find(|it| it.0 == kind).expect("all are listed");
         let edges = view.id(space, from).into_iter().flat_map(move |id| view.edges(relation, id));
-        edges.map(move |edge| fact_of(edge, |(space, id)| name_of(view, space, id)))
+        let shares = view.id(space, from).filter(|_| kind == FactKind::Tuple).into_iter();
+        let shares = shares.flat_map(|id| self.reverse.view().edges(Relation::Shares, id));
+        let edges = edges.chain(shares.filter_map(Edge::reversed));
+        edges.map(move |edge| fact_of(edge, |(space, id)| public_name(view, space, id)))
     }
 }
 
 fn fact_of<S: Default>(edge: Edge, name: impl FnMut((Space, Id)) -> S) -> Fact<S> {
     let (kind, ..) = KINDS.into_iter().find(|it| it.1 == edge.relation).expect("it is no reverse");
-    let mut names = mentioned_by(edge).map(name);
+    let mut names = mentioned_by(from_user(edge)).map(name);
     let [from, to, action] = std::array::from_fn(|_| names.next().unwrap_or_default());
+    let [action, to] = if kind == FactKind::Tuple { [to, action] } else { [action, to] };
     Fact { kind, from, action, to }
 }

@@ -19,11 +19,12 @@ use crate::request::{Condition, Op, Request, Triple};
 use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
 use crate::snapshot::OwnPart;
-use crate::{Edition, Effects, Objection, Pin, Snapshot};
+use crate::stores::Stores;
+use crate::{Edition, Effects, Hazard, Objection, Pin, Snapshot};
 
 /// The grants that expire at one position. Their names then fit in a request however long they are,
 /// which bounds the audit entry that every watcher reads.
-const MAX_EXPIRIES: usize = MAX_REQUEST_BYTES / (3 * Name::MAX_BYTES);
+pub(crate) const MAX_EXPIRIES: usize = MAX_REQUEST_BYTES / (3 * Name::MAX_BYTES);
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -31,7 +32,8 @@ pub struct Ledger {
     pub(crate) index: Writer,
     pub(crate) reverse: Reverse,
     pub(crate) parents: Parents,
-    names: Names,
+    pub(crate) names: Names,
+    pub(crate) stores: Stores,
     search_cache: SearchCache,
     pub(crate) expiries: Expiries,
     clock: LogClock,
@@ -87,6 +89,7 @@ impl Ledger {
             reverse: Reverse::new(new_region()?),
             parents: Parents::default(),
             names: Names::default(),
+            stores: Stores::default(),
             search_cache: SearchCache::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
@@ -98,7 +101,8 @@ impl Ledger {
     /// Reads what [`Snapshot::write`] wrote, and not a byte more. After a power cut every check
     /// waits for this, so all that the index does not need is done beside it or afterwards.
     pub fn restore(mut from: impl Read) -> Result<Self, Error> {
-        let OwnPart { position, clock, expiries, attempts, mentions } = OwnPart::read(&mut from)?;
+        let OwnPart { position, clock, expiries, attempts, mentions, stores } =
+            OwnPart::read(&mut from)?;
         thread::scope(|scope| {
             let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
             let mut index = new_region()?;
@@ -117,6 +121,7 @@ impl Ledger {
                 reverse,
                 parents,
                 names,
+                stores,
                 search_cache,
                 expiries,
                 clock,
@@ -139,6 +144,9 @@ impl Ledger {
     }
 
     /// Applies a request that the leader appended when its wall clock read `unix_ms`.
+    ///
+    /// # Panics
+    /// If there is an [objection](Self::objection) to its change to a store or a model.
     pub fn apply(
         &mut self,
         position: Position,
@@ -150,8 +158,15 @@ impl Ledger {
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
-        let mut batch = Batch::new(self.index.view(), &self.reverse, &mut self.names);
-        batch.extend(&request.changes, unix_ms);
+        let mut batch =
+            Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
+        match &request.changes[..] {
+            [op] if op.stands_alone() => {
+                let created = request.created(position);
+                batch.restructure(op, created.as_deref().unwrap_or_default(), unix_ms);
+            }
+            changes => batch.extend(changes, unix_ms),
+        }
         let finished = batch.finish(&mut self.expiries);
         Ok((outcome, self.publish(finished)?))
     }
@@ -172,7 +187,7 @@ impl Ledger {
             return Ok(Default::default());
         }
         let changes = vec![Op::Grant { grant, expires_unix_ms: Some(until_ms) }];
-        let mut batch = Batch::new(view, &self.reverse, &mut self.names);
+        let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
         batch.extend(&changes, unix_ms);
         let finished = batch.finish(&mut self.expiries);
         Ok((changes, self.publish(finished)?))
@@ -194,6 +209,12 @@ impl Ledger {
         objection: Objection,
     ) -> Outcome {
         self.pass(position);
+        if objection.hazard == Hazard::Copying
+            && self.idempotency.find(Key::of(request.id)).is_none()
+        {
+            self.start_copying(&request.changes);
+            return Outcome::Refused(objection);
+        }
         self.judge(unix_ms, request, FirstOutcome::refused(objection))
     }
 
@@ -202,6 +223,7 @@ impl Ledger {
         if let Some(first) = self.idempotency.find(Key::of(request.id)) {
             return first.repeated(request.fingerprint());
         }
+        let objection = objection.filter(|it| it.hazard != Hazard::Copying);
         let outcome = objection.map_or(FirstOutcome::Applied, FirstOutcome::refused);
         self.unless_precondition_fails(request, outcome).rejection().unwrap_or(Outcome::Applied)
     }
@@ -227,7 +249,8 @@ impl Ledger {
     ) -> Result<Delta, Error> {
         self.pass(position);
         let limit = if edition == Edition::First { MAX_CHANGES } else { MAX_EXPIRIES };
-        let mut batch = Batch::new(self.index.view(), &self.reverse, &mut self.names);
+        let mut batch =
+            Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
         self.expiries.due(unix_ms).take(limit).for_each(|grant| batch.remove(grant));
         let finished = batch.finish(&mut self.expiries);
         self.publish(finished)
@@ -246,6 +269,7 @@ impl Ledger {
             reverse: self.reverse.pin(),
             search_cache: self.search_cache.clone(),
             expiries: self.expiries.by_grant().clone(),
+            stores: self.stores.clone(),
         }
     }
 
@@ -275,7 +299,7 @@ impl Ledger {
         failed.map_or(or, FirstOutcome::PreconditionFailed)
     }
 
-    fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
+    pub(crate) fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
         let before = (!effects.implied.is_empty()).then(|| self.index.pin());
         if !delta.is_empty() {
             self.index.apply(&delta.encode(), self.position)?;

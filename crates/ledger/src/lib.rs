@@ -28,6 +28,7 @@ mod request;
 mod reverse;
 mod search_cache;
 mod snapshot;
+mod stores;
 mod subjects;
 mod subtree;
 mod suspensions;
@@ -40,8 +41,9 @@ pub use ledger::{Error, Ledger, Outcome};
 pub use lockouts::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;
-pub use request::{BadRequest, Condition, Op, Request, Triple};
+pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
 pub use snapshot::Snapshot;
+pub use stores::{MAX_LABELS, MAX_MODELS, MAX_STORE_STEPS, MAX_STORES, Model, Store, StoredTuple};
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 

@@ -29,6 +29,38 @@ pub enum Hazard {
     MayLiftLockout,
     /// The change would give members to an identity provider's user, who could then lock them out.
     NotAGroup,
+    /// A change to a store or a model is not the only one of its request.
+    NotAlone,
+    /// No store answers to that id or name.
+    NoStore,
+    /// The store has no such model, or none at all.
+    NoModel,
+    /// Retiring the newest model would put an older one in force.
+    NewestModel,
+    /// Another store answers to that name, or it is spelled like an id.
+    NameTaken,
+    /// The id is in use.
+    IdTaken,
+    /// There would be too many stores, or too many labels in one.
+    Full,
+    /// The model does not compile.
+    InvalidModel,
+    /// The model follows tuples that are still being copied. This outcome is not remembered.
+    Copying,
+    /// The tuple is misspelled.
+    MalformedTuple,
+    /// The model does not define the tuple's relation for its object's type.
+    UnknownRelation,
+    /// The relation does not admit that kind of user.
+    UserNotAdmitted,
+    /// The relation admits that kind of user only with a condition.
+    NeedsCondition,
+    /// The tuple puts a userset in itself.
+    ImplicitTuple,
+    /// A strict write found its tuple there.
+    TupleExists,
+    /// A strict deletion did not find its tuple.
+    NoTuple,
 }
 
 /// Why a request is refused.
@@ -62,7 +94,8 @@ impl Ledger {
             first_unknown(view, changes, exists).map(|it| (Hazard::UnknownSubject, it))
         };
         let lifts = || wanted(Safeguard::LiftsLockout).and_then(|()| first_lift(view, changes));
-        let (hazard, change) = joins.or_else(unknown).or_else(lifts)?;
+        let (hazard, change) =
+            joins.or_else(|| self.first_unfit(changes)).or_else(unknown).or_else(lifts)?;
         Some(Objection { hazard, change: change as u32 })
     }
 }
@@ -93,7 +126,9 @@ fn is_vacated(view: View<'_>, subject: Id) -> bool {
     let mut groups = view.edges(Relation::Groups, subject);
     groups.next().is_some_and(|it| Some(it.to) == deactivated)
         && groups.next().is_none()
-        && view.edges(Relation::Grants, subject).next().is_none()
+        && [Relation::Grants, Relation::Objects]
+            .iter()
+            .all(|&it| view.edges(it, subject).next().is_none())
 }
 
 /// The first change whose subject is locked out when its turn comes, and is free after the request.

@@ -62,6 +62,10 @@ impl Names {
         mentioned_by(edge).for_each(|(space, id)| self.ids(space).mentions[id.0 as usize] += 1);
     }
 
+    pub(crate) fn mentions_of(&self, space: Space, id: Id) -> u32 {
+        self.0[space as usize].mentions[id.0 as usize]
+    }
+
     /// Drops one mention, and says whether it was the last, which frees the id.
     pub(crate) fn release(&mut self, space: Space, id: Id) -> bool {
         let Ids { mentions, free } = self.ids(space);
@@ -88,6 +92,13 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         Relation::Groups | Relation::Members => &[Subject, Subject],
         Relation::Roles | Relation::Actions => &[Action, Action],
         Relation::Parents | Relation::Children => &[Resource, Resource],
+        Relation::Objects
+        | Relation::Usersets
+        | Relation::Links
+        | Relation::Nestings
+        | Relation::Users
+        | Relation::Shares => &[Subject, Action, Subject],
+        Relation::Plan => &[Action],
     };
     spaces.iter().copied().zip([edge.from, edge.to, edge.action])
 }

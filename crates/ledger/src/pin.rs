@@ -8,6 +8,7 @@ use inforce_protocol::Position;
 use crate::STRIDE;
 use crate::expiries::ExpiryByGrant;
 use crate::search_cache::SearchCache;
+use crate::stores::Stores;
 
 /// The state at one position. While it lives, the ledger cannot reuse the memory that it frees.
 #[derive(Clone)]
@@ -17,6 +18,7 @@ pub struct Pin {
     pub(crate) reverse: Pinned,
     pub(crate) search_cache: SearchCache,
     pub(crate) expiries: ExpiryByGrant,
+    pub(crate) stores: Stores,
 }
 
 impl Pin {

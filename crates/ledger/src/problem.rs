@@ -1,10 +1,16 @@
 //! Tells an administrator why the ledger did not apply a request, and what to do instead.
 
 use inforce_api::{DEACTIVATED, Problem, ProblemKind};
+use inforce_model::Plan;
 
-use crate::{Hazard, Objection, Op, Outcome};
+use crate::{Hazard, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey};
 
 impl Outcome {
+    /// Whether a model was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
+    pub fn must_wait(self) -> bool {
+        matches!(self, Self::Refused(Objection { hazard: Hazard::Copying, .. }))
+    }
+
     /// Turns an outcome that applies nothing, now or before, into the problem with `changes`.
     pub fn accept(self, changes: &[Op<'_>]) -> Result<(), Problem> {
         match self {
@@ -58,6 +64,67 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
             ProblemKind::NotAGroup,
             format!("{name:?} is or was a user of the identity provider, so it cannot have members"),
         ),
+        _ => in_store(hazard, op),
     };
     Problem::new(kind, format!("change {change}: {detail}"))
+}
+
+/// What is wrong with a change to a store, a model or a tuple.
+fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
+    use ProblemKind::{BadRequest, Conflict, InvalidModel, NotFound, Unavailable};
+    let (kind, detail) = match (hazard, op) {
+        (Hazard::NotAlone, _) => {
+            (BadRequest, "a change to a store or a model needs a request of its own")
+        }
+        (Hazard::NoStore, _) => (NotFound, "there is no such store"),
+        (Hazard::NoModel, _) => (NotFound, "the store has no model, or none with that id"),
+        (Hazard::NewestModel, _) => {
+            (Conflict, "the newest model cannot be retired; write another first")
+        }
+        (Hazard::NameTaken, _) => {
+            (Conflict, "another store has that name, or it is spelled like an id")
+        }
+        (Hazard::IdTaken, _) => {
+            (Conflict, "that id is in use, or its store is still being deleted")
+        }
+        (Hazard::Copying, _) => {
+            (Unavailable, "the tuples that this model follows are being indexed; send it again")
+        }
+        (Hazard::Full, _) => {
+            return (
+                Conflict,
+                format!("there may be {MAX_STORES} stores, of {MAX_LABELS} kinds of tuple"),
+            );
+        }
+        (_, Some(Op::WriteModel { definition, .. })) => {
+            return (
+                InvalidModel,
+                Plan::compile(definition).err().map(|it| it.to_string()).unwrap_or_default(),
+            );
+        }
+        _ => {
+            return op
+                .and_then(Op::tuple)
+                .map_or((BadRequest, String::new()), |it| of_tuple(hazard, it));
+        }
+    };
+    (kind, detail.to_owned())
+}
+
+fn of_tuple(hazard: Hazard, key: TupleKey<'_>) -> (ProblemKind, String) {
+    use ProblemKind::{Conflict, InvalidTuple};
+    let (kind, why) = match (hazard, key.parse()) {
+        (_, Err(malformed)) => (InvalidTuple, &*malformed.to_string()),
+        (Hazard::TupleExists, _) => (Conflict, "it exists already"),
+        (Hazard::NoTuple, _) => (Conflict, "it does not exist"),
+        (Hazard::UnknownRelation, _) => {
+            (InvalidTuple, "the model does not define this relation for the object's type")
+        }
+        (Hazard::NeedsCondition, _) => {
+            (InvalidTuple, "the model demands a condition, and those are not supported")
+        }
+        (Hazard::ImplicitTuple, _) => (InvalidTuple, "a userset is in itself without a tuple"),
+        _ => (InvalidTuple, "the relation does not admit this kind of user"),
+    };
+    (kind, format!("the tuple {:?} {:?} {:?}: {why}", key.user, key.relation, key.object))
 }

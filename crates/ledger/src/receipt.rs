@@ -17,6 +17,7 @@ use inforce_index::{Edge, Id, Pinned, Relation};
 use self::overlay::{Intent, Overlay};
 use self::paths::Paths;
 use crate::expiries::ExpiryByGrant;
+use crate::stores::Stores;
 use crate::{Ledger, Op};
 
 /// The edges that each of a receipt's searches may read: some tens of milliseconds.
@@ -33,6 +34,7 @@ const PART_STEPS_PER_CHANGE: usize = 32;
 pub struct Baseline {
     index: Pinned,
     expiries: ExpiryByGrant,
+    stores: Stores,
     /// Only if the request suspends somebody, or may revoke on a resource that has children.
     reverse: Option<io::Result<Receiver<Pinned>>>,
 }
@@ -49,7 +51,8 @@ impl Ledger {
             _ => false,
         };
         let reverse = changes.iter().any(looks_down).then(|| self.reverse.pin_later());
-        Baseline { index: self.index.pin(), expiries: self.expiries.by_grant().clone(), reverse }
+        let (expiries, stores) = (self.expiries.by_grant().clone(), self.stores.clone());
+        Baseline { index: self.index.pin(), expiries, stores, reverse }
     }
 }
 
@@ -58,7 +61,7 @@ impl Baseline {
     pub fn receipt(self, changes: &[Op<'_>], unix_ms: u64) -> Receipt {
         let needs_reverse = self.reverse.is_some();
         let reverse = self.reverse.and_then(|pin| pin.ok()?.recv().ok());
-        let mut state = Overlay::new(self.index.view(), &self.expiries);
+        let mut state = Overlay::new(self.index.view(), &self.expiries, &self.stores);
         let mut receipt = Receipt::default();
         let mut intents = Vec::with_capacity(changes.len());
         state.apply(changes, unix_ms, |intent, changed| {

@@ -4,6 +4,7 @@
 
 use inforce_api::{Change, Must, Name, Precondition, Safeguard, WriteRequest, unix_ms};
 use inforce_index::Space;
+use inforce_model::{Malformed, SubjectName, Tuple};
 use serde::{Deserialize, Serialize};
 
 /// Changes that apply in order, all at one position or not at all.
@@ -32,6 +33,23 @@ pub struct Triple<'a> {
     pub resource: &'a str,
 }
 
+/// A tuple and its store, as they were sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`Change::WriteTuple` explains each one")]
+pub struct TupleKey<'a> {
+    pub store: &'a str,
+    pub user: &'a str,
+    pub relation: &'a str,
+    pub object: &'a str,
+}
+
+impl<'a> TupleKey<'a> {
+    /// Checks its spelling.
+    pub fn parse(self) -> Result<Tuple<'a>, Malformed> {
+        Tuple::parse(self.user, self.relation, self.object)
+    }
+}
+
 /// A [`Precondition`], borrowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition<'a> {
@@ -46,16 +64,69 @@ pub struct Condition<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "`Change` explains each one")]
 pub enum Op<'a> {
-    Grant { grant: Triple<'a>, expires_unix_ms: Option<u64> },
-    Revoke { grant: Triple<'a> },
-    RevokeAll { subject: &'a str },
-    Suspend { subject: &'a str },
-    Resume { subject: &'a str },
-    Join { subject: &'a str, group: &'a str },
-    Leave { subject: &'a str, group: &'a str },
-    DefineRole { role: &'a str, actions: Vec<&'a str> },
-    SetParent { resource: &'a str, parent: &'a str },
-    UnsetParent { resource: &'a str, parent: &'a str },
+    Grant {
+        grant: Triple<'a>,
+        expires_unix_ms: Option<u64>,
+    },
+    Revoke {
+        grant: Triple<'a>,
+    },
+    RevokeAll {
+        subject: &'a str,
+    },
+    Suspend {
+        subject: &'a str,
+    },
+    Resume {
+        subject: &'a str,
+    },
+    Join {
+        subject: &'a str,
+        group: &'a str,
+    },
+    Leave {
+        subject: &'a str,
+        group: &'a str,
+    },
+    DefineRole {
+        role: &'a str,
+        actions: Vec<&'a str>,
+    },
+    SetParent {
+        resource: &'a str,
+        parent: &'a str,
+    },
+    UnsetParent {
+        resource: &'a str,
+        parent: &'a str,
+    },
+    CreateStore {
+        name: &'a str,
+        id: Option<&'a str>,
+        allow_same_name: bool,
+    },
+    DeleteStore {
+        store: &'a str,
+    },
+    WriteModel {
+        store: &'a str,
+        definition: &'a str,
+        id: Option<&'a str>,
+    },
+    RetireModel {
+        store: &'a str,
+        model: &'a str,
+    },
+    WriteTuple {
+        tuple: TupleKey<'a>,
+        model: Option<&'a str>,
+        expires_unix_ms: Option<u64>,
+        strict: bool,
+    },
+    DeleteTuple {
+        tuple: TupleKey<'a>,
+        strict: bool,
+    },
 }
 
 /// Bytes that [`Request::encode`] did not write.
@@ -103,6 +174,29 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 impl<'a> Op<'a> {
+    /// Whether it changes a store or a model, and so must be the only change of its request.
+    pub fn stands_alone(&self) -> bool {
+        use Op::{CreateStore, DeleteStore, RetireModel, WriteModel};
+        matches!(
+            self,
+            CreateStore { .. } | DeleteStore { .. } | WriteModel { .. } | RetireModel { .. }
+        )
+    }
+
+    /// The tuple that it writes or deletes.
+    pub fn tuple(&self) -> Option<TupleKey<'a>> {
+        match *self {
+            Self::WriteTuple { tuple, .. } | Self::DeleteTuple { tuple, .. } => Some(tuple),
+            _ => None,
+        }
+    }
+
+    /// The user and the object of that tuple, as subjects.
+    pub fn ends(&self) -> Option<[SubjectName; 2]> {
+        let tuple = self.tuple()?.parse().ok()?;
+        Some([tuple.user.object.subject(), tuple.object.subject()])
+    }
+
     /// Its subjects and resources, of which there are millions. Actions are few, and always at hand.
     pub(crate) fn costly_names(&self) -> impl Iterator<Item = (Space, &'a str)> + use<'a> {
         use Space::{Resource, Subject};
@@ -119,7 +213,7 @@ impl<'a> Op<'a> {
             Self::SetParent { resource, parent } | Self::UnsetParent { resource, parent } => {
                 [Some((Resource, resource)), Some((Resource, parent))]
             }
-            Self::DefineRole { .. } => [None, None],
+            _ => [None, None],
         };
         names.into_iter().flatten()
     }
@@ -157,6 +251,26 @@ impl<'a> From<&'a Change> for Op<'a> {
             }
             Change::SetParent { resource, parent } => Self::SetParent { resource, parent },
             Change::UnsetParent { resource, parent } => Self::UnsetParent { resource, parent },
+            &Change::CreateStore { ref name, ref id, allow_same_name } => {
+                Self::CreateStore { name, id: id.as_deref(), allow_same_name }
+            }
+            Change::DeleteStore { store } => Self::DeleteStore { store },
+            Change::WriteModel { store, definition, id } => {
+                Self::WriteModel { store, definition, id: id.as_deref() }
+            }
+            Change::RetireModel { store, model } => Self::RetireModel { store, model },
+            Change::WriteTuple { store, user, relation, object, model, expires_at, strict } => {
+                Self::WriteTuple {
+                    tuple: TupleKey { store, user, relation, object },
+                    model: model.as_deref(),
+                    expires_unix_ms: expires_at.map(unix_ms),
+                    strict: *strict,
+                }
+            }
+            Change::DeleteTuple { store, user, relation, object, strict } => Self::DeleteTuple {
+                tuple: TupleKey { store, user, relation, object },
+                strict: *strict,
+            },
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use inforce_index::{Edge, Id, Space};
+use inforce_index::{Edge, Id, Relation, Space};
 use inforce_protocol::Position;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,8 +16,13 @@ use crate::expiries::Expiries;
 use crate::idempotency::Attempts;
 use crate::names::Mentions;
 use crate::pin::{Pin, io_error};
+use crate::stores::Stores;
 
 const TAG: &[u8; 8] = b"ledger\0\x03";
+/// Adds the stores. A ledger without any keeps the format that earlier releases can read.
+const STORES_TAG: &[u8; 8] = b"ledger\0\x04";
+/// The sets that can hold an edge which expires. Each has a list of its own.
+const EXPIRING: [Relation; 3] = [Relation::Grants, Relation::Objects, Relation::Usersets];
 /// The first release's format, which lacks the mentions.
 const FIRST_TAG: &[u8; 8] = b"ledger\0\x02";
 const ITEMS_PER_FRAME: usize = 4_096;
@@ -35,10 +40,18 @@ impl Snapshot {
     /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
     pub fn write(&self, mut to: impl Write) -> io::Result<()> {
         let Self { pin, clock, attempts, mentions } = self;
-        to.write_all(TAG)?;
+        let has_stores = !pin.stores.is_empty();
+        to.write_all(if has_stores { STORES_TAG } else { TAG })?;
         write_frame(&mut to, &(pin.position, clock))?;
         let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
-        write_list(&mut to, pin.expiries.iter().map(|(grant, unix_ms)| (ids(grant), unix_ms)))?;
+        for &relation in expiring(has_stores) {
+            let expiries = pin.expiries.iter().filter(|(edge, _)| edge.relation == relation);
+            write_list(&mut to, expiries.map(|(edge, unix_ms)| (ids(edge), unix_ms)))?;
+        }
+        if has_stores {
+            let bytes = postcard::to_stdvec(&pin.stores).map_err(io::Error::other)?;
+            write_list(&mut to, bytes.into_iter())?;
+        }
         write_list(&mut to, attempts.iter())?;
         mentions.iter().try_for_each(|counts| write_list(&mut to, counts.iter()))?;
         pin.write_cache_snapshot(&mut to)?;
@@ -53,27 +66,41 @@ pub(crate) struct OwnPart {
     pub(crate) expiries: Expiries,
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Option<Mentions>,
+    pub(crate) stores: Stores,
 }
 
 impl OwnPart {
     pub(crate) fn read(from: &mut impl Read) -> io::Result<Self> {
         let tag = &read_array(from)?;
-        if tag != TAG && tag != FIRST_TAG {
+        if ![FIRST_TAG, TAG, STORES_TAG].contains(&tag) {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
         let (position, clock) = read_frame(from)?;
         let (mut expiries, mut attempts) = (Expiries::default(), Attempts::new());
-        read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
-            let [subject, action, resource] = ids.map(Id);
-            expiries.set(Edge::grant(subject, action, resource), Some(unix_ms));
-        })?;
+        for &relation in expiring(tag == STORES_TAG) {
+            read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
+                let [from, action, to] = ids.map(Id);
+                expiries.set(Edge { relation, from, to, action }, Some(unix_ms));
+            })?;
+        }
+        let stores = if tag == STORES_TAG { read_stores(from)? } else { Stores::default() };
         read_list(from, |attempt| attempts.push_back(attempt))?;
-        let mut mentions = (tag == TAG).then(|| Space::ALL.map(|_| Vec::new()));
+        let mut mentions = (tag != FIRST_TAG).then(|| Space::ALL.map(|_| Vec::new()));
         for counts in mentions.iter_mut().flatten() {
             read_list(from, |count| counts.push(count))?;
         }
-        Ok(Self { position, clock, expiries, attempts, mentions })
+        Ok(Self { position, clock, expiries, attempts, mentions, stores })
     }
+}
+
+fn expiring(has_stores: bool) -> &'static [Relation] {
+    if has_stores { &EXPIRING } else { &EXPIRING[..1] }
+}
+
+fn read_stores(from: &mut impl Read) -> io::Result<Stores> {
+    let mut bytes = Vec::new();
+    read_list(from, |byte: u8| bytes.push(byte))?;
+    postcard::from_bytes(&bytes).map_err(|_| damaged("the stores are malformed"))
 }
 
 fn write_list(to: &mut impl Write, mut items: impl Iterator<Item: Serialize>) -> io::Result<()> {

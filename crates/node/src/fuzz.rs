@@ -5,6 +5,7 @@
 mod cases;
 mod requests;
 mod runner;
+mod stores;
 
 use std::env;
 use std::ops::Range;
@@ -23,6 +24,9 @@ fn fuzz(seeds: Range<u64>, scale: usize) {
         let (mut runner, mut generator) = (Runner::new(), Generator::new(seed, scale));
         (0..REQUESTS_PER_SEED).for_each(|_| generator.send_one(&mut runner));
         println!("{}", runner.summary());
+        let mut runner = Runner::new();
+        stores::fuzz(&mut runner, seed, REQUESTS_PER_SEED, scale);
+        println!("stores: {}", runner.summary());
     }
 }
 

@@ -22,6 +22,7 @@ mod rights;
 mod roster;
 mod scim;
 mod status;
+mod stores;
 mod watch;
 
 use std::sync::Arc;
@@ -127,6 +128,8 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(questions::names))
         .routes(routes!(questions::profile))
         .routes(routes!(questions::impact))
+        .routes(routes!(stores::stores))
+        .routes(routes!(stores::model))
         .routes(routes!(watch::watch))
         .routes(routes!(audit::search))
         .routes(routes!(audit::paths))

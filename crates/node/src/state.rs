@@ -13,7 +13,7 @@ mod snapshot;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -102,17 +102,23 @@ pub(crate) async fn with_state<T: Send + 'static>(
 
 const NEVER: u64 = u64::MAX;
 
-/// The ledger's first expiry, in Unix milliseconds, for those who cannot wait for its lock.
+/// The ledger's first expiry, in Unix milliseconds, and whether it needs a sweep, for those who
+/// cannot wait for its lock.
 #[derive(Clone)]
-pub(crate) struct NextExpiry(Arc<AtomicU64>);
+pub(crate) struct NextExpiry(Arc<AtomicU64>, Arc<AtomicBool>);
 
 impl NextExpiry {
     pub(crate) fn none() -> Self {
-        Self(Arc::new(NEVER.into()))
+        Self(Arc::new(NEVER.into()), Arc::default())
     }
 
     pub(crate) fn follow(&self, ledger: &Ledger) {
         self.0.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
+        self.1.store(ledger.needs_sweep(), Relaxed);
+    }
+
+    pub(crate) fn needs_sweep(&self) -> bool {
+        self.1.load(Relaxed)
     }
 
     /// For how long a grant has been due to expire at `now_ms`, if any is.

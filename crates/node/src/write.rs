@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Change, RequestId, Rights, Safeguard, WriteRequest};
+use inforce_api::{Administration, Change, RequestId, Rights, Safeguard, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{Outcome, Request};
 use inforce_log::{Log, ProposeError};
@@ -67,6 +67,11 @@ impl Proposal {
             command.credential().zip(Request::decode_guarded(rest).ok())
         });
         write.expect("this node has just encoded the write")
+    }
+
+    /// The id of the store or the model that this write has created at `position`.
+    pub(crate) fn created(&self, position: Position) -> Option<Ulid> {
+        (self.changes == 1).then(|| self.decode().1.0.created(position))?
     }
 
     /// Encodes a request about the service itself.

@@ -17,6 +17,8 @@ impl Version {
     pub const OLDEST: Self = Self(5);
     /// Adds enrolment.
     pub const ENROLMENT: Self = Self(6);
+    /// Adds stores, models and tuples. It came in the same release.
+    pub const STORES: Self = Self::ENROLMENT;
     /// The newest that this release speaks.
     pub const NEWEST: Self = Self::ENROLMENT;
 

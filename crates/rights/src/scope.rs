@@ -34,6 +34,13 @@ pub(crate) fn check(
         | Op::Join { .. }
         | Op::Leave { .. }
         | Op::DefineRole { .. } => true,
+        // A store has no tree of resources to lie in.
+        Op::CreateStore { .. }
+        | Op::DeleteStore { .. }
+        | Op::WriteModel { .. }
+        | Op::RetireModel { .. }
+        | Op::WriteTuple { .. }
+        | Op::DeleteTuple { .. } => true,
     });
     if let Some(index) = outside {
         return Err(Refusal::OutOfScope(format!("change {index}")));

@@ -12,9 +12,9 @@ use inforce_protocol::Token;
 
 use crate::decisions::Decisions;
 use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via};
-use crate::error::{CheckError, Refusal, validate};
+use crate::error::{CheckError, Refusal, unless_refused, validate};
 use crate::floors::{Floor, Floors};
-use crate::neighbours::{Neighbour, Neighbours};
+use crate::neighbours::{Neighbour, Neighbours, Reply};
 
 /// Answers checks. One handle serves every thread of a worker, and keeps working after a fork.
 pub struct Cache {
@@ -104,8 +104,13 @@ impl Cache {
         resource: &str,
         demand: Demand,
     ) -> Result<Decision, CheckError> {
+        self.ask(Question::new(subject, action, resource), demand)
+    }
+
+    /// Answers one question, which may name a store whose model then decides it.
+    #[inline]
+    pub fn ask(&self, question: Question, demand: Demand) -> Result<Decision, CheckError> {
         let mut allowed = [false];
-        let question = Question { subject, action, resource };
         let Answered { token, via } = self.check_many(&[question], &mut allowed, demand)?;
         Ok(Decision { allowed: allowed[0], position: token.position, via })
     }
@@ -135,7 +140,10 @@ impl Cache {
         demand: Demand,
     ) -> Result<Answered, CheckError> {
         let outcome = self.decide(questions, allowed, demand);
-        outcome.inspect(|_| self.record(questions, allowed, &outcome))
+        if !outcome.is_err_and(|error| error.is_retryable()) {
+            self.record(questions, allowed, &outcome);
+        }
+        outcome
     }
 
     #[inline]
@@ -155,15 +163,21 @@ impl Cache {
         let valid = questions.iter().try_for_each(validate).map_err(CheckError::from);
         let answered =
             valid.and_then(|()| match self.answer(questions, allowed, demand.at_least) {
-                Ok(token) => Ok(Answered { token, via: Via::Cache }),
-                Err(refusal) => Ok(self.persist(questions, allowed, demand, refusal)?),
+                Ok(reply) => reply.answered(Via::Cache),
+                Err(refusal) => self.persist(questions, allowed, demand, refusal),
             });
         answered.inspect_err(|_| allowed.fill(false))
     }
 
+    /// Asks the local cache once, and records nothing. This is how an agent serves a neighbour,
+    /// which must judge even an error by the position that it comes from.
+    pub fn reply(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, Refusal> {
+        self.answer(questions, allowed, None)
+    }
+
     /// The local cache's position as a token if it would answer now, or else the refusal.
     pub fn status(&self) -> Result<Token, Refusal> {
-        self.answer(&[], &mut [], None)
+        self.answer(&[], &mut [], None).map(|reply| reply.token)
     }
 
     /// Asks the current region, and looks for a successor only after a refusal.
@@ -172,7 +186,7 @@ impl Cache {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
-    ) -> Result<Token, Refusal> {
+    ) -> Result<Reply, Refusal> {
         let mut ask = |source: &Option<Arc<Source>>| {
             source.as_ref().ok_or(Refusal::NoCache)?.answer(questions, allowed, at_least)
         };
@@ -216,8 +230,10 @@ impl Source {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
-    ) -> Result<Token, Refusal> {
+    ) -> Result<Reply, Refusal> {
         let answered = self.floor.get();
-        self.floor.admit(self.reader.check(questions, allowed)?, answered, at_least)
+        // "No such store" from before a token would be as stale as a denial.
+        let (position, unanswerable) = unless_refused(self.reader.check(questions, allowed))?;
+        Ok(Reply { token: self.floor.admit(position, answered, at_least)?, unanswerable })
     }
 }

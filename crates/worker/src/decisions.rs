@@ -34,18 +34,25 @@ impl Decisions {
     ) {
         let outcome = match outcome {
             Ok(answered) => Ok(answered),
-            Err(CheckError::NotCurrent(refusal)) => Err(refusal),
+            Err(CheckError::NotCurrent(refusal)) => Err(("refused", refusal.code())),
+            Err(CheckError::Unanswerable(why)) => Err(("error", why.code())),
             Err(CheckError::BadName(_)) => return,
         };
-        for (&Question { subject, action, resource }, &allowed) in questions.iter().zip(allowed) {
+        for (&Question { subject, action, resource, scope }, &allowed) in
+            questions.iter().zip(allowed)
+        {
             self.0.record(event, |line| {
                 line.text("subject", subject).text("action", action).text("resource", resource);
+                if let Some(scope) = scope {
+                    line.text("store", scope.store);
+                    scope.model.inspect(|model| _ = line.text("model", model));
+                }
                 match outcome {
                     Ok(Answered { token, via }) => line
                         .text("decision", if allowed { "allow" } else { "deny" })
                         .number("position", token.position.0)
                         .text("via", if *via == Via::Neighbour { "neighbour" } else { "cache" }),
-                    Err(refusal) => line.text("decision", "refused").text("reason", refusal.code()),
+                    Err((decision, code)) => line.text("decision", decision).text("reason", code),
                 };
             });
         }

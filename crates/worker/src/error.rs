@@ -1,5 +1,6 @@
-//! A check's errors: refusals and malformed names. No error is a denial.
+//! A check's errors: refusals, and questions that have no answer. No error is a denial.
 
+use inforce_index::relate::Unanswerable;
 use inforce_index::{MAX_NAME_BYTES, OpenError, Question, ReadError, Reason};
 use inforce_protocol::Position;
 
@@ -12,6 +13,9 @@ pub enum CheckError {
     /// The question is malformed. Asking again will not help.
     #[error(transparent)]
     BadName(#[from] BadName),
+    /// The question names a store, and has no answer under its model. Asking again will not help.
+    #[error(transparent)]
+    Unanswerable(#[from] Unanswerable),
 }
 
 impl CheckError {
@@ -21,14 +25,18 @@ impl CheckError {
     }
 }
 
-impl From<ReadError> for Refusal {
-    fn from(error: ReadError) -> Self {
-        match error {
-            ReadError::Lapsed(reason) => Self::Lapsed(reason),
-            ReadError::ForeignClock => Self::ForeignClock,
-            ReadError::Damaged => Self::Damaged,
-            ReadError::Overtaken => Self::Overtaken,
-        }
+/// Tells a refusal from a current state, which may yet have no answer to a question.
+#[inline]
+pub(crate) fn unless_refused(
+    read: Result<Position, ReadError>,
+) -> Result<(Position, Option<Unanswerable>), Refusal> {
+    match read {
+        Ok(position) => Ok((position, None)),
+        Err(ReadError::Unanswerable(position, why)) => Ok((position, Some(why))),
+        Err(ReadError::Lapsed(reason)) => Err(Refusal::Lapsed(reason)),
+        Err(ReadError::ForeignClock) => Err(Refusal::ForeignClock),
+        Err(ReadError::Damaged) => Err(Refusal::Damaged),
+        Err(ReadError::Overtaken) => Err(Refusal::Overtaken),
     }
 }
 
@@ -114,7 +122,7 @@ pub struct BadName {
 
 #[inline]
 pub(crate) fn validate(question: &Question) -> Result<(), BadName> {
-    let Question { subject, action, resource } = *question;
+    let Question { subject, action, resource, .. } = *question;
     for (field, name) in [("subject", subject), ("action", action), ("resource", resource)] {
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.as_bytes().contains(&0) {
             return Err(BadName { field });

@@ -18,7 +18,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
-use crate::{Cache, FALLBACK_HEADER, Neighbour};
+use crate::{Cache, FALLBACK_HEADER, Neighbour, Reply, Unanswerable};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -133,9 +133,10 @@ struct Pool {
 }
 
 #[derive(Deserialize)]
-struct Reply {
+struct Answers {
     decisions: Vec<Verdict>,
     token: Token,
+    unanswerable: Option<String>,
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -146,7 +147,7 @@ enum Verdict {
 }
 
 impl Neighbour for Agent {
-    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Token, String> {
+    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, String> {
         let reply = self.post(questions).map_err(|error| {
             if error.is::<ureq::Error>() {
                 // The other connections are as suspect, and so is the address.
@@ -155,15 +156,20 @@ impl Neighbour for Agent {
             format!("{}: {error}", self.uri)
         })?;
         allowed.iter_mut().zip(reply.decisions).for_each(|(slot, it)| *slot = it == Verdict::Allow);
-        Ok(reply.token)
+        let known = |code: String| Unanswerable::of_code(&code).ok_or(code);
+        Ok(Reply { token: reply.token, unanswerable: reply.unanswerable.map(known).transpose()? })
     }
 }
 
 impl Agent {
-    fn post(&self, questions: &[Question]) -> Result<Reply, Box<dyn Error>> {
+    fn post(&self, questions: &[Question]) -> Result<Answers, Box<dyn Error>> {
         let check = |it: &Question| {
-            let Question { subject, action, resource } = it;
-            json!({ "subject": subject, "action": action, "resource": resource })
+            let Question { subject, action, resource, scope } = it;
+            let mut check = json!({ "subject": subject, "action": action, "resource": resource });
+            if let Some(scope) = scope {
+                (check["store"], check["model"]) = (scope.store.into(), scope.model.into());
+            }
+            check
         };
         let body = json!({ "checks": Value::from_iter(questions.iter().map(check)), "wait_ms": 0 });
         let request = self.pool().client.post(&self.uri).content_type("application/json");
@@ -178,8 +184,8 @@ impl Agent {
             let detail = problem["detail"].as_str().unwrap_or("this is no agent");
             return Err(format!("{}: {detail}", response.status()).into());
         }
-        let reply: Reply = serde_json::from_slice(&body)?;
-        if reply.decisions.len() != questions.len() {
+        let reply: Answers = serde_json::from_slice(&body)?;
+        if reply.decisions.len() != questions.len() && reply.unanswerable.is_none() {
             return Err("the reply does not match the questions".into());
         }
         Ok(reply)

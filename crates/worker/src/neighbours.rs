@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use inforce_index::Question;
+use inforce_index::relate::Unanswerable;
 use inforce_protocol::{Backoff, Token};
 
-use crate::error::Refusal;
+use crate::demand::{Answered, Via};
+use crate::error::{CheckError, Refusal};
 
 /// An agent answers no more questions than this in one request.
 const MAX_QUESTIONS: usize = 1_000;
@@ -20,11 +22,33 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_m
 /// at most a fifth of a worker's time.
 const COST_FACTOR: u32 = 4;
 
+/// What a cache that is current says, besides its answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// The state that it speaks for.
+    pub token: Token,
+    /// Why that state has no answer to one of the questions. None of the answers counts then.
+    pub unanswerable: Option<Unanswerable>,
+}
+
+impl From<Token> for Reply {
+    fn from(token: Token) -> Self {
+        Self { token, unanswerable: None }
+    }
+}
+
+impl Reply {
+    #[inline]
+    pub(crate) fn answered(self, via: Via) -> Result<Answered, CheckError> {
+        self.unanswerable.map_or(Ok(Answered { token: self.token, via }), |why| Err(why.into()))
+    }
+}
+
 /// Another server's cache, which answers on its own leases.
 pub trait Neighbour: Send + Sync {
     /// Answers all `questions` from one state, and names it. Otherwise says, for a person, why not.
     /// It must return within a bounded time, and must not wait for a lease.
-    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Token, String>;
+    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, String>;
 }
 
 #[derive(Default)]
@@ -58,14 +82,14 @@ impl Neighbours {
         questions: &[Question],
         allowed: &mut [bool],
         admit: impl Fn(Token) -> Result<(), Refusal>,
-    ) -> Result<Token, Refusal> {
+    ) -> Result<Reply, Refusal> {
         let (first, mut refusal) = (self.preferred.load(Relaxed), Refusal::NoNeighbour);
         for nth in (first..self.all.len()).chain(0..first) {
-            let Some(token) = self.ask_one(nth, questions, allowed) else { continue };
-            match admit(token) {
+            let Some(reply) = self.ask_one(nth, questions, allowed) else { continue };
+            match admit(reply.token) {
                 Ok(()) => {
                     self.preferred.store(nth, Relaxed);
-                    return Ok(token);
+                    return Ok(reply);
                 }
                 Err(rejection) => refusal = rejection,
             }
@@ -73,7 +97,7 @@ impl Neighbours {
         Err(refusal)
     }
 
-    fn ask_one(&self, nth: usize, questions: &[Question], allowed: &mut [bool]) -> Option<Token> {
+    fn ask_one(&self, nth: usize, questions: &[Question], allowed: &mut [bool]) -> Option<Reply> {
         let (neighbour, state) = &self.all[nth];
         let (earlier, began) = (state.load_full(), Instant::now());
         if earlier.as_ref().is_some_and(|failing| began < failing.retry_at) {

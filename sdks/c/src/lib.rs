@@ -162,7 +162,9 @@ fn check(
 
 fn question(names: &[Text; 3]) -> Result<Question<'_>, Failure> {
     match names.each_ref().map(Text::get) {
-        [Some(subject), Some(action), Some(resource)] => Ok(Question { subject, action, resource }),
+        [Some(subject), Some(action), Some(resource)] => {
+            Ok(Question::new(subject, action, resource))
+        }
         _ => Err(Failure::bad_name()),
     }
 }

@@ -71,6 +71,7 @@ impl Failure {
                 (Kind::NotCurrent, refusal.code(), format!("refused: {}", cache.explain(refusal)))
             }
             CheckError::BadName(_) => (Kind::BadArgument, "bad_name", error.to_string()),
+            CheckError::Unanswerable(why) => (Kind::BadArgument, why.code(), why.to_string()),
         };
         Self { kind, reason, message }
     }

@@ -123,7 +123,7 @@ pub fn catch_panic<T>(call: impl FnOnce() -> Result<T, Failure>) -> Result<T, Fa
 /// Three names as a question.
 #[inline]
 pub fn question<T: AsRef<str>>([subject, action, resource]: &[T; 3]) -> Question<'_> {
-    Question { subject: subject.as_ref(), action: action.as_ref(), resource: resource.as_ref() }
+    Question::new(subject.as_ref(), action.as_ref(), resource.as_ref())
 }
 
 /// A decision as one number, for hosts in which native code makes objects slowly.

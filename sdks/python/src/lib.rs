@@ -111,7 +111,7 @@ fn question<'a>(
     resource: &'a Text,
 ) -> Result<Question<'a>, Failure> {
     let name = |text: &'a Text| text.to_str().map_err(|_| Failure::bad_name());
-    Ok(Question { subject: name(subject)?, action: name(action)?, resource: name(resource)? })
+    Ok(Question::new(name(subject)?, name(action)?, name(resource)?))
 }
 
 fn token<'a>(text: Option<&'a Text>) -> Result<Option<&'a str>, Failure> {

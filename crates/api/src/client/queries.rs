@@ -2,7 +2,8 @@
 
 use super::{Client, Error};
 use crate::{
-    AccessPage, Explanation, Grant, HoldersQuery, NamesPage, NamesQuery, PermissionsQuery,
+    AccessPage, Explanation, Grant, HoldersQuery, ModelInfo, ModelQuery, NamesPage, NamesQuery,
+    PermissionsQuery, StoresPage, StoresQuery,
 };
 
 impl Client {
@@ -19,6 +20,16 @@ impl Client {
     /// The reply of `GET /v1/explain`: why a check is allowed or denied.
     pub async fn explain(&self, check: &Grant) -> Result<Explanation, Error> {
         self.get("/v1/explain", check).await
+    }
+
+    /// One page of the stores.
+    pub async fn stores(&self, query: &StoresQuery) -> Result<StoresPage, Error> {
+        self.get("/v1/stores", query).await
+    }
+
+    /// A model, as it was written.
+    pub async fn model(&self, query: &ModelQuery) -> Result<ModelInfo, Error> {
+        self.get("/v1/model", query).await
     }
 
     /// The names that start with a prefix.

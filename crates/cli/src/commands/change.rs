@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, Timestamp,
-    WriteReply, WriteRequest, client,
+    Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, StoreName,
+    Timestamp, WriteReply, WriteRequest, client,
 };
 
 use crate::connection::Connection;
@@ -21,10 +21,14 @@ pub(crate) enum Command {
     /// Let a subject do an action to a resource
     #[command(after_help = "Examples:
   inforce grant ana read ward/4 --cluster demo
-  inforce grant locum-7 read ward/4 --expires 12h --reason 'night shift' --cluster demo")]
+  inforce grant locum-7 read ward/4 --expires 12h --reason 'night shift' --cluster demo
+  inforce grant user:ana treats patient:17 --store hospital --cluster demo")]
     Grant {
         #[command(flatten)]
         grant: Names,
+        /// Write a tuple of this store instead: a user, a relation and an object.
+        #[arg(long)]
+        store: Option<StoreName>,
         /// When the grant ends by itself: after a time such as 12h, or at one in RFC 3339.
         #[arg(long, value_name = "WHEN", value_parser = future)]
         expires: Option<Timestamp>,
@@ -39,6 +43,9 @@ pub(crate) enum Command {
     Revoke {
         #[command(flatten)]
         grant: Names,
+        /// Delete a tuple of this store instead: a user, a relation and an object.
+        #[arg(long)]
+        store: Option<StoreName>,
         #[command(flatten)]
         write: Previewable,
     },
@@ -151,10 +158,22 @@ pub(crate) struct Guarded {
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
     let (change, write): (_, Guarded) = match command {
-        Command::Grant { grant: Names { subject, action, resource }, expires, write } => {
+        Command::Grant { grant, store: Some(store), expires: expires_at, write } => {
+            let Names { subject: user, action: relation, resource: object } = grant;
+            let (model, strict) = (None, false);
+            (
+                Change::WriteTuple { store, user, relation, object, model, expires_at, strict },
+                write.into(),
+            )
+        }
+        Command::Revoke { grant, store: Some(store), write } => {
+            let Names { subject: user, action: relation, resource: object } = grant;
+            (Change::DeleteTuple { store, user, relation, object, strict: false }, write.into())
+        }
+        Command::Grant { grant: Names { subject, action, resource }, expires, write, .. } => {
             (Change::Grant { subject, action, resource, expires_at: expires }, write.into())
         }
-        Command::Revoke { grant: Names { subject, action, resource }, write } => {
+        Command::Revoke { grant: Names { subject, action, resource }, write, .. } => {
             (Change::Revoke { subject, action, resource }, write.into())
         }
         Command::RevokeAll(Subject { subject, write }) => (Change::RevokeAll { subject }, write),
@@ -211,9 +230,9 @@ impl Previewable {
             let heading = describe(&reply.write);
             (reply, heading)
         };
-        let summary = receipt::summary(&reply, &request.changes);
-        output
-            .show(&reply, summary.into_iter().fold(heading, |text, it| format!("{text}\n{it}")))?;
+        let created = reply.created.as_ref().map(|id| format!("its id is {id}"));
+        let lines = receipt::summary(&reply, &request.changes).into_iter().chain(created);
+        output.show(&reply, lines.fold(heading, |text, it| format!("{text}\n{it}")))?;
         if output == Output::Text {
             for warning in receipt::warnings(&reply, &request.changes) {
                 eprintln!("warning: {warning}");

@@ -6,11 +6,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_api::{CheckRequest, Name};
+use inforce_api::{CheckRequest, Grant, Name, StoreName, Ulid};
 use inforce_protocol::{LeaseLength, NodeAddress};
 use inforce_worker::{
-    Cache, CheckError, Decision, Demand, Fallback, Position, PrivateCache, PrivateConfig, Token,
-    Wait,
+    Cache, CheckError, Decision, Demand, Fallback, Position, PrivateCache, PrivateConfig, Question,
+    Scope, Token, Wait,
 };
 use serde::Serialize;
 
@@ -20,6 +20,7 @@ use crate::output::{Output, word};
 use crate::times::lease_length;
 
 const DENIED: u8 = 1;
+const NO_ANSWER: u8 = 2;
 
 const PRIVATE: &str = "Where there is no agent";
 
@@ -28,11 +29,12 @@ const MAX_LINE_BYTES: u64 = 32 << 10;
 
 /// Ask a server's cache whether a subject may do an action to a resource
 ///
-/// Exits with 0 if allowed, 1 if denied, 2 for bad usage, and 75 if the cache refuses because it
-/// cannot prove that it is current.
+/// Exits with 0 if allowed, 1 if denied, 2 for bad usage or a question that its model cannot
+/// answer, and 75 if the cache refuses because it cannot prove that it is current.
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
   inforce check ana read ward/4 --cache /dev/shm/inforce/cache
+  inforce check user:ana can_read chart:17 --store hospital --cache /dev/shm/inforce/cache
   echo '{"subject": "ana", "action": "read", "resource": "ward/4"}' |
     inforce check --stdin --cache /dev/shm/inforce/cache"#)]
 pub(crate) struct Args {
@@ -45,6 +47,12 @@ pub(crate) struct Args {
     /// What they do it to.
     #[arg(required_unless_present = "stdin")]
     resource: Option<Name>,
+    /// Ask this store's model instead: a user, a relation and an object.
+    #[arg(long)]
+    store: Option<StoreName>,
+    /// Pin the check to one of the store's models [default: the newest]
+    #[arg(long, value_name = "ID", requires = "store")]
+    model: Option<Ulid>,
     /// The region that this server's agent keeps.
     #[arg(long, value_name = "PATH")]
     cache: Option<PathBuf>,
@@ -120,6 +128,7 @@ struct Why {
 
 struct Worker<'a> {
     cache: &'a Cache,
+    scope: Option<Scope<'a>>,
     at_least: Option<Token>,
     wait: Option<Duration>,
     answered: Position,
@@ -153,18 +162,19 @@ impl Neighbours {
 
 fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     let Args { at_least, wait, .. } = args;
-    let mut worker = Worker { cache, at_least, wait, answered: Position::ZERO };
+    let scope = args.store.as_deref().map(|store| Scope { store, model: args.model.as_deref() });
+    let mut worker = Worker { cache, scope, at_least, wait, answered: Position::ZERO };
     let (Some(subject), Some(action), Some(resource)) = (args.subject, args.action, args.resource)
     else {
         return worker.serve(io::stdin().lock()).map(|()| ExitCode::SUCCESS);
     };
-    let answer =
-        worker.answer(&CheckRequest { subject, action, resource, at_least: None, wait_ms: None });
+    let answer = worker.answer(&Grant { subject, action, resource }.into());
     let detail = answer.why.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
     output.show(&answer, word(answer.decision) + &detail)?;
     Ok(match answer.decision {
         Verdict::Allow => ExitCode::SUCCESS,
         Verdict::Deny => DENIED.into(),
+        Verdict::Refused if answer.why.is_some_and(|why| !why.retryable) => NO_ANSWER.into(),
         Verdict::Refused => TRY_AGAIN.into(),
     })
 }
@@ -190,11 +200,16 @@ impl Worker<'_> {
     }
 
     fn answer(&mut self, request: &CheckRequest) -> Answer {
-        let CheckRequest { subject, action, resource, at_least, wait_ms } = request;
+        let CheckRequest { subject, action, resource, store, model, at_least, wait_ms } = request;
+        let scope = store.as_deref().map(|store| Scope { store, model: None }).or(self.scope);
+        if model.is_some() && scope.is_none() {
+            return self.refuse("bad_request", "a `model` needs a `store`", false);
+        }
+        let scope = scope.map(|it| Scope { model: model.as_deref().or(it.model), ..it });
         let wait = wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
         let wait = wait.map_or(Wait::Grace, Wait::For);
         let demand = Demand { at_least: at_least.or(self.at_least), wait };
-        match self.cache.check_with(subject, action, resource, demand) {
+        match self.cache.ask(Question { subject, action, resource, scope }, demand) {
             Ok(Decision { allowed, position, .. }) => {
                 self.answered = position;
                 let decision = if allowed { Verdict::Allow } else { Verdict::Deny };
@@ -204,6 +219,7 @@ impl Worker<'_> {
                 self.refuse(refusal.code(), self.cache.explain(refusal), true)
             }
             Err(CheckError::BadName(error)) => self.refuse("bad_request", error, false),
+            Err(CheckError::Unanswerable(why)) => self.refuse(why.code(), why, false),
         }
     }
 

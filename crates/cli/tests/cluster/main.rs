@@ -33,6 +33,7 @@ mod outside;
 mod poison;
 mod ports;
 mod receipts;
+mod relations;
 mod rights;
 mod roster;
 mod scim;

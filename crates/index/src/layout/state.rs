@@ -135,7 +135,7 @@ impl<'a> State<'a> {
     }
 
     #[inline]
-    fn find_hashed(
+    pub(crate) fn find_hashed(
         self,
         space: Space,
         name: &[u8],

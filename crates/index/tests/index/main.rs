@@ -38,7 +38,7 @@ fn snapshot(pinned: &Pinned) -> Vec<u8> {
 
 fn check(reader: &Reader, [subject, action, resource]: [&str; 3]) -> Result<bool, ReadError> {
     let mut allowed = [false];
-    reader.check(&[Question { subject, action, resource }], &mut allowed).map(|_| allowed[0])
+    reader.check(&[Question::new(subject, action, resource)], &mut allowed).map(|_| allowed[0])
 }
 
 const ANA_READS_CHART: [&str; 3] = ["ana", "read", "chart"];

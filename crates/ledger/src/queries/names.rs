@@ -1,6 +1,7 @@
 //! Lists the names of one kind, by how they start and by what they contain.
 
 use inforce_api::{NameKind, NamesPage, NamesQuery};
+use inforce_index::relate::plan;
 use inforce_index::{Id, Relation, Space};
 use memchr::memmem::Finder;
 
@@ -39,7 +40,13 @@ impl Pin {
                 if !name.starts_with(query.prefix.as_bytes()) || !first.admits(name) {
                     break;
                 }
-                first.insert(name, id);
+                let is_hidden = match space {
+                    Space::Subject => self.is_mere_object(id, name),
+                    Space::Action | Space::Resource => name[0] == plan::RESERVED as u8,
+                };
+                if !is_hidden {
+                    first.insert(name, id);
+                }
             }
         }
         first.into_ids()

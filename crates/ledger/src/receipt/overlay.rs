@@ -1,5 +1,6 @@
 //! A pinned state with a request's changes laid over it, and a budget for reading the result.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
@@ -10,7 +11,8 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 use super::start_of;
 use crate::expiries::ExpiryByGrant;
 use crate::pin::{name_of, prefetched};
-use crate::{Op, STRIDE, Triple};
+use crate::stores::Stores;
+use crate::{Op, STRIDE, Triple, TupleKey};
 
 /// What a change is meant to achieve, in ids.
 #[derive(Clone, Copy)]
@@ -33,9 +35,10 @@ type Expiry = Option<u64>;
 pub(super) struct Overlay<'a> {
     pub(super) before: View<'a>,
     expiries: &'a ExpiryByGrant,
+    stores: &'a Stores,
     /// Names that the state does not have. Their ids follow those that it has used.
-    fresh_ids: HashMap<(Space, &'a str), Id>,
-    fresh_names: [Vec<&'a str>; Space::ALL.len()],
+    fresh_ids: HashMap<(Space, Cow<'a, str>), Id>,
+    fresh_names: [Vec<Cow<'a, str>>; Space::ALL.len()],
     deactivated: Id,
     /// By relation, so that an import's grants do not slow the walks. Memberships, roles and
     /// parents are here in both directions.
@@ -44,23 +47,27 @@ pub(super) struct Overlay<'a> {
     removed: HashSet<Edge>,
     /// Subjects and roles that have lost all that they had in `before`.
     emptied: HashSet<(Space, Id)>,
+    /// The tuples that an emptied subject has been given since, so that emptying it again is cheap.
+    revocable: HashMap<Id, Vec<Edge>>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
 }
 
 impl<'a> Overlay<'a> {
-    pub(super) fn new(before: View<'a>, expiries: &'a ExpiryByGrant) -> Self {
+    pub(super) fn new(before: View<'a>, expiries: &'a ExpiryByGrant, stores: &'a Stores) -> Self {
         let (fresh_ids, fresh_names, added, removed, emptied) = Default::default();
         let (deactivated, steps) = (Id(0), Cell::new(usize::MAX));
         let mut overlay = Self {
             before,
             expiries,
+            stores,
             fresh_ids,
             fresh_names,
             deactivated,
             added,
             removed,
             emptied,
+            revocable: HashMap::default(),
             steps,
         };
         overlay.deactivated = overlay.id(Space::Subject, DEACTIVATED);
@@ -84,10 +91,9 @@ impl<'a> Overlay<'a> {
     }
 
     fn push(&mut self, op: &Op<'a>, unix_ms: u64) -> (Intent, bool) {
+        let until = |expiry: Expiry| expiry.is_none_or(|time| time > unix_ms).then_some(expiry);
         let (edge, presence) = match *op {
-            Op::Grant { grant, expires_unix_ms: expiry } => {
-                (self.grant(grant), expiry.is_none_or(|time| time > unix_ms).then_some(expiry))
-            }
+            Op::Grant { grant, expires_unix_ms } => (self.grant(grant), until(expires_unix_ms)),
             Op::Revoke { grant } => (self.grant(grant), None),
             Op::Suspend { subject } => (self.suspension(subject), Some(None)),
             Op::Resume { subject } => (self.suspension(subject), None),
@@ -108,6 +114,16 @@ impl<'a> Overlay<'a> {
             Op::DefineRole { role, ref actions } => {
                 return (Intent::Other, self.define_role(role, actions));
             }
+            Op::WriteTuple { tuple, expires_unix_ms, .. } => {
+                return (Intent::Other, self.set_tuple(tuple, until(expires_unix_ms)));
+            }
+            Op::DeleteTuple { tuple, .. } => return (Intent::Other, self.set_tuple(tuple, None)),
+            Op::CreateStore { .. }
+            | Op::DeleteStore { .. }
+            | Op::WriteModel { .. }
+            | Op::RetireModel { .. } => {
+                return (Intent::Other, true);
+            }
         };
         let intent = match (edge.relation, presence.is_some()) {
             (Relation::Grants, false) => Intent::Revoke(edge),
@@ -119,9 +135,31 @@ impl<'a> Overlay<'a> {
         (intent, self.set(edge, presence))
     }
 
-    /// Spares a deactivation, which is a lock like a suspension.
+    fn set_tuple(&mut self, key: TupleKey<'a>, presence: Option<Expiry>) -> bool {
+        let home = self.stores.home(self.before, key);
+        let id = |end: &str| {
+            let known = self.before.id(Space::Subject, end);
+            Some(known.unwrap_or_else(|| self.fresh_id(Space::Subject, end.to_owned().into())))
+        };
+        let Some(edge) = home.and_then(|home| home.edge(id)) else { return false };
+        if self.emptied.contains(&(Space::Subject, edge.from))
+            && edge.relation == Relation::Objects
+            && !self.stores.can_deny(edge)
+        {
+            self.revocable.entry(edge.from).or_default().push(edge);
+        }
+        self.set(edge, presence)
+    }
+
+    /// Spares a deactivation, which is a lock like a suspension, and the tuples that can deny.
     fn revoke_all(&mut self, subject: Id) -> bool {
-        let changed = self.holds_anything(subject);
+        let is_again = self.emptied.contains(&(Space::Subject, subject));
+        let old = (!is_again).then(|| self.edges(Relation::Objects, subject)).into_iter().flatten();
+        let new = self.revocable.get(&subject).into_iter().flatten().copied();
+        let tuples = Vec::from_iter(old.filter(|&it| !self.stores.can_deny(it)).chain(new));
+        let removed = tuples.into_iter().filter(|&tuple| self.set(tuple, None)).count();
+        self.revocable.remove(&subject);
+        let changed = removed > 0 || self.holds_more_than_tuples(subject);
         let lock = Edge::link(Relation::Groups, subject, self.deactivated);
         let locked = self.presence(lock);
         self.empty(subject, &[Relation::Grants, Relation::Groups]);
@@ -179,8 +217,13 @@ impl<'a> Overlay<'a> {
         self.presence(edge).is_some()
     }
 
-    /// Whether `subject` has a grant, or a group other than the deactivated.
+    /// Whether `subject` has a grant, a tuple, or a group other than the deactivated.
     pub(super) fn holds_anything(&self, subject: Id) -> bool {
+        self.holds_more_than_tuples(subject)
+            || self.edges(Relation::Objects, subject).next().is_some()
+    }
+
+    fn holds_more_than_tuples(&self, subject: Id) -> bool {
         self.edges(Relation::Groups, subject).any(|edge| edge.to != self.deactivated)
             || self.edges(Relation::Grants, subject).next().is_some()
     }
@@ -275,7 +318,7 @@ impl<'a> Overlay<'a> {
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {
         match id.0.checked_sub(self.before.id_limit(space)) {
-            Some(fresh) => self.fresh_names[space as usize][fresh as usize].to_owned(),
+            Some(fresh) => self.fresh_names[space as usize][fresh as usize].to_string(),
             None => name_of(self.before, space, id),
         }
     }
@@ -295,12 +338,14 @@ impl<'a> Overlay<'a> {
     }
 
     fn id(&mut self, space: Space, name: &'a str) -> Id {
-        self.before.id(space, name).unwrap_or_else(|| {
-            *self.fresh_ids.entry((space, name)).or_insert_with(|| {
-                let names = &mut self.fresh_names[space as usize];
-                names.push(name);
-                Id(self.before.id_limit(space) + names.len() as u32 - 1)
-            })
+        self.before.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.into()))
+    }
+
+    fn fresh_id(&mut self, space: Space, name: Cow<'a, str>) -> Id {
+        *self.fresh_ids.entry((space, name)).or_insert_with_key(|(_, name)| {
+            let names = &mut self.fresh_names[space as usize];
+            names.push(name.clone());
+            Id(self.before.id_limit(space) + names.len() as u32 - 1)
         })
     }
 }

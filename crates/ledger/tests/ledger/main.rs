@@ -5,6 +5,7 @@ mod histories;
 mod lockouts;
 mod receipts;
 mod reference;
+mod relations;
 mod replica;
 mod scopes;
 mod search;

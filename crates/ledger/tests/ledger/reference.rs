@@ -110,6 +110,7 @@ impl Model {
             Change::UnsetParent { resource, parent } => {
                 self.parents.remove(&(resource, parent));
             }
+            other => panic!("{other:?} has a reference of its own, among the tests of relations"),
         }
     }
 }

@@ -125,6 +125,10 @@ impl Runner {
         self.run("expiry", &Command::Expire.encode(), 0)
     }
 
+    pub(super) fn sweep(&mut self) -> bool {
+        self.run("a sweep", &Command::Sweep(InForceStamp::default()).encode(), 0)
+    }
+
     pub(super) fn summary(&self) -> String {
         let Self { applied, refused, longest: (time, what), .. } = self;
         format!("{applied} applied and {refused} did not; the longest took {time:?}: {what}")

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{ChangesReply, Problem, Receipt, WriteReply, WriteRequest};
+use inforce_api::{Change, ChangesReply, Problem, Receipt, WriteReply, WriteRequest};
 use inforce_http::{Failures, Held};
 use inforce_ledger::Outcome;
-use inforce_protocol::{Census, Position, Token};
+use inforce_protocol::{Census, Position, Token, Version};
 use inforce_rights::Need;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::auth::Caller;
 use super::problems::unavailable;
@@ -21,6 +21,10 @@ use crate::write::dry_run::Trial;
 
 /// Other nodes can put a write in force while this one lags. Its client then waits this long for a receipt.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a model waits, each time, for the tuples that it follows to be copied. After the last,
+/// its client is told to send it again.
+const COPY_PAUSES_MS: [u64; 6] = [75, 150, 300, 600, 1_000, 1_000];
 
 /// Make changes, all at one position or not at all
 ///
@@ -55,7 +59,11 @@ impl Api {
     ) -> Result<((Proposal, bool), Held), Problem> {
         let rights = self.admit(caller, Need::Change).await?;
         let (writer, actor) = (self.node.writer.clone(), caller.0.clone());
+        let has_stores = self.node.credentials.cluster_version() >= Version::STORES;
         let encode = move |request: WriteRequest| {
+            if !has_stores && request.changes.iter().any(Change::concerns_store) {
+                return Err(unavailable("stores need every node and server to be upgraded first"));
+            }
             let proposal = Proposal::write(&writer, (&actor, &rights), &request);
             Ok((proposal, request.dry_run.then_some(request.changes)))
         };
@@ -70,7 +78,17 @@ impl Api {
         arrived: Instant,
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
-        let (outcome, token, census) = self.node.writer.write(proposal.clone(), committed).await?;
+        let (mut committed, mut pauses) = (Some(committed), COPY_PAUSES_MS.into_iter());
+        let (outcome, token, census) = loop {
+            let tell = |position| committed.take().into_iter().for_each(|tell| tell(position));
+            let written = self.node.writer.write(proposal.clone(), tell).await?;
+            match (&written.0, pauses.next()) {
+                (Ok(outcome), Some(pause)) if outcome.must_wait() => {
+                    sleep(Duration::from_millis(pause)).await;
+                }
+                _ => break written,
+            }
+        };
         accept(outcome?, proposal).await?;
         self.metrics.written(arrived.elapsed(), census);
         Ok(in_force(token, census, arrived))
@@ -89,14 +107,15 @@ impl Api {
             latest = position;
             committed(position);
         };
-        let write = self.commit(proposal, arrived, note).await?;
+        let write = self.commit(proposal.clone(), arrived, note).await?;
         // Through a retry's own position, so that the caller's rights are no older than that.
         let receipt = match timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest)).await {
             Ok(Ok(())) => self.node.receipts.get(write.position).await,
             _ => None,
         };
         let waited_ms = arrived.elapsed().as_millis() as u64;
-        Ok(self.reply(caller, WriteReply { waited_ms, ..write }, receipt))
+        let reply = self.reply(caller, WriteReply { waited_ms, ..write }, receipt);
+        Ok(ChangesReply { created: proposal.created(write.position), ..reply })
     }
 
     async fn dry_run(
@@ -122,7 +141,8 @@ impl Api {
     fn reply(&self, caller: &Caller, write: WriteReply, receipt: Option<Receipt>) -> ChangesReply {
         let may_read = self.judge(caller, Need::Read).is_ok();
         let receipt = receipt.map(|receipt| if may_read { receipt } else { receipt.redact() });
-        ChangesReply { write, dry_run: false, receipt_unavailable: receipt.is_none(), receipt }
+        let receipt_unavailable = receipt.is_none();
+        ChangesReply { write, dry_run: false, created: None, receipt_unavailable, receipt }
     }
 }
 

@@ -33,6 +33,8 @@ pub(crate) enum Command {
     Under(Edition),
     /// Raises the cluster version, since every member speaks this one (V1).
     Upgrade(Version),
+    /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
+    Sweep(InForceStamp),
 }
 
 /// Who sent an [`inforce_scim::Operation`], as the log holds it.

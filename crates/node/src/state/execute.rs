@@ -52,6 +52,14 @@ impl State {
                     postcard::from_bytes(rest).unwrap_or_default(),
                 )
             }
+            Command::Sweep(in_force) => {
+                consequences.delta.merge(self.ledger.sweep(position).map_err(io::Error::other)?);
+                let effects = self.ledger.take_effects();
+                if effects.is_empty() {
+                    return Ok(Bytes::new());
+                }
+                (Ok(Outcome::Applied), EventKind::Expiry(effects), in_force)
+            }
             Command::Provision(provision) => {
                 let operation =
                     Operation::decode(rest).map_err(|error| unreadable(position, error))?;
@@ -195,11 +203,13 @@ fn outcome_of(done: Done) -> Outcome {
     }
 }
 
-/// How the trail records an outcome. It has a repeated request that applied already.
+/// How the trail records an outcome. It has a repeated request that applied already, and will have
+/// a model that was only told to wait.
 fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
     match outcome {
         Ok(Outcome::Applied) => Some(AuditOutcome::Applied),
         Ok(Outcome::Repeated { .. }) => None,
+        Ok(outcome) if outcome.must_wait() => None,
         Ok(Outcome::IdConflict | Outcome::PreconditionFailed { .. } | Outcome::Refused(_)) => {
             Some(AuditOutcome::Rejected)
         }

@@ -22,7 +22,8 @@ const QUIET: Duration = Duration::from_millis(200);
 /// An expiry is a revocation that the leader appends, so no check ever reads a wall clock.
 ///
 /// The entry names no grant. What it revokes is decided at its own position, so a renewal that
-/// gets into the log first is safe from it, and a second such entry does no harm.
+/// gets into the log first is safe from it, and a second such entry does no harm. The same goes for a
+/// sweep, whose pieces the interval keeps from crowding out writes.
 pub(crate) async fn expire_grants(writer: Arc<Writer>, next_expiry: NextExpiry) {
     loop {
         if next_expiry.overdue(writer.leases.wall_clock.unix_ms()).is_some()
@@ -31,6 +32,12 @@ pub(crate) async fn expire_grants(writer: Arc<Writer>, next_expiry: NextExpiry) 
                 writer.log.propose(Command::Expire.encode_with(&writer.stamp())).await
         {
             tracing::warn!(%error, "cannot revoke the grants that have expired");
+        }
+        if next_expiry.needs_sweep()
+            && writer.leads()
+            && let Err(error) = writer.log.propose(Command::Sweep(writer.stamp()).encode()).await
+        {
+            tracing::warn!(%error, "cannot sweep the stores");
         }
         sleep(POLL_INTERVAL).await;
     }

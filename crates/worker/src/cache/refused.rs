@@ -9,7 +9,8 @@ use inforce_protocol::{Backoff, Token};
 
 use super::{Cache, Source};
 use crate::demand::{Answered, Demand, Via, Wait};
-use crate::error::Refusal;
+use crate::error::{CheckError, Refusal};
+use crate::neighbours::Reply;
 
 /// A renewal wakes a waiting check. For anything else the check polls.
 const BACKOFF: Backoff = Backoff::new(Duration::from_micros(100), Duration::from_millis(2));
@@ -37,16 +38,16 @@ impl Cache {
         allowed: &mut [bool],
         Demand { at_least, wait }: Demand,
         mut local: Refusal,
-    ) -> Result<Answered, Refusal> {
+    ) -> Result<Answered, CheckError> {
         let (began, mut retries) = (Instant::now(), 0u32);
         let limit = match wait {
-            Wait::NonBlocking => return Err(local),
+            Wait::NonBlocking => return Err(local.into()),
             Wait::For(wait) => wait,
             Wait::Grace => self.grace,
         };
         loop {
             let remote = match self.ask_neighbours(questions, allowed, at_least) {
-                Some(Ok(token)) => return Ok(Answered { token, via: Via::Neighbour }),
+                Some(Ok(reply)) => return reply.answered(Via::Neighbour),
                 Some(Err(refusal)) => Some(refusal),
                 None => None,
             };
@@ -62,13 +63,13 @@ impl Cache {
             retries = retries.saturating_add(1);
             // Even with no time left: a neighbour that timed out gave the cache time to recover.
             local = match self.answer(questions, allowed, at_least) {
-                Ok(token) => return Ok(Answered { token, via: Via::Waiting }),
+                Ok(reply) => return reply.answered(Via::Waiting),
                 Err(refusal) => refusal,
             };
             if left.is_zero() {
                 let has_no_cache = self.path.is_none() && local == Refusal::NoCache;
                 let is_telling = |it: &Refusal| has_no_cache || *it != Refusal::NoNeighbour;
-                return Err(remote.filter(is_telling).unwrap_or(local));
+                return Err(remote.filter(is_telling).unwrap_or(local).into());
             }
         }
     }
@@ -78,7 +79,7 @@ impl Cache {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
-    ) -> Option<Result<Token, Refusal>> {
+    ) -> Option<Result<Reply, Refusal>> {
         self.neighbours.can_answer(questions).then(|| {
             let before = self.floors.latest();
             self.neighbours.ask(questions, allowed, |it| self.floors.admit(it, before, at_least))

@@ -112,8 +112,7 @@ fn a_refused_page_of_checks_allows_nothing() {
     let (path, _directory) = temp_path();
     let _writer = agent(&path, 1, 5, true);
     let cache = Cache::open(&path);
-    let page =
-        ["chart", "other"].map(|resource| Question { subject: "ana", action: "read", resource });
+    let page = ["chart", "other"].map(|resource| Question::new("ana", "read", resource));
     let mut allowed = [false, true];
     let answered = cache.check_many(&page, &mut allowed, Demand::default()).unwrap();
     assert_eq!(answered.token.position, Position(5));

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use inforce_protocol::{Moment, Origin};
 use inforce_worker::{
-    Cache, CheckError, Demand, Neighbour, Position, Question, Refusal, Token, Via, Wait,
+    Cache, CheckError, Demand, Neighbour, Position, Question, Refusal, Reply, Token, Via, Wait,
 };
 
 use crate::{FOREVER, agent, set_grant, temp_path};
@@ -37,14 +37,14 @@ impl Fake {
 }
 
 impl Neighbour for Fake {
-    fn ask(&self, _: &[Question], allowed: &mut [bool]) -> Result<Token, String> {
+    fn ask(&self, _: &[Question], allowed: &mut [bool]) -> Result<Reply, String> {
         self.asked.fetch_add(1, Relaxed);
         let Some((origin, position, granted)) = *self.state.lock().unwrap() else {
             thread::sleep(SLOW);
             return Err("timed out".into());
         };
         allowed.fill(granted);
-        Ok(Token { origin: Origin(origin), position: Position(position) })
+        Ok(Token { origin: Origin(origin), position: Position(position) }.into())
     }
 }
 

@@ -125,6 +125,7 @@ fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
         (seat, came, resource, [subject_name(seat, came), resource.to_string()])
     });
     let questions = page.each_ref().map(|(.., [subject, resource])| Question {
+        scope: None,
         subject,
         action: "read",
         resource,

@@ -154,6 +154,7 @@ impl Asker<'_> {
         let name = |number| names[usize::from(number)].as_str();
         let questions: Vec<_> = (first.onwards().take(self.length))
             .map(|it| Question {
+                scope: None,
                 subject: name(it.subject()),
                 action: name(it.action()),
                 resource: name(it.resource()),
@@ -184,7 +185,7 @@ impl Asker<'_> {
                 .map(|&allowed| Ok((allowed, answered?.token.position.0)))
                 .collect();
         }
-        let ask = |&Question { subject, action, resource }| match (manner, token) {
+        let ask = |&Question { subject, action, resource, .. }| match (manner, token) {
             // A real token comes with the acknowledgement, when every cache is that far anyway.
             // Only one from the future shows whether tokens are looked at.
             (Manner::AtLeast(lead), Some(mut token)) => {

@@ -81,7 +81,7 @@ impl Index for ProductIndex {
     }
 
     fn answers(&self) -> Answers {
-        let question = |(subject, action, resource)| Question { subject, action, resource };
+        let question = |(subject, action, resource)| Question::new(subject, action, resource);
         let questions: Vec<_> = questions().map(question).collect();
         let mut allowed = vec![false; questions.len()];
         self.0.reader().check(&questions, &mut allowed).expect("an open region answers");

@@ -94,10 +94,11 @@ fn done(entry: &AuditEntry) -> impl Iterator<Item = String> {
 
 /// A change as the command that would make it.
 pub(crate) fn change(change: &Change) -> String {
+    let until = |end: &Option<_>| end.map(|time| format!(" until {time}")).unwrap_or_default();
+    let with_id = |id: &Option<_>| id.as_ref().map(|id| format!(" as {id}")).unwrap_or_default();
     match change {
         Change::Grant { subject, action, resource, expires_at } => {
-            let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
-            phrase("grant", [subject, action, resource]) + &until
+            phrase("grant", [subject, action, resource]) + &until(expires_at)
         }
         Change::Revoke { subject, action, resource } => {
             phrase("revoke", [subject, action, resource])
@@ -112,6 +113,21 @@ pub(crate) fn change(change: &Change) -> String {
         }
         Change::SetParent { resource, parent } => phrase("set-parent", [resource, parent]),
         Change::UnsetParent { resource, parent } => phrase("unset-parent", [resource, parent]),
+        Change::CreateStore { name, id, .. } => {
+            format!("store create {}{}", harmless(name), with_id(id))
+        }
+        Change::DeleteStore { store } => format!("store delete {}", harmless(store)),
+        Change::WriteModel { store, id, .. } => {
+            format!("model write {}{}", harmless(store), with_id(id))
+        }
+        Change::RetireModel { store, model } => format!("model retire {} {model}", harmless(store)),
+        Change::WriteTuple { store, user, relation, object, expires_at, .. } => {
+            let grant = phrase("grant", [user, relation, object]);
+            format!("{grant} --store {}{}", harmless(store), until(expires_at))
+        }
+        Change::DeleteTuple { store, user, relation, object, .. } => {
+            format!("{} --store {}", phrase("revoke", [user, relation, object]), harmless(store))
+        }
     }
 }
 

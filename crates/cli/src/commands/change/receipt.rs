@@ -30,9 +30,18 @@ pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> 
         return vec!["this node cannot tell what changed; check with `inforce explain`".to_owned()];
     };
     let removes = |&&index: &&u32| {
-        use Change::{Leave, Revoke, RevokeAll, UnsetParent};
+        use Change::{DeleteTuple, Leave, Revoke, RevokeAll, UnsetParent};
         let change = changes.get(index as usize);
-        matches!(change, Some(Revoke { .. } | RevokeAll { .. } | Leave { .. } | UnsetParent { .. }))
+        matches!(
+            change,
+            Some(
+                Revoke { .. }
+                    | RevokeAll { .. }
+                    | Leave { .. }
+                    | UnsetParent { .. }
+                    | DeleteTuple { .. }
+            )
+        )
     };
     let mut warnings = Warnings { changes, lines: Vec::new() };
     let bare = |&index: &u32| Finding::bare(index);

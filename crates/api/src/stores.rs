@@ -1,0 +1,174 @@
+//! Stores and their models: their ids, and what `GET /v1/stores` and `GET /v1/model` say of them.
+
+use std::fmt;
+use std::ops::Deref;
+use std::str::FromStr;
+
+use inforce_protocol::Position;
+use jiff::Timestamp;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{PageSize, StoreName};
+
+/// Crockford's base 32.
+const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+const ULID_LENGTH: usize = 26;
+
+/// The longest that a model may be as it is sent. Without its white space, it has a lower limit.
+const MAX_SENT_BYTES: usize = 1 << 20;
+
+/// The id of a store or a model, spelled as a ULID.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9A-HJKMNP-TV-Z]{26}$")]
+pub struct Ulid(Box<str>);
+
+/// A text that is no [`Ulid`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the id of a store or a model must be a ULID: 26 digits and capital letters")]
+pub struct BadUlid;
+
+impl From<u128> for Ulid {
+    fn from(number: u128) -> Self {
+        let digit = |nth| char::from(ALPHABET[(number >> (5 * nth)) as usize % ALPHABET.len()]);
+        Self((0..ULID_LENGTH).rev().map(digit).collect())
+    }
+}
+
+impl FromStr for Ulid {
+    type Err = BadUlid;
+
+    fn from_str(text: &str) -> Result<Self, BadUlid> {
+        let is_valid = text.len() == ULID_LENGTH && text.bytes().all(|it| ALPHABET.contains(&it));
+        is_valid.then(|| Self(text.into())).ok_or(BadUlid)
+    }
+}
+
+impl TryFrom<String> for Ulid {
+    type Error = BadUlid;
+
+    fn try_from(text: String) -> Result<Self, BadUlid> {
+        text.parse()
+    }
+}
+
+impl Deref for Ulid {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for Ulid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// A model in OpenFGA's JSON, on one line. Whether it is valid is judged at its position.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, ToSchema)]
+#[schema(value_type = Object)]
+pub struct ModelJson(Box<str>);
+
+impl FromStr for ModelJson {
+    type Err = serde_json::Error;
+
+    fn from_str(json: &str) -> Result<Self, Self::Err> {
+        if json.len() > MAX_SENT_BYTES {
+            return Err(Error::custom(format!("a model may take {MAX_SENT_BYTES} bytes")));
+        }
+        let object: serde_json::Map<_, _> = serde_json::from_str(json)?;
+        serde_json::to_string(&object).map(|json| Self(json.into()))
+    }
+}
+
+impl Deref for ModelJson {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl Serialize for ModelJson {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let raw: &RawValue = serde_json::from_str(self).map_err(serde::ser::Error::custom)?;
+        raw.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for ModelJson {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Box::<RawValue>::deserialize(from)?.get().parse().map_err(Error::custom)
+    }
+}
+
+/// `GET /v1/stores`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StoresQuery {
+    /// Only the store that answers to this id or name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
+    /// The `next` of the page before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<Ulid>,
+    /// The most stores to list.
+    #[serde(default)]
+    #[param(value_type = Option<u32>)]
+    pub limit: PageSize,
+}
+
+/// Stores, in the order of their ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoresPage {
+    /// The position that the page is as of.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// The stores.
+    pub stores: Vec<StoreInfo>,
+    /// What to pass as `after`, if there are more.
+    pub next: Option<Ulid>,
+}
+
+/// A family of tuples, and the models that they are read by.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoreInfo {
+    /// Its id.
+    pub id: Ulid,
+    /// Its name.
+    pub name: StoreName,
+    /// Whether the name stands for this store. It does not if another had the name already.
+    pub answers_to_name: bool,
+    /// When it was created, by the leader's clock.
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+    /// The models that answer, the newest first.
+    pub models: Vec<Ulid>,
+}
+
+/// `GET /v1/model`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ModelQuery {
+    /// A store's id or name.
+    pub store: StoreName,
+    /// The id of a model that answers. By default, the newest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<Ulid>,
+}
+
+/// A model, as it was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ModelInfo {
+    /// Its id.
+    pub id: Ulid,
+    /// The model.
+    pub definition: ModelJson,
+}

@@ -1,0 +1,133 @@
+//! `inforce store` and `inforce model`. Tuples are `grant --store`, and checks `check --store`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use inforce_api::{Change, ModelQuery, StoreInfo, StoreName, StoresQuery, Ulid, WriteRequest};
+
+use super::change::{Guarded, Previewable};
+use crate::connection::{self, Connection};
+use crate::failure::BadInput;
+use crate::output::{Output, harmless};
+
+/// Create, list and delete stores of tuples
+#[derive(clap::Subcommand)]
+pub(crate) enum StoreCommand {
+    /// Create a store, which then answers to its name as well as its id
+    #[command(after_help = "Example:\n  inforce store create hospital --cluster demo")]
+    Create {
+        /// Its name.
+        name: StoreName,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// Delete a store, with its models and tuples
+    #[command(after_help = "Example:\n  inforce store delete hospital --cluster demo")]
+    Delete {
+        /// Its id or name.
+        store: StoreName,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// List the stores, and the models that answer in each
+    #[command(after_help = "Example:\n  inforce store list --cluster demo")]
+    List {
+        /// Only the store with this id or name.
+        store: Option<StoreName>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+/// Write, show and retire a store's authorization models
+#[derive(clap::Subcommand)]
+pub(crate) enum ModelCommand {
+    /// Make a model the store's newest, by which checks are answered
+    #[command(after_help = "Example:
+  fga model transform --file model.fga > model.json
+  inforce model write hospital model.json --cluster demo")]
+    #[command(name = "write")]
+    Add {
+        /// The store's id or name.
+        store: StoreName,
+        /// The model, in OpenFGA's JSON.
+        file: PathBuf,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// Print a model as JSON
+    #[command(after_help = "Example:\n  inforce model show hospital --cluster demo")]
+    Show {
+        /// The store's id or name.
+        store: StoreName,
+        /// The model's id [default: the newest]
+        model: Option<Ulid>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Stop an older model from answering the checks that are pinned to it
+    #[command(after_help = "Example:
+  inforce model retire hospital 000000000CV1W8E3M7Q2ZK5T9H --cluster demo")]
+    Retire {
+        /// The store's id or name.
+        store: StoreName,
+        /// The model's id.
+        model: Ulid,
+        #[command(flatten)]
+        write: Previewable,
+    },
+}
+
+pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitCode> {
+    match command {
+        StoreCommand::Create { name, write } => {
+            send(Change::CreateStore { name, id: None, allow_same_name: false }, write, output)
+                .await
+        }
+        StoreCommand::Delete { store, write } => {
+            send(Change::DeleteStore { store }, write, output).await
+        }
+        StoreCommand::List { store, connection } => {
+            let (client, mut stores) = (connection.client()?, Vec::new());
+            let mut query = Some(StoresQuery { store, ..StoresQuery::default() });
+            while let Some(this) = query {
+                let page = client.stores(&this).await?;
+                stores.extend(page.stores);
+                query = page.next.map(|next| StoresQuery { after: Some(next), ..this });
+            }
+            output.show(&stores, Vec::from_iter(stores.iter().map(describe)).join("\n"))?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+pub(crate) async fn model(command: ModelCommand, output: Output) -> Result<ExitCode> {
+    match command {
+        ModelCommand::Add { store, file, write } => {
+            let parsed = connection::read(&file).context(BadInput)?.parse();
+            let definition = parsed.context("the model is no JSON object").context(BadInput)?;
+            send(Change::WriteModel { store, definition, id: None }, write, output).await
+        }
+        ModelCommand::Retire { store, model, write } => {
+            send(Change::RetireModel { store, model }, write, output).await
+        }
+        ModelCommand::Show { store, model, connection } => {
+            let model = connection.client()?.model(&ModelQuery { store, model }).await?;
+            let definition: serde_json::Value = serde_json::from_str(&model.definition)?;
+            output.show(&model, format!("{definition:#}"))?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+async fn send(change: Change, write: Previewable, output: Output) -> Result<ExitCode> {
+    Guarded::from(write).send(WriteRequest::new(vec![change]), output).await
+}
+
+fn describe(StoreInfo { id, name, models, .. }: &StoreInfo) -> String {
+    let models = models.iter().enumerate().map(|(nth, model)| {
+        format!("\n  model {model}{}", if nth == 0 { " (newest)" } else { "" })
+    });
+    format!("{id} {}{}", harmless(name), String::from_iter(models))
+}

@@ -1,0 +1,160 @@
+//! Stores, models and tuples on a running cluster, through the commands and the HTTP APIs.
+
+use std::fs;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, eventually, http, inforce, reply};
+
+/// Readers of a patient treat them and are clinicians, unless blocked. If `inherits`, a chart's
+/// readers are its patient's.
+fn hospital(inherits: bool) -> Value {
+    let named = |relation: &str| json!({"relation": relation});
+    let computed = |relation| json!({"computedUserset": named(relation)});
+    let admits = |kind: Value| json!({"directly_related_user_types": [kind]});
+    let (this, users) = (json!({"this": {}}), admits(json!({"type": "user"})));
+    let both = json!({"intersection": {"child": [computed("treats"), computed("clinician")]}});
+    let from = json!({"tupleset": named("patient"), "computedUserset": named("reader")});
+    let of_chart = if inherits { json!({"tupleToUserset": from}) } else { computed("author") };
+    json!({"schema_version": "1.2", "type_definitions": [
+        {"type": "user", "metadata": {"module": "core", "source_info": {"file": "core.fga"}}},
+        {"type": "role", "relations": {"member": this}, "metadata": {"relations": {"member": users}}},
+        {"type": "patient",
+         "relations": {"treats": this, "clinician": this, "blocked": this,
+                       "reader": {"difference": {"base": both, "subtract": computed("blocked")}}},
+         "metadata": {"relations": {"treats": users, "blocked": users,
+                                    "clinician": admits(json!({"type": "role", "relation": "member"}))}}},
+        {"type": "chart",
+         "relations": {"patient": this, "author": this, "reader": of_chart},
+         "metadata": {"relations": {"patient": admits(json!({"type": "patient"})), "author": users}}},
+    ]})
+}
+
+/// Returns the model's id.
+async fn write_model(cluster: &Cluster, model: &Value) -> String {
+    fs::write(cluster.dir().join("model.json"), format!("{model:#}")).unwrap();
+    let reply = cluster.inforce("model write hospital model.json --json").run().await.json();
+    reply["created"].as_str().unwrap().to_owned()
+}
+
+async fn change(cluster: &Cluster, line: &str) {
+    cluster.inforce(&format!("{line} --store hospital")).run().await.succeeded();
+}
+
+/// Asks a worker on every server, one that has only a neighbour, and an agent, which must agree.
+async fn expect(cluster: &Cluster, question: &str, model: Option<&str>, answer: &str) {
+    let (code, status, words) = match answer {
+        "allow" => (0, 200, answer),
+        "deny" => (1, 200, answer),
+        _ => (2, 404, answer),
+    };
+    let pin = model.map(|id| format!(" --model {id}")).unwrap_or_default();
+    let check = |way| inforce(&format!("check {question} --store hospital{pin} --wait 30s {way}"));
+    for server in cluster.servers() {
+        check("--cache").arg(&server.cache).run().await.ended(code, words);
+    }
+    let url = cluster.server(0).url.clone().unwrap();
+    check("--fallback").arg(&url).run().await.ended(code, words);
+    let names: Vec<_> = question.split(' ').collect();
+    let body = json!({"subject": names[0], "action": names[1], "resource": names[2],
+                      "store": "hospital", "model": model, "wait_ms": 30_000});
+    let (got, reply) = reply(http(Method::POST, format!("{url}/v1/check")).json(&body)).await;
+    assert!(got == status && reply.to_string().contains(words), "{got}: {reply}");
+}
+
+#[tokio::test]
+async fn blocks_and_model_changes_are_in_force_on_every_server_and_survive_a_restart() {
+    let (cluster, ana) = (Cluster::start(2).await, "user:ana reader patient:1");
+    cluster.inforce("store create hospital").run().await.ended(0, "its id is 0");
+    let first = write_model(&cluster, &hospital(false)).await;
+    for tuple in ["user:ana treats patient:1", "role:nurse#member clinician patient:1"] {
+        change(&cluster, &format!("grant {tuple}")).await;
+    }
+    expect(&cluster, ana, None, "deny").await;
+    change(&cluster, "grant user:ana member role:nurse").await;
+    expect(&cluster, ana, None, "allow").await;
+    change(&cluster, "grant user:ana blocked patient:1").await;
+    expect(&cluster, ana, None, "deny").await;
+    change(&cluster, "revoke user:ana blocked patient:1").await;
+
+    // The second model follows links that were written under the first.
+    change(&cluster, "grant patient:1 patient chart:1").await;
+    write_model(&cluster, &hospital(true)).await;
+    let chart = "user:ana reader chart:1";
+    expect(&cluster, chart, None, "allow").await;
+    expect(&cluster, chart, Some(&first), "deny").await;
+    cluster.inforce(&format!("model retire hospital {first}")).run().await.succeeded();
+    expect(&cluster, chart, Some(&first), "retired").await;
+
+    cluster.nodes().iter().for_each(|node| node.restart().unwrap());
+    cluster.servers().iter().for_each(|server| server.restart().unwrap());
+    let agent = format!("{}/readyz", cluster.server(0).url.clone().unwrap());
+    let is_ready =
+        async || http(Method::GET, agent.clone()).send().await.is_ok_and(|it| it.status() == 200);
+    eventually("the agent is ready", is_ready).await;
+    expect(&cluster, chart, None, "allow").await;
+    expect(&cluster, chart, Some(&first), "retired").await;
+    assert_eq!(cluster.inforce("model show hospital").run().await.json(), hospital(true));
+    cluster.inforce("suspend ana").run().await.succeeded();
+    expect(&cluster, chart, None, "deny").await;
+
+    cluster.inforce("store delete hospital").run().await.succeeded();
+    expect(&cluster, chart, None, "no such store").await;
+    let trail =
+        async |query| reply(cluster.http(1, Method::GET, &format!("/v1/audit{query}"))).await.1;
+    let is_swept = async || {
+        trail("?actor=inforce&subject=ana").await.to_string().contains("patient#treats@user")
+    };
+    eventually("the trail has the swept tuples", is_swept).await;
+    let entries = trail("").await["entries"].clone();
+    let changes = entries.as_array().unwrap().iter().map(|entry| &entry["changes"][0]);
+    let written =
+        changes.into_iter().find(|change| change["op"] == "write_model" && change["id"] == first);
+    assert_eq!(written.unwrap()["definition"], hospital(false));
+}
+
+#[tokio::test]
+async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
+    let cluster = Cluster::start(0).await;
+    let post = async |node, id: &str, change: Value| {
+        let request = json!({"id": id, "changes": [change]});
+        reply(cluster.http(node, Method::POST, "/v1/changes").json(&request)).await
+    };
+    let create = json!({"op": "create_store", "name": "hospital"});
+    let id = post(0, "1", create.clone()).await.1["created"].clone();
+    assert_eq!(post(1, "1", create).await.1["created"], id);
+    cluster.inforce("store list").run().await.ended(0, id.as_str().unwrap());
+    write_model(&cluster, &hospital(true)).await;
+
+    let mut broken = hospital(true);
+    broken["type_definitions"][2]["relations"]["treats"] =
+        json!({"computedUserset": {"relation": "x"}});
+    let tuple = json!({"op": "write_tuple", "store": id, "user": "user:*", "relation": "treats", "object": "patient:1"});
+    let mut conditional = tuple.clone();
+    conditional["condition"] = json!({"name": "on_shift"});
+    let cases = [
+        (
+            json!({"op": "write_model", "store": id, "definition": broken}),
+            "invalid_model",
+            "`patient#treats`",
+        ),
+        (tuple, "invalid_tuple", "does not admit this kind of user"),
+        (conditional, "bad_request", "a condition is not supported"),
+    ];
+    for (change, kind, words) in cases {
+        let (status, problem) = post(2, kind, change).await;
+        assert_eq!((status, problem["type"].as_str()), (400, Some(kind)));
+        assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_is_refused_while_a_member_could_not_read_it() {
+    let cluster = crate::upgrades::start_older().await;
+    let request = json!({"id": "1", "changes": [{"op": "create_store", "name": "hospital"}]});
+    let (status, problem) =
+        reply(cluster.http(0, Method::POST, "/v1/changes").json(&request)).await;
+    assert_eq!((status, &problem["outcome"]), (503, &json!("not_applied")));
+    assert!(problem["detail"].as_str().unwrap().contains("upgraded"), "{problem}");
+}

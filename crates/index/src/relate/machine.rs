@@ -1,0 +1,264 @@
+//! Runs a plan's steps on a stack of its own, so that no model or graph can overflow the thread's.
+
+use arrayvec::ArrayVec;
+use inforce_model::Step;
+
+use super::groups::Groups;
+use super::{Recorder, Source, Stop, Truth, Unanswerable, plan};
+use crate::{Damaged, Edge, Id, Relation, Space};
+
+/// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
+pub const MAX_DEPTH: u8 = 25;
+/// The most times that one check may turn to a relation on an object.
+pub const MAX_VISITS: usize = 1_024;
+/// The most steps that may be open at once.
+const MAX_FRAMES: usize = 256;
+
+/// The user of a check.
+#[derive(Clone, Copy)]
+pub(super) struct Asker<Record> {
+    pub(super) id: Id,
+    /// Absent for a wildcard, and for a name that nothing mentions.
+    pub(super) record: Option<Record>,
+    /// The definition of its type or, for a userset, of its relation.
+    pub(super) kind: Id,
+}
+
+/// A relation on an object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Goal {
+    object: Id,
+    definition: Id,
+}
+
+/// A step that is waiting for its operands.
+#[derive(Clone, Copy)]
+struct Frame {
+    goal: Goal,
+    step: Step,
+    /// The number of the next operand or, for a step that follows tuples, the least id of the next.
+    next: u32,
+    so_far: Truth,
+    operands: u16,
+    depth: u8,
+    /// Whether this is the goal's first step, and so settles it.
+    is_root: bool,
+}
+
+impl Frame {
+    fn new(goal: Goal, step: Step, next: u32, depth: u8) -> Self {
+        let so_far = Truth::of(matches!(step, Step::All { .. } | Step::But { .. }));
+        Self { goal, step, next, so_far, operands: 0, depth, is_root: false }
+    }
+
+    /// Takes an operand's value, and says whether the others no longer matter.
+    fn absorb(&mut self, truth: Truth) -> bool {
+        self.operands = self.operands.saturating_add(1);
+        let (so_far, decisive) = match self.step {
+            Step::But { .. } if self.operands > 1 => (self.so_far.and(truth.not()), Truth::No),
+            Step::But { .. } | Step::All { .. } => (self.so_far.and(truth), Truth::No),
+            _ => (self.so_far.or(truth), Truth::Yes),
+        };
+        self.so_far = so_far;
+        so_far == decisive
+    }
+}
+
+/// A method that returns no [`Truth`] has pushed a frame, which will yield one.
+pub(super) struct Machine<'a, S: Source, R> {
+    source: &'a S,
+    recorder: &'a mut R,
+    user: Asker<S::Record>,
+    frames: ArrayVec<Frame, MAX_FRAMES>,
+    /// Goals that are `Yes` or `No`. The other values depend on the way by which a goal is reached.
+    settled: ArrayVec<(Goal, Truth), MAX_VISITS>,
+    visits: usize,
+    groups: Groups,
+    /// The records that were read last. Keeping them in every frame would take 5 times the stack.
+    object: (Id, Option<S::Record>),
+    definition: Option<(Id, S::Record)>,
+}
+
+impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
+    #[inline]
+    pub(super) fn new(source: &'a S, recorder: &'a mut R, user: Asker<S::Record>) -> Self {
+        Self {
+            source,
+            recorder,
+            user,
+            frames: ArrayVec::new(),
+            settled: ArrayVec::new(),
+            visits: 0,
+            groups: Groups::new(),
+            object: (Id(u32::MAX), None),
+            definition: None,
+        }
+    }
+
+    /// An object that has no record has no tuples either, so the walk never leaves it.
+    pub(super) fn run(
+        &mut self,
+        object: (Id, Option<S::Record>),
+        definition: (Id, S::Record),
+    ) -> Result<Truth, Stop> {
+        (self.object, self.definition) = (object, Some(definition));
+        let mut yielded = self.visit(Goal { object: object.0, definition: definition.0 }, 0)?;
+        while let Some(frame) = self.frames.last_mut() {
+            let is_settled = yielded.is_some_and(|truth| frame.absorb(truth));
+            yielded = if is_settled { Some(self.close()) } else { self.advance()? };
+        }
+        Ok(yielded.expect("the last frame has closed"))
+    }
+
+    fn visit(&mut self, goal: Goal, depth: u8) -> Result<Option<Truth>, Stop> {
+        self.visits += 1;
+        if self.visits > MAX_VISITS {
+            return Err(Unanswerable::TooComplex.into());
+        }
+        if let Some(truth) = self.recall(goal, depth) {
+            self.recorder.recall(goal.object, goal.definition, truth);
+            return Ok(Some(truth));
+        }
+        let step = self.step(goal.definition, 0)?;
+        self.recorder.enter(goal.object, goal.definition, step);
+        if let Step::Group { .. } = step
+            && let Some(groups) =
+                self.groups.of((self.source, self.recorder), self.user, goal.definition)?
+        {
+            let truth = Truth::of(groups.binary_search(&goal.object).is_ok());
+            self.recorder.leave(truth);
+            return Ok(Some(truth));
+        }
+        self.push(Frame { is_root: true, ..Frame::new(goal, step, 1, depth) })
+    }
+
+    fn recall(&self, goal: Goal, depth: u8) -> Option<Truth> {
+        if goal == (Goal { object: self.user.id, definition: self.user.kind }) {
+            Some(Truth::Yes)
+        } else if let Some(&(_, truth)) = self.settled.iter().find(|it| it.0 == goal) {
+            Some(truth)
+        } else if self.frames.iter().any(|frame| frame.goal == goal) {
+            Some(Truth::Undecided)
+        } else {
+            (depth >= MAX_DEPTH).then_some(Truth::TooDeep)
+        }
+    }
+
+    /// Begins the next operand of the top frame, or closes the frame if it has no more.
+    fn advance(&mut self) -> Result<Option<Truth>, Stop> {
+        let top = self.frames.len() - 1;
+        let Frame { goal, step, next, depth, .. } = self.frames[top];
+        let (relation, label, target) = match step {
+            Step::From { label, target } => (Relation::Links, label, target),
+            Step::Userset { label, target } | Step::Groups { label, target } => {
+                (Relation::Usersets, label, target)
+            }
+            _ if step.end().is_some_and(|end| next < end) => {
+                let operand = self.step(goal.definition, next)?;
+                self.frames[top].next = operand.end().unwrap_or(next + 1);
+                return self.begin(Frame::new(goal, operand, next + 1, depth));
+            }
+            _ => return Ok(Some(self.close())),
+        };
+        let first = Edge { relation, from: goal.object, to: Id(label), action: Id(next) };
+        let Some(tuple) = self.tuple_from(first)? else { return Ok(Some(self.close())) };
+        self.recorder.tuple(tuple.at_home());
+        self.frames[top].next = tuple.action.0 + 1;
+        self.visit(Goal { object: tuple.action, definition: Id(target) }, depth + 1)
+    }
+
+    /// Settles an operand at once, if it needs no frame.
+    fn begin(
+        &mut self,
+        frame @ Frame { goal, step, depth, .. }: Frame,
+    ) -> Result<Option<Truth>, Stop> {
+        if let Step::Computed { target } = step {
+            return self.visit(Goal { definition: Id(target), ..goal }, depth);
+        }
+        self.recorder.enter(goal.object, goal.definition, step);
+        let usersets = |label| Edge::link(Relation::Usersets, goal.object, Id(label));
+        let found = match step {
+            Step::Direct { kind, .. } | Step::Wildcard { kind, .. }
+                if Id(kind) != self.user.kind =>
+            {
+                None
+            }
+            Step::Direct { label, .. } => self.direct(Id(label), goal.object)?,
+            Step::Wildcard { label, .. } => self.tuple_from(usersets(label))?,
+            Step::Groups { label, target } => {
+                match self.shared_group(usersets(label), Id(target))? {
+                    Some(found) => found,
+                    None => return self.push(Frame { next: 0, ..frame }),
+                }
+            }
+            Step::Userset { .. } | Step::From { .. } => {
+                return self.push(Frame { next: 0, ..frame });
+            }
+            _ => return self.push(frame),
+        };
+        found.inspect(|&tuple| self.recorder.tuple(tuple));
+        let truth = Truth::of(found.is_some());
+        self.recorder.leave(truth);
+        Ok(Some(truth))
+    }
+
+    fn direct(&self, label: Id, object: Id) -> Result<Option<Edge>, Damaged> {
+        let Some(record) = self.user.record else { return Ok(None) };
+        let tuple = Edge::tuple(Relation::Objects, self.user.id, label, object);
+        Ok(self.source.seek(record, tuple)?.filter(|&found| found == tuple))
+    }
+
+    /// A tuple from `first` on that names one of the user's groups, unless there are too many of
+    /// those to tell. Each list skips ahead in the other, so the shorter sets the cost.
+    fn shared_group(&mut self, first: Edge, group: Id) -> Result<Option<Option<Edge>>, Damaged> {
+        let (Some(mut tuple), Some(record)) = (self.tuple_from(first)?, self.object.1) else {
+            return Ok(Some(None));
+        };
+        let Some(mut groups) = self.groups.of((self.source, self.recorder), self.user, group)?
+        else {
+            return Ok(None);
+        };
+        loop {
+            groups = &groups[groups.partition_point(|&it| it < tuple.action)..];
+            let Some(&action) = groups.first() else { return Ok(Some(None)) };
+            if action == tuple.action {
+                return Ok(Some(Some(tuple)));
+            }
+            let next = self.source.seek(record, Edge { action, ..first })?;
+            let Some(next) = next.filter(|it| it.to == first.to) else { return Ok(Some(None)) };
+            tuple = next;
+        }
+    }
+
+    /// `first`, or else the next tuple of its label in the same object's record.
+    fn tuple_from(&mut self, first: Edge) -> Result<Option<Edge>, Damaged> {
+        if self.object.0 != first.from {
+            self.object = (first.from, Some(self.source.record(Space::Subject, first.from)?));
+        }
+        let Some(record) = self.object.1 else { return Ok(None) };
+        Ok(self.source.seek(record, first)?.filter(|it| it.to == first.to))
+    }
+
+    fn step(&mut self, definition: Id, nth: u32) -> Result<Step, Damaged> {
+        let record = match self.definition {
+            Some(last) if last.0 == definition => last,
+            _ => (definition, self.source.record(Space::Action, definition)?),
+        };
+        self.definition = Some(record);
+        plan::step(self.source, record, nth)
+    }
+
+    fn push(&mut self, frame: Frame) -> Result<Option<Truth>, Stop> {
+        self.frames.try_push(frame).map_err(|_| Unanswerable::TooComplex)?;
+        Ok(None)
+    }
+
+    fn close(&mut self) -> Truth {
+        let Frame { goal, so_far, is_root, .. } = self.frames.pop().expect("a frame is open");
+        if is_root && matches!(so_far, Truth::Yes | Truth::No) {
+            self.settled.push((goal, so_far));
+        }
+        self.recorder.leave(so_far);
+        so_far
+    }
+}

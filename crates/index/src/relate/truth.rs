@@ -1,0 +1,36 @@
+//! Kleene's three-valued logic, and a fourth value for an error.
+
+/// What a step comes to. Only `Yes` allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Truth {
+    /// It does not hold.
+    No,
+    /// It depends on itself. That stays so under an exclusion, and denies in the end.
+    Undecided,
+    /// It lies too deep to tell. Only an operand that settles the operator alone overrules this.
+    TooDeep,
+    /// It holds.
+    Yes,
+}
+
+impl Truth {
+    pub(super) fn of(holds: bool) -> Self {
+        if holds { Self::Yes } else { Self::No }
+    }
+
+    pub(super) fn or(self, other: Self) -> Self {
+        self.max(other)
+    }
+
+    pub(super) fn and(self, other: Self) -> Self {
+        self.not().or(other.not()).not()
+    }
+
+    pub(super) fn not(self) -> Self {
+        match self {
+            Self::No => Self::Yes,
+            Self::Yes => Self::No,
+            unknown => unknown,
+        }
+    }
+}

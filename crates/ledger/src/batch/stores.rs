@@ -1,0 +1,157 @@
+//! The steps that create and delete stores and models. Each change here has been judged already.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use inforce_index::relate::plan::{self, Entry};
+use inforce_index::{Id, Relation, Space};
+use inforce_model::Plan;
+
+use super::Batch;
+use crate::Op;
+use crate::stores::{Label, MAX_MODELS, MAX_STORE_STEPS, Mirror, Model, Store};
+
+impl Batch<'_> {
+    /// Makes a change that [stands alone](Op::stands_alone). `created` is the id of what it creates.
+    pub(crate) fn restructure(&mut self, op: &Op<'_>, created: &str, unix_ms: u64) {
+        match *op {
+            Op::CreateStore { name, .. } => self.create_store(created, name, unix_ms),
+            Op::DeleteStore { store } => self.delete_store(store),
+            Op::WriteModel { store, definition, .. } => self.revise(store, |batch, store| {
+                let model = batch.write_model(store, created, definition);
+                store.models.insert(0, Arc::new(model));
+                let totals = store.models.iter().scan(0, |steps, model| {
+                    *steps += model.steps;
+                    Some(*steps)
+                });
+                totals.take(MAX_MODELS).take_while(|&steps| steps <= MAX_STORE_STEPS).count()
+            }),
+            Op::RetireModel { store, model } => self.revise(store, |_, store| {
+                store.models.sort_by_key(|it| it.id == model);
+                store.models.len() - 1
+            }),
+            _ => unreachable!("{op:?} does not stand alone"),
+        }
+        self.is_restructuring = true;
+        self.changes += 1;
+    }
+
+    pub(crate) fn drop_label(&mut self, label: u32) {
+        self.erase(Id(label));
+        self.dropped_labels.push(label);
+    }
+
+    fn create_store(&mut self, id: &str, name: &str, created_ms: u64) {
+        let answers_to_name = self.stores.is_free(name);
+        if answers_to_name {
+            self.stores.by_name.insert(name.to_owned(), id.to_owned());
+        }
+        let (id, name, models, labels) = (id.into(), name.into(), Vec::new(), Default::default());
+        self.save(Store { id, name, answers_to_name, created_ms, models, labels });
+    }
+
+    /// The store stops answering at once. Its tuples are left to the sweep.
+    fn delete_store(&mut self, store: &str) {
+        let store = self.judged(store);
+        self.records_of(&store).into_iter().for_each(|record| self.erase(record));
+        store.models.iter().for_each(|model| self.erase_model(model));
+        for &id in &store.labels {
+            if self.is_idle(id) {
+                self.drop_label(id);
+            } else {
+                self.stores.labels[&id].is_dead = true;
+                self.stores.sweep.waiting.insert(id);
+                *self.stores.sweep.dying.entry(store.id.clone()).or_default() += 1;
+            }
+        }
+        self.stores.by_id.remove(&store.id);
+        if store.answers_to_name {
+            self.stores.by_name.remove(&store.name);
+        }
+    }
+
+    /// Lets `change` alter a store's models and say how many to keep, and retires the rest.
+    fn revise(&mut self, store: &str, change: impl FnOnce(&mut Self, &mut Store) -> usize) {
+        let mut store = self.judged(store);
+        let kept = change(self, &mut store);
+        store.models.drain(kept..).for_each(|model| self.erase_model(&model));
+        let used: HashSet<_> = store.models.iter().flat_map(|it| it.labels.clone()).collect();
+        for id in store.labels.clone() {
+            if !used.contains(&id) && self.is_idle(id) {
+                store.labels.remove(&id);
+                self.drop_label(id);
+            }
+        }
+        self.save(store);
+    }
+
+    fn write_model(&mut self, store: &mut Store, id: &str, json: &str) -> Model {
+        let plan = Plan::compile(json).expect("the model has been judged");
+        let owner = self.records_of(store)[0];
+        let record = self.built_id(Space::Action, &plan::model_name(owner, id));
+        self.fill(record, [plan::ANCHOR]);
+        let labels: Vec<_> = plan.labels.iter().map(|it| self.label(store, it)).collect();
+        let definitions: Vec<_> = (plan.definitions.iter())
+            .map(|it| self.built_id(Space::Action, &plan::definition_name(record, &it.name)).0)
+            .collect();
+        for (definition, &id) in plan.definitions.iter().zip(&definitions) {
+            let steps = definition.steps.iter();
+            self.fill(Id(id), steps.map(|step| step.renumbered(&labels, &definitions).encode()));
+        }
+        let steps = plan.definitions.iter().map(|it| it.steps.len()).sum::<usize>() + labels.len();
+        let (id, json, plan) = (id.to_owned(), json.to_owned(), plan.into());
+        Model { id, json, record: record.0, definitions, labels, steps, plan }
+    }
+
+    /// Gives the store this label, with all that the new model asks of it.
+    fn label(&mut self, store: &mut Store, wanted: &inforce_model::Label) -> u32 {
+        let id = self.built_id(Space::Action, &plan::label_name(&store.id, &wanted.name));
+        if store.labels.insert(id.0).is_none() {
+            self.fill(id, [plan::ANCHOR]);
+        }
+        let new = || Label { store: store.id.clone(), ..Label::default() };
+        let label = self.stores.labels.entry(id.0).or_insert_with(new);
+        label.can_deny |= wanted.can_deny;
+        if wanted.is_mirrored {
+            // The model was refused until the label had no tuple left to copy.
+            label.mirror = Mirror::Complete;
+        }
+        id.0
+    }
+
+    fn save(&mut self, store: Store) {
+        let records = self.records_of(&store);
+        let entry = plan::store_entry(records[0], store.models.first().map(|it| Id(it.record)));
+        for record in records {
+            self.erase(record);
+            self.fill(record, [entry]);
+        }
+        self.stores.by_id.insert(store.id.clone(), store);
+    }
+
+    /// The record by the store's id, and then any by its name.
+    fn records_of(&mut self, store: &Store) -> Vec<Id> {
+        let names = [&store.id].into_iter().chain(store.answers_to_name.then_some(&store.name));
+        names.map(|name| self.built_id(Space::Action, &plan::store_name(name))).collect()
+    }
+
+    fn judged(&self, store: &str) -> Store {
+        self.stores.find(store).expect("the change has been judged").clone()
+    }
+
+    fn is_idle(&self, label: u32) -> bool {
+        !self.names.has_tuples(Id(label)) && !self.stores.sweep.includes(label)
+    }
+
+    fn erase_model(&mut self, model: &Model) {
+        model.definitions.iter().chain([&model.record]).for_each(|&id| self.erase(Id(id)));
+    }
+
+    fn erase(&mut self, record: Id) {
+        self.view.edges(Relation::Plan, record).for_each(|edge| self.remove(edge));
+    }
+
+    fn fill(&mut self, record: Id, entries: impl IntoIterator<Item = Entry>) {
+        plan::edges(record, entries).for_each(|edge| self.add(edge));
+    }
+}

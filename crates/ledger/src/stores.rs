@@ -1,0 +1,210 @@
+//! Stores, their models and their labels: what nodes know of them beyond the index.
+//!
+//! A *label* is the tuples of one store, type, relation and kind of user. It outlives the models
+//! that admit it, for as long as it has tuples. These types are part of a snapshot's format.
+
+mod judge;
+mod queries;
+mod sweep;
+
+use std::sync::{Arc, OnceLock};
+
+use imbl::{OrdMap, OrdSet};
+use inforce_api::{StoreInfo, Ulid, time};
+use inforce_index::relate::plan;
+use inforce_index::{Edge, Id, Relation, Space, View};
+use inforce_model::{Plan, SubjectName, Tuple};
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+pub use self::queries::StoredTuple;
+pub(crate) use self::queries::from_user;
+use self::sweep::Sweep;
+use crate::{Op, Request, TupleKey};
+
+/// The most stores of a cluster.
+pub const MAX_STORES: usize = 100_000;
+
+/// The most models of a store that answer. Writing one more retires the oldest.
+pub const MAX_MODELS: usize = 64;
+
+/// The same for their steps, together. It bounds the work of deleting the store.
+pub const MAX_STORE_STEPS: usize = 100_000;
+
+/// The most labels of a store, those of retired models included while they have tuples.
+pub const MAX_LABELS: usize = 20_000;
+
+/// A clone shares everything.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Stores {
+    pub(crate) by_id: OrdMap<String, Store>,
+    /// The id of the store that answers to each name.
+    pub(crate) by_name: OrdMap<String, String>,
+    /// By the id of their records.
+    pub(crate) labels: OrdMap<u32, Label>,
+    pub(crate) sweep: Sweep,
+}
+
+/// A family of tuples, and the models that they are read by.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Store {
+    pub(crate) id: String,
+    pub(crate) name: String,
+    pub(crate) answers_to_name: bool,
+    pub(crate) created_ms: u64,
+    /// Those that answer, the newest first.
+    pub(crate) models: Vec<Arc<Model>>,
+    pub(crate) labels: OrdSet<u32>,
+}
+
+/// A model that answers.
+#[derive(Serialize, Deserialize)]
+pub struct Model {
+    pub(crate) id: String,
+    pub(crate) json: String,
+    /// The ids of its own record, and of those of its plan's definitions and labels.
+    pub(crate) record: u32,
+    pub(crate) definitions: Vec<u32>,
+    pub(crate) labels: Vec<u32>,
+    pub(crate) steps: usize,
+    /// Compiled when it is first needed, so that a node's start does not wait for it.
+    #[serde(skip)]
+    pub(crate) plan: OnceLock<Plan>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub(crate) store: String,
+    pub(crate) mirror: Mirror,
+    /// Set for good by any model under which it can deny, since that model may come back.
+    pub(crate) can_deny: bool,
+    /// Its store is deleted, and its tuples are waiting to be swept.
+    pub(crate) is_dead: bool,
+}
+
+/// Whether a label's tuples are at their other end too. It only ever advances.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Mirror {
+    #[default]
+    None,
+    /// New tuples are, and the sweep is copying the old. No model relies on it yet.
+    Partial,
+    Complete,
+}
+
+/// Where a tuple is or would be stored.
+pub(crate) struct Home {
+    pub(crate) relation: Relation,
+    pub(crate) label: Id,
+    /// The subject whose record holds it, and its other end.
+    pub(crate) ends: [SubjectName; 2],
+}
+
+impl Stores {
+    /// The store that answers to this id or name.
+    pub(crate) fn find(&self, store: &str) -> Option<&Store> {
+        self.by_id.get(self.by_name.get(store).map_or(store, String::as_str))
+    }
+
+    /// Whether there is nothing here, as in every cluster that has only grants.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_id.is_empty() && self.labels.is_empty()
+    }
+
+    /// The home of a tuple, if its store has its label.
+    pub(crate) fn home(&self, view: View<'_>, key: TupleKey<'_>) -> Option<Home> {
+        let tuple @ Tuple { user, object, .. } = key.parse().ok()?;
+        let label = self.find(key.store)?.label(view, &tuple.label())?;
+        let (relation, ends) = if user.relation.is_some() || user.is_wildcard() {
+            (Relation::Usersets, [object, user.object])
+        } else {
+            (Relation::Objects, [user.object, object])
+        };
+        Some(Home { relation, label, ends: ends.map(|end| end.subject()) })
+    }
+
+    /// The mirror of `edge`, if it is a tuple whose label has one.
+    pub(crate) fn mirror(&self, edge: Edge) -> Option<Edge> {
+        edge.mirrored().filter(|_| self.labels[&edge.to.0].mirror != Mirror::None)
+    }
+
+    /// Whether removing `edge` could give somebody access.
+    pub(crate) fn can_deny(&self, edge: Edge) -> bool {
+        edge.relation.holds_tuples() && self.labels[&edge.to.0].can_deny
+    }
+}
+
+impl Home {
+    /// Its edge, if `id` has one for both of its ends.
+    pub(crate) fn edge(&self, mut id: impl FnMut(&str) -> Option<Id>) -> Option<Edge> {
+        Some(Edge::tuple(self.relation, id(&self.ends[0])?, self.label, id(&self.ends[1])?))
+    }
+}
+
+impl Store {
+    /// What the API says of it.
+    pub fn info(&self) -> StoreInfo {
+        StoreInfo {
+            id: ulid(&self.id),
+            name: self.name.parse().expect("names are validated before the log"),
+            answers_to_name: self.answers_to_name,
+            created_at: time(self.created_ms),
+            models: self.models.iter().map(|model| model.id()).collect(),
+        }
+    }
+
+    /// The model that has this id, or else the newest.
+    pub fn model(&self, id: Option<&str>) -> Option<&Model> {
+        self.models.iter().find(|model| id.is_none_or(|id| model.id == id)).map(Arc::as_ref)
+    }
+
+    /// The id of a label, which is named as [`Tuple::label`] does.
+    pub(crate) fn label(&self, view: View<'_>, label: &str) -> Option<Id> {
+        view.id(Space::Action, &plan::label_name(&self.id, label))
+    }
+}
+
+impl Model {
+    /// Its id.
+    pub fn id(&self) -> Ulid {
+        ulid(&self.id)
+    }
+
+    /// What was written.
+    pub fn json(&self) -> &str {
+        &self.json
+    }
+
+    /// What that compiles to.
+    pub fn plan(&self) -> &Plan {
+        self.plan.get_or_init(|| Plan::compile(&self.json).expect("a valid model stays valid"))
+    }
+
+    /// The id in the index of each of its plan's definitions.
+    pub fn definition_ids(&self) -> &[u32] {
+        &self.definitions
+    }
+
+    /// The id in the index of each of its plan's labels.
+    pub fn label_ids(&self) -> &[u32] {
+        &self.labels
+    }
+}
+
+impl Request<'_> {
+    /// The id of the store or the model that this request creates, if it applies at `position`.
+    ///
+    /// Unless the request chooses it, the position stands where a ULID has its time. So ids sort in
+    /// the order of the log, and any node can tell a retry which id its first attempt made.
+    pub fn created(&self, position: Position) -> Option<Ulid> {
+        let [Op::CreateStore { id, .. } | Op::WriteModel { id, .. }] = self.changes[..] else {
+            return None;
+        };
+        let hash = xxhash_rust::xxh3::xxh3_128(self.id.as_bytes());
+        Some(id.map_or_else(|| (u128::from(position.0) << 80 | hash >> 48).into(), ulid))
+    }
+}
+
+fn ulid(id: &str) -> Ulid {
+    id.parse().expect("ids are validated before the log")
+}

@@ -1,0 +1,116 @@
+//! What a [`Pin`] tells of stores, models and tuples.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use inforce_api::{StoresPage, StoresQuery};
+use inforce_index::relate::{self, Recorder, Scope, Stop, Unanswerable, plan};
+use inforce_index::{Edge, Id, Relation, Space};
+use inforce_model::Tuple;
+
+use super::Store;
+use crate::Pin;
+use crate::pin::name_of;
+
+/// A tuple that is in a store, spelled as it was written.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "`Change::WriteTuple` explains each one")]
+pub struct StoredTuple {
+    pub store: String,
+    pub user: String,
+    pub relation: String,
+    pub object: String,
+    pub expires_unix_ms: Option<u64>,
+}
+
+impl Pin {
+    /// The store that answers to this id or name.
+    pub fn store(&self, store: &str) -> Option<&Store> {
+        self.stores.find(store)
+    }
+
+    /// One page of the stores.
+    pub fn stores(&self, StoresQuery { store, after, limit }: &StoresQuery) -> StoresPage {
+        let after = after.as_deref().map_or(Unbounded, Excluded);
+        let all = self.stores.by_id.range::<_, str>((after, Unbounded));
+        let mut stores: Vec<_> = match store {
+            Some(store) => self.store(store).iter().map(|it| it.info()).collect(),
+            None => all.take(limit.get() + 1).map(|(_, it)| it.info()).collect(),
+        };
+        let next = (stores.len() > limit.get()).then(|| stores[limit.get() - 1].id.clone());
+        stores.truncate(limit.get());
+        StoresPage { position: self.position, stores, next }
+    }
+
+    /// What a check under a model would answer. It runs the very code that workers run.
+    pub fn relates(
+        &self,
+        scope: Scope<'_>,
+        question: Tuple<'_>,
+        recorder: &mut impl Recorder,
+    ) -> Result<bool, Unanswerable> {
+        relate::check(&self.index.view(), scope, question, recorder).map_err(|stop| match stop {
+            Stop::Unanswerable(why) => why,
+            Stop::Damaged => panic!("the index in this process's memory is damaged"),
+        })
+    }
+
+    /// The tuples of every store whose user is `subject`, or one of its usersets.
+    pub fn tuples_of(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
+        self.edges_at(subject, [Relation::Objects, Relation::Shares])
+            .filter_map(|it| self.tuple(it))
+    }
+
+    /// The tuples of every store whose object is `subject`.
+    pub fn tuples_on(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
+        self.edges_at(subject, [Relation::Usersets, Relation::Users])
+            .filter_map(|it| self.tuple(it))
+    }
+
+    /// Spells out the tuple that an edge holds, mirrors or reverses, unless its store is deleted.
+    pub fn tuple(&self, edge: Edge) -> Option<StoredTuple> {
+        let home = if edge.relation.is_forward() { edge.at_home() } else { edge.reversed()? };
+        self.stores.labels.get(&home.to.0).filter(|label| !label.is_dead)?;
+        let Edge { from: user, to: label, action: object, .. } = from_user(home);
+        let name = |space, id| name_of(self.index.view(), space, id);
+        let [user, object] = [user, object].map(|id| name(Space::Subject, id));
+        let label = name(Space::Action, label);
+        let (store, label) = label.strip_prefix(plan::RESERVED)?.split_once(':')?;
+        let Tuple { user, relation, object } = Tuple::of_label(label, &user, &object)?;
+        Some(StoredTuple {
+            store: store.to_owned(),
+            user: user.to_string(),
+            relation: relation.to_owned(),
+            object: object.to_string(),
+            expires_unix_ms: self.expiries.get(&home).copied(),
+        })
+    }
+
+    /// The edges of a forward and a reverse relation that leave `subject`.
+    pub(crate) fn edges_at(
+        &self,
+        subject: &str,
+        [forward, reverse]: [Relation; 2],
+    ) -> impl Iterator<Item = Edge> + use<'_> {
+        let (index, others) = (self.index.view(), self.reverse.view());
+        let id = index.id(Space::Subject, subject).into_iter();
+        id.flat_map(move |id| index.edges(forward, id).chain(others.edges(reverse, id)))
+    }
+
+    /// Whether only tuples mention this name, and it is not that of a `user`.
+    pub(crate) fn is_mere_object(&self, id: Id, name: &[u8]) -> bool {
+        let has = |relation: Relation| {
+            let region = if relation.is_forward() { &self.index } else { &self.reverse };
+            region.view().edges(relation, id).next().is_some()
+        };
+        let of_subjects =
+            [Relation::Grants, Relation::Groups, Relation::Suspended, Relation::Members];
+        !self.stores.is_empty()
+            && (name.contains(&b'/') || name == b"*")
+            && !of_subjects.into_iter().any(has)
+    }
+}
+
+/// A tuple's edge as it leaves the user.
+pub(crate) fn from_user(edge: Edge) -> Edge {
+    edge.reversed().filter(|_| edge.relation == Relation::Usersets).unwrap_or(edge)
+}

@@ -1,0 +1,129 @@
+//! Work on every tuple of a label, a bounded piece to each log entry: removing those of a deleted
+//! store, and copying to their objects those that a new model starts to follow.
+//!
+//! No index lists tuples by label, so a pass reads all tuples, for many labels at once.
+
+use imbl::{OrdMap, OrdSet};
+use inforce_index::{Delta, Edge, Id, Relation, Space, View};
+use inforce_model::Plan;
+use inforce_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_LABELS, Mirror};
+use crate::batch::Batch;
+use crate::ledger::MAX_EXPIRIES;
+use crate::{Error, Ledger, Op};
+
+/// The records and tuples that one entry reads: a few tens of milliseconds.
+const READS: usize = 200_000;
+
+const HOMES: [Relation; 2] = [Relation::Objects, Relation::Usersets];
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sweep {
+    /// The labels of the pass that is under way.
+    current: OrdSet<u32>,
+    /// Where it goes on: a subject, one of [`HOMES`], a label and the other end.
+    cursor: [u32; 4],
+    /// The labels of later passes.
+    pub(crate) waiting: OrdSet<u32>,
+    /// How many labels each deleted store has left.
+    pub(crate) dying: OrdMap<String, usize>,
+}
+
+impl Sweep {
+    pub(crate) fn includes(&self, label: u32) -> bool {
+        self.current.contains(&label) || self.waiting.contains(&label)
+    }
+
+    /// The next tuples of the current labels, and whether they are the last.
+    fn advance(&mut self, view: View<'_>) -> (Vec<Edge>, bool) {
+        if self.current.is_empty() {
+            self.current = self.waiting.iter().copied().take(MAX_LABELS).collect();
+            self.current.iter().for_each(|label| _ = self.waiting.remove(label));
+            self.cursor = Default::default();
+        }
+        let (mut found, mut reads) = (Vec::new(), 0);
+        while self.cursor[0] < view.id_limit(Space::Subject) {
+            let [subject, home, label, end] = self.cursor;
+            let first = Edge::tuple(HOMES[home as usize], Id(subject), Id(label), Id(end));
+            for tuple in view.edges_from(first) {
+                reads += 1;
+                found.extend(self.current.contains(&tuple.to.0).then_some(tuple));
+                if reads >= READS || found.len() == MAX_EXPIRIES {
+                    self.cursor = [subject, home, tuple.to.0, tuple.action.0 + 1];
+                    return (found, false);
+                }
+            }
+            self.cursor = [subject + home, 1 - home, 0, 0];
+            reads += 1;
+            if reads >= READS {
+                return (found, false);
+            }
+        }
+        (found, true)
+    }
+}
+
+impl Ledger {
+    /// Whether [`sweep`](Self::sweep) has work to do.
+    pub fn needs_sweep(&self) -> bool {
+        !self.stores.sweep.current.is_empty() || !self.stores.sweep.waiting.is_empty()
+    }
+
+    /// Does the next piece of that work. It changes no answer.
+    pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
+        self.pass(position);
+        if !self.needs_sweep() {
+            return Ok(Delta::default());
+        }
+        let (tuples, is_over) = self.stores.sweep.advance(self.index.view());
+        let mut batch =
+            Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
+        for tuple in tuples {
+            if batch.stores.labels[&tuple.to.0].is_dead {
+                batch.remove(tuple);
+            } else if let Some(mirror) = batch.stores.mirror(tuple) {
+                batch.add(mirror);
+            }
+        }
+        if is_over {
+            batch.end_pass();
+        }
+        let finished = batch.finish(&mut self.expiries);
+        self.publish(finished)
+    }
+
+    /// Starts the copy that a model has been told to wait for.
+    pub(crate) fn start_copying(&mut self, changes: &[Op<'_>]) {
+        let [Op::WriteModel { store, definition, .. }] = *changes else { return };
+        let (Some(store), Ok(plan)) = (self.stores.find(store), Plan::compile(definition)) else {
+            return;
+        };
+        for Id(id) in self.unmirrored(store, &plan) {
+            let label = &mut self.stores.labels[&id];
+            if label.mirror == Mirror::None {
+                label.mirror = Mirror::Partial;
+                self.stores.sweep.waiting.insert(id);
+            }
+        }
+    }
+}
+
+impl Batch<'_> {
+    fn end_pass(&mut self) {
+        for id in std::mem::take(&mut self.stores.sweep.current) {
+            let (label, sweep) = (&mut self.stores.labels[&id], &mut self.stores.sweep);
+            if !label.is_dead {
+                label.mirror = Mirror::Complete;
+            // A label that died during the pass waits for a whole one.
+            } else if !sweep.waiting.contains(&id) {
+                sweep.dying[&label.store] -= 1;
+                if sweep.dying[&label.store] == 0 {
+                    sweep.dying.remove(&label.store);
+                }
+                self.drop_label(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Flattens a valid model into steps, and marks its plain groups and the labels that can deny.
+
+use super::{Definition, Graph, Label, Plan, Rule, references};
+use crate::Step;
+
+pub(super) fn lower(mut graph: Graph) -> Plan {
+    mark_denials(&mut graph);
+    let Graph { names, rules, labels } = graph;
+    let plain: Vec<_> = (0..).zip(&rules).map(|(at, rule)| is_plain(at, rule, &labels)).collect();
+    let definitions = names.into_iter().zip(&rules).enumerate().map(|(place, (name, rule))| {
+        let mut lowering = Lowering { place, plain: &plain, labels: &labels, steps: Vec::new() };
+        lowering.root(rule);
+        Definition { name, steps: lowering.steps }
+    });
+    Plan { definitions: definitions.collect(), labels }
+}
+
+/// Any relation can be checked, so a label can deny if any reaches it through an odd number of
+/// exclusions.
+fn mark_denials(Graph { rules, labels, .. }: &mut Graph) {
+    let mut unvisited = Vec::from_iter((0..rules.len()).map(|place| (place, false)));
+    let mut is_negated = vec![false; rules.len()];
+    while let Some((place, negated)) = unvisited.pop() {
+        rules[place].each_leaf(negated, &mut |leaf, negated| {
+            let (label, target) = if negated { references(leaf) } else { (None, None) };
+            label.into_iter().for_each(|label| labels[label].can_deny = true);
+            let first_time = |&target: &usize| !std::mem::replace(&mut is_negated[target], true);
+            unvisited.extend(target.filter(first_time).map(|target| (target, true)));
+        });
+    }
+}
+
+/// Whether the relation at `place` is just a set: of users, and of others like itself.
+fn is_plain(place: u32, rule: &Rule, labels: &[Label]) -> bool {
+    let is_bare = |label: u32| labels[label as usize].conditions.is_empty();
+    match *rule {
+        Rule::Any(ref rules) => rules.iter().all(|rule| is_plain(place, rule, labels)),
+        Rule::Leaf(Step::Direct { label, .. }) => is_bare(label),
+        Rule::Leaf(Step::Userset { label, target }) => is_bare(label) && target == place,
+        _ => false,
+    }
+}
+
+struct Lowering<'a> {
+    place: usize,
+    plain: &'a [bool],
+    labels: &'a [Label],
+    steps: Vec<Step>,
+}
+
+impl Lowering<'_> {
+    fn root(&mut self, rule: &Rule) {
+        self.operand(rule);
+        let nests = self.steps.iter().any(|step| matches!(step, Step::Userset { .. }));
+        if self.plain[self.place] && nests {
+            self.steps[0] = Step::Group { end: self.steps.len() as u32 };
+        }
+    }
+
+    /// Appends exactly one operator, and its operands.
+    fn operand(&mut self, rule: &Rule) {
+        let start = self.steps.len();
+        self.steps.push(Step::Any { end: 0 });
+        match rule {
+            Rule::All(rules) => rules.iter().for_each(|rule| self.operand(rule)),
+            Rule::But(rules) => rules.iter().for_each(|rule| self.operand(rule)),
+            Rule::Any(_) | Rule::Leaf(_) => self.alternatives(rule),
+        }
+        let end = self.steps.len() as u32;
+        self.steps[start] = match rule {
+            Rule::All(_) => Step::All { end },
+            Rule::But(_) => Step::But { end },
+            Rule::Any(_) | Rule::Leaf(_) => Step::Any { end },
+        };
+    }
+
+    /// Appends operands of a union, into which nested unions dissolve.
+    fn alternatives(&mut self, rule: &Rule) {
+        match *rule {
+            Rule::Any(ref rules) => rules.iter().for_each(|rule| self.alternatives(rule)),
+            Rule::All(_) | Rule::But(_) => self.operand(rule),
+            // Under this model, a tuple without a condition does not count.
+            Rule::Leaf(leaf)
+                if references(leaf).0.is_some_and(|it| !self.labels[it].is_unconditional) => {}
+            Rule::Leaf(Step::Userset { label, target })
+                if self.plain[target as usize] && target as usize != self.place =>
+            {
+                self.steps.push(Step::Groups { label, target });
+            }
+            Rule::Leaf(leaf) => self.steps.push(leaf),
+        }
+    }
+}

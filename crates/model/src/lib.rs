@@ -1,0 +1,15 @@
+//! Authorization models in OpenFGA's form, as pure functions.
+//!
+//! With the feature `compiler`, `Plan::compile` validates a model's JSON, and turns each of its
+//! relations into a flat list of [`Step`]s. A worker needs only the steps, and the syntax of
+//! [`Object`]s and [`User`]s.
+
+#[cfg(feature = "compiler")]
+mod compiler;
+mod step;
+mod syntax;
+
+#[cfg(feature = "compiler")]
+pub use compiler::{BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan};
+pub use step::Step;
+pub use syntax::{Malformed, Object, SubjectName, Tuple, User};

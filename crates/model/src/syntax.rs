@@ -1,0 +1,201 @@
+//! How the parts of a tuple are spelled, and which subject each object is.
+
+use std::fmt;
+use std::ops::Deref;
+
+use arrayvec::ArrayString;
+
+const MAX_TYPE_BYTES: usize = 254;
+const MAX_RELATION_BYTES: usize = 50;
+/// An object's name in the index is no longer than its spelling here.
+const MAX_OBJECT_BYTES: usize = 1024;
+
+const USER: &str = "user";
+const WILDCARD: &str = "*";
+
+/// A part of a tuple that is misspelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages explain them")]
+pub enum Malformed {
+    #[error("the user must be spelled `type:id`, `type:id#relation` or `type:*`")]
+    User,
+    #[error("the relation must be 1 to 50 bytes, with no `:`, `#`, `@` or space")]
+    Relation,
+    #[error("the object must be spelled `type:id`, with no `#`, space or wildcard")]
+    Object,
+}
+
+/// `type:id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Object<'a> {
+    /// Its type.
+    pub kind: &'a str,
+    /// Which one of that type.
+    pub id: &'a str,
+}
+
+/// `type:id`, the userset `type:id#relation`, or the wildcard `type:*`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct User<'a> {
+    /// Who, or whose userset.
+    pub object: Object<'a>,
+    /// The relation of a userset.
+    pub relation: Option<&'a str>,
+}
+
+/// "The user has the relation on the object": a stored fact, or what a check asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the type's comment explains its fields")]
+pub struct Tuple<'a> {
+    pub user: User<'a>,
+    pub relation: &'a str,
+    pub object: Object<'a>,
+}
+
+/// The name of an object among the subjects, built without allocating.
+pub struct SubjectName(ArrayString<MAX_OBJECT_BYTES>);
+
+impl Deref for SubjectName {
+    type Target = str;
+
+    #[inline]
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl<'a> Object<'a> {
+    #[inline]
+    fn parse(text: &'a str) -> Option<Self> {
+        let (kind, id) = text.split_once(':')?;
+        let is_valid = is_type(kind) && is_word(id, b"#:") && text.len() <= MAX_OBJECT_BYTES;
+        is_valid.then_some(Self { kind, id })
+    }
+
+    /// The subject that it is, as AuthZEN and SCIM name them: `user:ana` is `ana`, and `ward:4` is
+    /// `ward/4`. That is how a suspension reaches every model.
+    #[inline]
+    pub fn subject(self) -> SubjectName {
+        let mut name = ArrayString::new();
+        if self.kind != USER || self.id.contains('/') {
+            name.push_str(self.kind);
+            name.push('/');
+        }
+        name.push_str(self.id);
+        SubjectName(name)
+    }
+
+    /// The object of this type that is this [`subject`](Self::subject).
+    pub fn of_subject(kind: &'a str, subject: &'a str) -> Self {
+        let id = subject.strip_prefix(kind).and_then(|rest| rest.strip_prefix('/'));
+        Self { kind, id: id.unwrap_or(subject) }
+    }
+}
+
+impl<'a> User<'a> {
+    /// Checks the spelling.
+    #[inline]
+    pub fn parse(text: &'a str) -> Result<Self, Malformed> {
+        let (object, relation) = text.split_once('#').map_or((text, None), |(o, r)| (o, Some(r)));
+        let object = Object::parse(object).ok_or(Malformed::User)?;
+        let is_valid = relation.is_none_or(|it| is_relation(it) && !object.id.contains(WILDCARD));
+        is_valid.then_some(Self { object, relation }).ok_or(Malformed::User)
+    }
+
+    /// Whether it stands for everybody of its type.
+    #[inline]
+    pub fn is_wildcard(self) -> bool {
+        self.object.id == WILDCARD
+    }
+}
+
+impl<'a> Tuple<'a> {
+    /// Checks the spelling of each part.
+    #[inline]
+    pub fn parse(user: &'a str, relation: &'a str, object: &'a str) -> Result<Self, Malformed> {
+        let user = User::parse(user)?;
+        let object = Object::parse(object).filter(|it| it.id != WILDCARD);
+        let relation = is_relation(relation).then_some(relation).ok_or(Malformed::Relation)?;
+        Ok(Self { user, relation, object: object.ok_or(Malformed::Object)? })
+    }
+
+    /// The tuple of this [`label`](Self::label) that joins these two subjects.
+    pub fn of_label(label: &'a str, user: &'a str, object: &'a str) -> Option<Self> {
+        let (definition, kind) = label.split_once('@')?;
+        let (object_kind, relation) = definition.split_once('#')?;
+        let (kind, userset) = kind.split_once('#').map_or((kind, None), |(k, r)| (k, Some(r)));
+        let user = Object::of_subject(kind.strip_suffix(":*").unwrap_or(kind), user);
+        let object = Object::of_subject(object_kind, object);
+        Some(Self { user: User { object: user, relation: userset }, relation, object })
+    }
+
+    /// Its type, relation and kind of user, as in `doc#viewer@group#member`.
+    pub fn label(self) -> String {
+        let Self { user, relation, object } = self;
+        let suffix = match user.relation {
+            Some(relation) => ["#", relation],
+            None => [if user.is_wildcard() { ":*" } else { "" }, ""],
+        };
+        [object.kind, "#", relation, "@", user.object.kind, suffix[0], suffix[1]].concat()
+    }
+}
+
+impl fmt::Display for Object<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.kind, self.id)
+    }
+}
+
+impl fmt::Display for User<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.object.fmt(f)?;
+        self.relation.map_or(Ok(()), |relation| write!(f, "#{relation}"))
+    }
+}
+
+#[inline]
+pub(crate) fn is_type(text: &str) -> bool {
+    text.len() <= MAX_TYPE_BYTES && is_word(text, b"#:@")
+}
+
+#[inline]
+pub(crate) fn is_relation(text: &str) -> bool {
+    text.len() <= MAX_RELATION_BYTES && is_word(text, b"#:@")
+}
+
+#[inline]
+fn is_word(text: &str, separators: &[u8]) -> bool {
+    let is_bad = |byte: u8| byte <= b' ' || byte == 0x7f || separators.contains(&byte);
+    !text.is_empty()
+        && !text.bytes().fold(false, |any, byte| any | is_bad(byte))
+        && (text.is_ascii() || !text.contains(char::is_control))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tuple_is_rebuilt_from_its_label_and_its_subjects() {
+        let users = ["user:ana", "user:a/b", "user:user/a", "user:*", "a/b:*", "team:x#member"];
+        for user in users {
+            let tuple = Tuple::parse(user, "viewer", "doc:a@b/c").unwrap();
+            let (label, names) =
+                (tuple.label(), [tuple.user.object, tuple.object].map(Object::subject));
+            assert_eq!(Tuple::of_label(&label, &names[0], &names[1]), Some(tuple));
+            assert_eq!(tuple.user.to_string(), user);
+        }
+    }
+
+    #[test]
+    fn misspellings_are_refused() {
+        for user in ["ana", "*", ":a", "user:", "user:a b", "user:a:b", "team:*#member", "team:x#"]
+        {
+            assert_eq!(Tuple::parse(user, "viewer", "doc:1"), Err(Malformed::User), "{user}");
+        }
+        assert_eq!(Tuple::parse("user:a", "a#b", "doc:1"), Err(Malformed::Relation));
+        for object in ["doc", "doc:*", "doc:1#viewer", "doc:\0"] {
+            assert_eq!(Tuple::parse("user:a", "viewer", object), Err(Malformed::Object));
+        }
+    }
+}
