@@ -33,6 +33,12 @@ use crate::types::{LogId, Vote};
 const WAL_DIR: &str = "wal";
 const SNAPSHOT_FILE: &str = "snapshot";
 
+/// After the candidate's own: a voter's sync that is under way, that of its vote, and one to spare.
+const SYNCS_PER_ELECTION: u32 = 3;
+
+/// A disk that has hung once must not hold up the next election for long.
+const MAX_ELECTION: Duration = Duration::from_secs(15);
+
 /// An open log. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Disk(Arc<Open>);
@@ -44,8 +50,8 @@ struct Open {
     halt: Halt,
     /// Held while the snapshot file is replaced, so that an older one never wins.
     publishing: Mutex<()>,
-    /// When the last vote was synced, and how long that took.
-    voted: Mutex<Option<(Instant, Duration)>>,
+    /// When the last election should be over, if the other disks are as slow as this one.
+    election_ends: Mutex<Option<Instant>>,
 }
 
 impl Disk {
@@ -60,8 +66,8 @@ impl Disk {
         let (wal, contents) = Wal::open(&path.join(WAL_DIR), header, halt.clone())?;
         inforce_files::sync_dir(&path)?;
         let contents = Mutex::new(contents);
-        let (publishing, voted) = Default::default();
-        Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing, voted })))
+        let (publishing, election_ends) = Default::default();
+        Ok(Self(Arc::new(Open { path, contents, wal, halt, publishing, election_ends })))
     }
 
     /// What the log holds, unsynced edits included.
@@ -105,17 +111,24 @@ impl Disk {
     }
 
     /// Records a vote, durably.
+    ///
+    /// openraft also records who has won the term that is on disk already. That promises nothing,
+    /// and is synced before any entry of the winner's, so a new leader is answered without a sync.
     pub(crate) async fn vote(&self, vote: Vote) -> io::Result<()> {
+        let is_result = vote.committed && vote.leader_id.term == self.contents().term();
         let began = Instant::now();
         self.write(Edit::Vote(vote));
-        self.sync().await?;
-        *self.0.voted.lock() = Some((Instant::now(), began.elapsed()));
+        if !is_result {
+            self.sync().await?;
+            let rest = MAX_ELECTION.min(began.elapsed() * SYNCS_PER_ELECTION);
+            *self.0.election_ends.lock() = Some(Instant::now() + rest);
+        }
         Ok(())
     }
 
-    /// How long ago the last vote was synced, and how long that took.
-    pub(crate) fn last_vote(&self) -> Option<(Duration, Duration)> {
-        self.0.voted.lock().map(|(at, took)| (at.elapsed(), took))
+    /// Whether the election in which this node last voted may still be waiting for other disks.
+    pub(crate) fn is_election_pending(&self) -> bool {
+        self.0.election_ends.lock().is_some_and(|end| Instant::now() < end)
     }
 
     /// From the next sync on, tells `sink` the watermark before any write counts as durable (D5).

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::Header;
-use crate::types::{Entry, LogId, Membership, Vote, weight};
+use crate::types::{Entry, LogId, Membership, Vote, is_majority, weight};
 
 /// A change to a log.
 #[derive(Clone, Debug)]
@@ -150,6 +151,12 @@ impl Contents {
         let settled = logged.clone().filter(|(index, _)| **index < uncommitted).count();
         let snapshot = [&self.snapshot.former_members, self.snapshot.members.membership()];
         snapshot.into_iter().chain(logged.map(|(_, members)| members)).skip(settled).collect()
+    }
+
+    /// Whether those who `count` are a majority of the latest voters, in both sets during a change.
+    pub(crate) fn has_majority(&self, count: impl Fn(&NodeName) -> bool) -> bool {
+        let members = self.recent_memberships().pop();
+        members.is_some_and(|members| is_majority(members.get_joint_config(), count))
     }
 
     fn push(&mut self, entry: Entry) {

@@ -50,8 +50,7 @@ impl CheckQuorum {
     ) -> bool {
         let heard = |name: &NodeName| *self.answered.get(name).unwrap_or(&self.campaigned);
         let is_recent = |name: &NodeName| *name == own || now < heard(name) + QUORUM_TIMEOUT;
-        let voters = log.recent_memberships().pop().map(|members| members.get_joint_config());
-        self.lapsed |= !voters.is_some_and(|sets| crate::types::is_majority(sets, is_recent));
+        self.lapsed |= !log.has_majority(is_recent);
         let usable = sent.term == self.term && !self.lapsed;
         if let Some(follower) = follower.filter(|_| usable) {
             let latest = self.answered.entry(follower).or_default();

@@ -5,6 +5,7 @@
 //!
 //! openraft counts a late vote and keeps an isolated leader, so every reply passes D7 here first.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::{FutureExt, Stream, StreamExt};
@@ -20,9 +21,9 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
-use super::check_quorum::{CheckQuorum, QUORUM_TIMEOUT, Sent};
+use super::check_quorum::{CheckQuorum, Sent};
 use crate::clock::since_boot;
 use crate::disk::{Disk, Snapshot};
 use crate::net::{CallError, Reply, Request, RpcClient};
@@ -36,9 +37,6 @@ const WINDOW: usize = 16 << 10;
 /// A message takes one slot for itself and one for each of these, so the window holds 64 MiB.
 const SLOT_BYTES: usize = 4 << 10;
 
-/// After the candidate's own: the voter's, and the winner's and the voter's of the result.
-const SYNCS_PER_ELECTION: u32 = 3;
-
 type Outcome<T> = Result<T, RPCError<Types>>;
 
 #[derive(Clone)]
@@ -48,11 +46,20 @@ struct Shared {
     run: Arc<Run>,
     disk: Disk,
     quorum: Mutex<CheckQuorum>,
+    grants: watch::Sender<Grants>,
+}
+
+/// Who has synced a vote for this node, in the last term in which anybody has.
+#[derive(Default)]
+struct Grants {
+    term: u64,
+    voters: BTreeSet<NodeName>,
 }
 
 impl Network {
     pub(super) fn new(run: Arc<Run>, disk: Disk) -> Self {
-        Self(Arc::new(Shared { run, disk, quorum: Mutex::default() }))
+        let (quorum, grants) = Default::default();
+        Self(Arc::new(Shared { run, disk, quorum, grants }))
     }
 }
 
@@ -60,6 +67,20 @@ impl Shared {
     fn receive(&self, sent: Sent, follower: Option<NodeName>) -> bool {
         let log = self.disk.contents();
         self.quorum.lock().receive((self.run.name, &log), sent, follower, since_boot())
+    }
+
+    /// Notes a grant, and waits for a majority's. False if a grant in a later term comes first.
+    async fn majority_grants(&self, peer: NodeName, term: u64) -> bool {
+        self.grants.send_modify(|grants| {
+            if term > grants.term {
+                *grants = Grants { term, voters: [self.run.name].into() };
+            }
+            grants.voters.extend((term == grants.term).then_some(peer));
+        });
+        let is_decided = |grants: &Grants| {
+            grants.term > term || self.disk.contents().has_majority(|it| grants.voters.contains(it))
+        };
+        self.grants.subscribe().wait_for(is_decided).await.is_ok_and(|grants| grants.term == term)
     }
 }
 
@@ -151,11 +172,20 @@ impl RaftNetworkV2<Types> for Client {
         Box::pin(std::future::ready(Ok(replies.boxed())))
     }
 
+    /// Asks twice. The first answer waits for the voter's disk, which may take longer than D7 allows,
+    /// so no such grant counts. The campaign begins once a majority can repeat its grant at once.
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
+        let first = ballot(self.client.call(Request::Vote(request.clone())).await)?;
+        let (peer, term) = (self.client.peer().name, request.vote.leader_id.term);
+        if !first.vote_granted {
+            return Ok(first);
+        } else if !self.shared.majority_grants(peer, term).await {
+            return Err(unreachable(Err(CallError::Lost)).into());
+        }
         let late = |_| Err(CallError::Lost);
         Ok(ballot(self.call(request.vote, Request::Vote(request)).await.unwrap_or_else(late))?)
     }
@@ -166,8 +196,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
         // On slow disks, Raft would time out and begin the next election before each one ends.
-        let is_pending = |(ago, sync)| ago < QUORUM_TIMEOUT.min(sync * SYNCS_PER_ELECTION);
-        if self.shared.disk.last_vote().is_some_and(is_pending) {
+        if self.shared.disk.is_election_pending() {
             return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
         }
         Ok(ballot(self.client.call(Request::PreVote(request)).await)?)

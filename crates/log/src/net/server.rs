@@ -129,7 +129,12 @@ impl Connection {
                 run.answer_leader(Reply::Appended(outcome.map_err(Into::into)))
             }
             Request::Vote(request) => Reply::Voted(raft?.vote(request).await.ok()?),
-            Request::PreVote(request) => Reply::Voted(raft?.pre_vote(request).await.ok()?),
+            Request::PreVote(request) => {
+                let mut response = raft?.pre_vote(request).await.ok()?;
+                // A candidate with a quick disk would give up before this node's slow vote counts.
+                response.vote_granted &= !run.disk()?.is_election_pending();
+                Reply::Voted(response)
+            }
             Request::MissesLeader => Reply::MissesLeader(failover::misses_leader(raft?)),
             Request::TakeOver(request) => {
                 Reply::TookOver(Box::pin(raft?.handle_transfer_leader(request)).await.ok()?)

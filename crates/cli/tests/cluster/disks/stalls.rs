@@ -68,6 +68,21 @@ async fn a_leader_is_elected_although_syncs_take_300_ms() {
     cluster.write([reader("ana").grant()]).await;
 }
 
+/// One sync is longer than D7's 2 s in the second case, and only one survivor is slow in the third.
+#[tokio::test]
+async fn a_leader_is_elected_however_slow_the_syncs_are() {
+    let elect = async |milliseconds: [usize; 2]| {
+        let cluster = Cluster::start(0).await;
+        syncs::watch(&cluster).await;
+        let leader = cluster.leader().await.unwrap();
+        let others = cluster.nodes().iter().filter(|node| node.name != leader.name);
+        others.zip(milliseconds).for_each(|(node, it)| syncs::slow_down(node, it));
+        leader.kill();
+        cluster.write([reader("ana").grant()]).await;
+    };
+    tokio::join!(elect([800, 800]), elect([2_200, 2_200]), elect([5, 2_200]));
+}
+
 #[tokio::test]
 async fn syncs_of_800_ms_are_no_stall() {
     let cluster = Cluster::start(1).await;
