@@ -97,4 +97,6 @@ pub(crate) enum Proposal {
     Settle(Rc<Entry>),
     /// Those that have left the roster stop being learners.
     Retire,
+    /// H2: the operator ends the hold that a restore began.
+    Release,
 }

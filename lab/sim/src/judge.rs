@@ -113,6 +113,7 @@ impl Judge {
     }
 
     /// Promise 4: a deadline that lasts `until` rests on a majority's leases, which last as long.
+    /// Nothing backs one at a held position (H2).
     pub(crate) fn backs(&self, holder: Incarnation, state: &Entry, until: Time) -> bool {
         let leases = self.leases.get(&holder).map_or(&[][..], Vec::as_slice);
         let backing = |node: &&NodeId| {
@@ -122,7 +123,8 @@ impl Judge {
                 lease.node == **node && lasts && state.reflects(&lease.floor)
             })
         };
-        state.roster.iter().filter(backing).count() > state.roster.len() / 2
+        !state.head.membership.held
+            && state.roster.iter().filter(backing).count() > state.roster.len() / 2
     }
 
     /// The log has been cut back, and with it what was acknowledged.

@@ -109,10 +109,16 @@ impl Log {
             entry.head.membership = Arc::new(Membership {
                 nodes: nodes.map(|name| NodeAddress { name, address: String::new() }).collect(),
                 roster: roster_of(&roster),
-                ..Membership::default()
+                ..Membership::clone(&entry.head.membership)
             });
             (entry.members, entry.roster) = (members, roster);
         });
+    }
+
+    /// H2.
+    pub(crate) fn set_held(&mut self, held: bool) {
+        let author = Author::Consensus { term: self.term, content: &[held.into()] };
+        self.append(author, |entry| Arc::make_mut(&mut entry.head.membership).held = held);
     }
 
     /// Goes back to `position`. Terms then repeat, as they do after a real restore.

@@ -136,7 +136,7 @@ impl Plan {
             weather: Weather::draw(dice),
             faults,
             fault_gap: ms(dice.pick(&[200, 600, 2_000])),
-            restored: dice.chance(0.1),
+            restored: dice.chance(0.15),
             recovers_idle: dice.chance(0.5),
             // A cache is judged against its peers, so a drill needs some.
             drill: (servers > 1 && dice.chance(0.2)).then(|| dice.pick(Drill::VARIANTS)),

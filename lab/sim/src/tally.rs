@@ -50,6 +50,7 @@ pub(crate) enum Count {
     RangesJoined,
     ReloadsAfterCompaction,
     Restores,
+    HoldsReleased,
     ReloadsAfterRestore,
     SilentCachesWaitedOut,
     ShortLeasesWaitedOut,

@@ -34,6 +34,7 @@ impl Display for Event {
             Self::Commit(Proposal::Roster(roster)) => write!(f, "log: the roster is {roster:?}"),
             Self::Commit(Proposal::Settle(it)) => write!(f, "log: {} is in force", it.position()),
             Self::Commit(Proposal::Retire) => write!(f, "log: the learners retire"),
+            Self::Commit(Proposal::Release) => write!(f, "log: the hold is released"),
         }
     }
 }

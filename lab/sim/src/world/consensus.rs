@@ -14,6 +14,9 @@ use crate::tally::Count;
 /// How soon a node that got no read index asks again.
 const READ_INDEX_RETRY: Duration = ms(200);
 
+/// The share of restores that keep servers refusing until they are released (H2).
+const HELD_RESTORES: f64 = 1.0 / 3.0;
+
 impl<M: Model> World<M> {
     pub(super) fn keep_writing(&mut self) {
         if self.writing {
@@ -57,6 +60,10 @@ impl<M: Model> World<M> {
                 let stopped = stopped.filter(|_| self.env.dice.chance(0.5));
                 stopped.for_each(|node| self.nodes[node.0].crash());
             }
+            Proposal::Release => {
+                self.env.tally.count(Count::HoldsReleased);
+                self.env.log.set_held(false);
+            }
             Proposal::Settle(_) | Proposal::Retire => return,
         }
         self.replicate();
@@ -88,6 +95,11 @@ impl<M: Model> World<M> {
         self.env.log.restore(position, self.env.dice.pick(&[0, 1]));
         self.env.judge.restored(&self.env.log);
         self.writes.retain(|write| write.position <= position);
+        if self.env.dice.chance(HELD_RESTORES) {
+            self.env.log.set_held(true);
+            let delay = self.env.outage();
+            self.env.after(delay, Event::Commit(Proposal::Release));
+        }
         self.elect();
         self.start_members();
     }
