@@ -114,6 +114,16 @@ groups:
           summary: "{{ $labels.instance }} is flapping: it keeps losing its leases."
           runbook: a-slow-server
 
+      - alert: InforceHistoryReplaced
+        # An agent that has only just started may count its reload before the first scrape.
+        expr: >
+          count(inforce_agent_foreign_histories_total > 0
+          unless inforce_agent_foreign_histories_total == inforce_agent_foreign_histories_total offset 1h) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} servers found another history on the nodes. Unless somebody restored or skipped, changes were lost."
+          runbook: a-history-that-was-replaced
+
   - name: inforce-upkeep
     rules:
       - alert: InforceArchiveBehind

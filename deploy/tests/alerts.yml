@@ -130,6 +130,22 @@ tests:
           - {labels: '{alertname="InforceArchiveBehind"}', value: 1}
           - {labels: '{alertname="InforceArchiveGap"}', value: 1}
 
+  - name: an agent that starts at 10m has already met another history at its first scrape
+    interval: 1m
+    input_series:
+      - {series: 'inforce_agent_foreign_histories_total{instance="1"}', values: 0x90}
+      - {series: 'inforce_agent_foreign_histories_total{instance="2"}', values: _x10 1x80}
+    promql_expr_test:
+      - expr: &replaced count(ALERTS{alertname="InforceHistoryReplaced"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *replaced
+        eval_time: 12m
+        exp_samples: [{value: 1}]
+      - expr: *replaced
+        eval_time: 75m
+        exp_samples: []
+
   - name: the glass is broken at 10m, and nobody reviews that
     interval: 1m
     input_series:

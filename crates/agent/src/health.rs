@@ -51,6 +51,7 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
     scrape.gauge("region_bytes", "The size of the region in shared memory", progress.region_bytes);
     scrape.certificate(&api.credentials.certificate());
     scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
+    scrape.counter("foreign_histories", "Reloads into another history", progress.foreign_histories);
     scrape.counter("feed_bytes", "Bytes of log received", progress.feed_bytes);
     scrape.add("http_checks", "Checks over HTTP by result, without the workers' own", &api.checks);
     scrape.counter(

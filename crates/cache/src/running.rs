@@ -43,6 +43,8 @@ pub struct Progress {
     pub feeder: Option<NodeName>,
     /// Snapshots downloaded since the start.
     pub snapshots: u64,
+    /// How often the nodes have turned out to have another history (H1).
+    pub foreign_histories: u64,
     /// Bytes of log received since the start.
     pub feed_bytes: u64,
     /// The size of the region.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use inforce_index::{Reader, WriteError, boottime};
 use inforce_protocol::NodeAddress;
+use inforce_protocol::cache::Reload;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -57,6 +58,8 @@ impl Supervisor {
             match (driver.run(&mut known).await?, self.config.layout.path()) {
                 (Some(reload), _) => {
                     tracing::warn!("loading the state again: {reload}");
+                    let is_foreign = u64::from(reload == Reload::Foreign);
+                    self.progress.send_modify(|progress| progress.foreign_histories += is_foreign);
                     checkpoints.discard();
                 }
                 (None, Some(path)) if !self.stop.is_cancelled() => {

@@ -9,12 +9,13 @@ use std::time::Instant;
 use inforce_audit::SegmentMeta;
 use inforce_faults::Wipe;
 use inforce_protocol::MAX_LEASE;
+use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Inforce, Worker, eventually, inforce, reader};
+use crate::harness::{Cluster, Inforce, Worker, eventually, http, inforce, reader};
 
 const CONFIRMED: &str = "--old-nodes-are-stopped";
 
@@ -81,6 +82,9 @@ async fn caches_of_the_old_history_refuse_and_then_load_the_restored_one() {
         question["at_least"] = json!(lost.token);
         assert_ne!(worker.ask(&question.to_string()).await["decision"], "allow");
     }
+    let scrape = http(Method::GET, format!("{}/metrics", cluster.server(0).url.as_ref().unwrap()));
+    let metrics = scrape.send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("\ninforce_agent_foreign_histories_total 1\n"), "{metrics}");
 
     // Even with no leader to ask, a disk of the old cluster is only an old disk.
     nodes.iter().for_each(|node| node.kill());
