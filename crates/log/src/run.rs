@@ -68,7 +68,7 @@ impl Run {
         Ok(Self {
             name,
             id: rand::random(),
-            memory: Memory::new(&config),
+            memory: Memory::new(config.watermark.clone(), &config.data),
             answered: AtomicU64::new(0),
             caches_seen: Mutex::default(),
             config,

@@ -3,12 +3,11 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Config;
 use crate::disk::{Watermark, WatermarkSink};
 
 /// In the data directory, from the start of a hold to the end of the next repair.
@@ -22,9 +21,8 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    pub(crate) fn new(config: &Config) -> Self {
-        let (watermark, held) = (config.watermark.clone(), config.data.join(HELD_FILE));
-        Self { watermark, held, expected: Mutex::new(Some(Watermark::UNMET)) }
+    pub(crate) fn new(watermark: Option<PathBuf>, data: &Path) -> Self {
+        Self { watermark, held: data.join(HELD_FILE), expected: Mutex::new(Some(Watermark::UNMET)) }
     }
 
     /// What the disk must hold, until its repair ends.
@@ -79,4 +77,24 @@ fn encode(watermark: Watermark) -> Vec<u8> {
 /// The end of a longer, earlier watermark may follow.
 fn decode(bytes: &[u8]) -> Option<Watermark> {
     postcard::from_bytes(bytes).ok().filter(|watermark| bytes.starts_with(&encode(*watermark)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hold_is_remembered_through_a_reboot_and_through_a_rollback() {
+        for lost in ["watermark", HELD_FILE] {
+            let dir = tempfile::tempdir().unwrap();
+            let start = || {
+                let memory = Memory::new(Some(dir.path().join("watermark")), dir.path());
+                memory.load().map(|()| memory).unwrap()
+            };
+            start().sink().unwrap()(Watermark { term: 1, last: None }).unwrap();
+            start().note_hold().unwrap();
+            fs::remove_file(dir.path().join(lost)).unwrap();
+            assert_eq!(start().expected(), Some(Watermark::UNMET), "without {lost}");
+        }
+    }
 }

@@ -147,6 +147,12 @@ impl Cluster {
         self.boot_with(node, self.config(node));
     }
 
+    pub(crate) fn boot_cut_off_from(&self, node: usize, peer: usize) {
+        let nowhere = NodeAddress { name: name(peer), address: "127.0.0.1:1".into() };
+        let dialer = Dialer::new(self.nodes[node].credentials.clone(), vec![nowhere]);
+        self.boot_with(node, Config { dialer, ..self.config(node) });
+    }
+
     pub(crate) fn boot_with(&self, node: usize, config: Config) {
         let list = List(Arc::default(), self.poison.clone());
         let log = Log::start(config, list.clone()).unwrap();

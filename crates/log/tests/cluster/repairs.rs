@@ -1,6 +1,7 @@
 //! Disks that come back empty, old or damaged (D1 to D7).
 
 use std::fs;
+use std::time::Duration;
 
 use inforce_log::{OperateError, Phase, Skip, Status, excuse};
 
@@ -159,6 +160,26 @@ async fn after_a_power_cut_four_of_five_go_on_though_one_disk_is_old() {
     cluster.reaches(0..3, |it| *it == Phase::WaitingFor([name(3), name(4)].into())).await;
     cluster.boot(3);
     cluster.agree(0..4).await;
+}
+
+/// That leader may still hold an acknowledgement that the rebooted node has forgotten.
+#[tokio::test]
+async fn the_followers_of_a_leader_that_is_out_of_reach_are_no_witnesses() {
+    let cluster = Cluster::start(5, None).await;
+    cluster.agree(0..5).await;
+    let leader = cluster.leader(0).await;
+    let node = (leader + 1) % 5;
+    cluster.stop(node).await;
+    cluster.reboot(node);
+    cluster.boot_cut_off_from(node, leader);
+    let waiting = Phase::RulingOutLeader([name(leader)].into());
+    cluster.reaches([node], |phase| *phase == waiting).await;
+    let term = cluster.log(leader).status().term;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let is_deposed = cluster.log(leader).status().term > term;
+    assert!(is_deposed || cluster.log(node).status().phase == waiting);
+    cluster.stop(leader).await;
+    cluster.agree((0..5).filter(|it| *it != leader)).await;
 }
 
 #[tokio::test]
