@@ -16,7 +16,7 @@ use ureq::config::Config;
 use ureq::http::{HeaderValue, Uri, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
-use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout, time};
 
 use crate::{Cache, FALLBACK_HEADER, Neighbour, Reply, Unanswerable};
 
@@ -110,12 +110,16 @@ fn bearer(token: &str) -> Result<HeaderValue, BadFallback> {
 
 fn endpoint(url: &str) -> Result<Uri, BadFallback> {
     let is_secure = |uri: &Uri| {
-        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-        let loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let loopback =
+            uri.host() == Some("localhost") || ip(uri).is_some_and(|ip| ip.is_loopback());
         uri.scheme_str() == Some("https") || uri.scheme_str() == Some("http") && loopback
     };
     let uri = format!("{}/v1/checks", url.trim_end_matches('/')).parse().ok();
     uri.filter(is_secure).ok_or_else(|| BadFallback::Url(url.to_owned()))
+}
+
+fn ip(uri: &Uri) -> Option<IpAddr> {
+    uri.host()?.trim_matches(['[', ']']).parse().ok()
 }
 
 struct Agent {
@@ -212,10 +216,14 @@ impl Resolver for ResolveOnce {
         &self,
         uri: &Uri,
         config: &Config,
-        timeout: NextTimeout,
+        mut timeout: NextTimeout,
     ) -> Result<ResolvedSocketAddrs, ureq::Error> {
         if let Some(addresses) = self.0.get() {
             return Ok(addresses.clone());
+        }
+        // The thread only enforces the timeout, which an address that needs no lookup cannot reach.
+        if ip(uri).is_some() {
+            timeout.after = time::Duration::NotHappening;
         }
         let addresses = DefaultResolver::default().resolve(uri, config, timeout)?;
         Ok(self.0.get_or_init(|| addresses).clone())
