@@ -6,6 +6,8 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use inforce_link::{Dialer, Link, LinkError, NodeAddress, Purpose, Receiver};
@@ -41,13 +43,19 @@ pub(crate) enum CallError {
 pub(crate) struct RpcClient {
     peer: NodeAddress,
     calls: mpsc::Sender<Call>,
+    connected: Arc<AtomicBool>,
 }
 
 impl RpcClient {
     pub(crate) fn new(on: &Handle, dialer: Dialer, peer: NodeAddress, purpose: Purpose) -> Self {
         let (calls, queue) = mpsc::channel(MAX_CALLS);
-        on.spawn(dial_loop(dialer, peer.clone(), purpose, queue));
-        Self { peer, calls }
+        let connected = Arc::<AtomicBool>::default();
+        on.spawn(dial_loop(dialer, peer.clone(), purpose, queue, connected.clone()));
+        Self { peer, calls, connected }
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.connected.load(Relaxed)
     }
 
     pub(crate) fn peer(&self) -> &NodeAddress {
@@ -76,12 +84,15 @@ async fn dial_loop(
     peer: NodeAddress,
     purpose: Purpose,
     mut queue: mpsc::Receiver<Call>,
+    connected: Arc<AtomicBool>,
 ) {
     let mut told = None;
     while let Some(first) = queue.recv().await {
         let failure = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
             Ok(Ok(link)) => {
+                connected.store(true, Relaxed);
                 let Err(error) = run_connection(link, first, &mut queue).await;
+                connected.store(false, Relaxed);
                 tracing::debug!(%peer, %error, "a connection has ended");
                 told = None;
                 continue;

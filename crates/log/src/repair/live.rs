@@ -19,8 +19,12 @@ use crate::net::{Reply, Request, RpcClient, fetch_snapshot};
 use crate::run::Run;
 use crate::types::{Addresses, LogId, addresses, node_address};
 
-/// A frozen peer delays a round by this much.
+/// A peer that freezes delays a round by this much.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A machine without power refuses no connection, and delays every round by this much. The dial goes
+/// on meanwhile, so a peer that is only far away is heard in a later round.
+const DIAL_WAIT: Duration = Duration::from_millis(100);
 
 /// A leader that needs this node for a majority would never answer.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -72,8 +76,12 @@ impl Live<'_> {
 
 impl World for Live<'_> {
     async fn ask(&mut self, peers: &Addresses) -> BTreeMap<NodeName, Report> {
-        let calls = peers.iter().map(|peer| self.client(&node_address(peer)).call(Request::Report));
-        let replies = join_all(calls.map(|call| timeout(REPORT_TIMEOUT, call))).await;
+        let calls = peers.iter().map(|peer| {
+            let client = self.client(&node_address(peer));
+            let limit = if client.is_connected() { REPORT_TIMEOUT } else { DIAL_WAIT };
+            timeout(limit, client.call(Request::Report))
+        });
+        let replies = join_all(calls).await;
         let reports = peers.keys().zip(replies).filter_map(|(name, reply)| match reply {
             Ok(Ok(Reply::Report(report))) => Some((*name, report)),
             _ => None,
