@@ -37,6 +37,12 @@ impl Delta {
         self.names.insert((space, id), name.map(Box::from));
     }
 
+    /// The same for many ids. Merging sorted runs is quicker than a search for each.
+    pub fn set_names<'a>(&mut self, names: impl Iterator<Item = (Space, Id, Option<&'a str>)>) {
+        let names = names.map(|(space, id, name)| ((space, id), name.map(Box::from)));
+        self.names.append(&mut names.collect());
+    }
+
     /// Says whether `edge` exists.
     pub fn set_edge(&mut self, edge: Edge, present: bool) {
         self.edges.insert(edge, present);

@@ -133,6 +133,20 @@ impl<'a> View<'a> {
         self.edges_from(edge).next() == Some(edge)
     }
 
+    /// [`contains`](Self::contains), for edges that are asked about in order. One that follows the
+    /// last in its set takes a step, and not a search.
+    pub fn contains_each(self) -> impl FnMut(Edge) -> bool + use<'a> {
+        let mut after_last = None;
+        move |edge| {
+            after_last.as_mut().and_then(Iterator::next) == Some(edge) || {
+                let mut onward = self.edges_from(edge);
+                let exists = onward.next() == Some(edge);
+                after_last = exists.then_some(onward);
+                exists
+            }
+        }
+    }
+
     /// The edges of one relation that leave `from`, in order.
     pub fn edges(self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> + use<'a> {
         self.edges_from(Edge::with_key(relation, from, Key::FIRST))

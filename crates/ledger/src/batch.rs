@@ -111,6 +111,7 @@ impl<'a> Batch<'a> {
         steps.iter().for_each(|step| expiries.set(step.edge, step.outcome.expiry()));
         let changed = self.changed_by(&steps);
         let mut effects = effects(self.changes, &steps, &changed);
+        drop(steps);
         if self.is_restructuring {
             effects.effective.fill(true);
         }
@@ -120,19 +121,14 @@ impl<'a> Batch<'a> {
 
         // Only once every new mention is counted can a name be seen to have none left.
         edges(true).for_each(|edge| self.names.mention_all(edge));
-        for (space, id) in edges(false).flat_map(mentioned_by) {
-            if self.names.release(space, id) {
-                delta.set_name(space, id, None);
-            }
-        }
+        let unused =
+            edges(false).flat_map(mentioned_by).filter(|it| self.names.release(it.0, it.1));
+        delta.set_names(unused.map(|(space, id)| (space, id, None)));
         // In the delta's own order, so that encoding it reads memory from front to back.
         let mut fresh = Vec::from_iter(self.fresh);
         fresh.sort_unstable_by_key(|&((space, _), id)| (space, id));
-        for ((space, name), id) in fresh {
-            if !self.names.release(space, id) {
-                delta.set_name(space, id, Some(&name));
-            }
-        }
+        fresh.retain(|&((space, _), id)| !self.names.release(space, id));
+        delta.set_names(fresh.iter().map(|((space, name), id)| (*space, *id, Some(&**name))));
         (delta, effects)
     }
 
@@ -200,7 +196,8 @@ impl<'a> Batch<'a> {
         let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
         let steps = prefetched(self.view, steps.iter(), owner);
         let after = steps.map(|step| (step.edge, step.outcome != Presence::Absent));
-        after.filter(|&(edge, present)| present != self.view.contains(edge)).collect()
+        let mut exists = self.view.contains_each();
+        after.filter(|&(edge, present)| present != exists(edge)).collect()
     }
 
     fn grant(&mut self, grant: Triple<'a>, outcome: Presence) {

@@ -354,12 +354,14 @@ impl Directory {
         entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        let (mut wanted, earlier) = (BTreeMap::new(), self.removals.clone());
+        let earlier = self.removals.clone();
         if revision.clears_members {
             self.removals.record(Entitlement::Group(group), entry);
-            wanted.extend(paired(&self.members, group).map(|member| (member, false)));
         }
-        wanted.extend(revision.members.iter().copied());
+        let cleared = paired(&self.members, group).take_while(|_| revision.clears_members);
+        // The last word on each member counts.
+        let wanted = cleared.map(|member| (member, false)).chain(revision.members.iter().copied());
+        let wanted = BTreeMap::from_iter(wanted);
         let mut leaving = Vec::new();
         for (member, is_in) in wanted {
             let Some(record) = self.record(member).cloned() else { continue };

@@ -45,7 +45,11 @@ pub(crate) struct LastRemovals(OrdMap<u16, Position>);
 
 impl LastRemovals {
     pub(crate) fn record(&mut self, entitlement: Entitlement<'_>, entry: LogEntry) {
-        self.0.insert(entitlement.slot(), entry.position);
+        // A large removal meets each slot many times, and looking is quicker than writing.
+        let slot = entitlement.slot();
+        if self.0.get(&slot) != Some(&entry.position) {
+            self.0.insert(slot, entry.position);
+        }
     }
 
     /// Fails if the entitlement has been removed since the operation arrived.
