@@ -65,9 +65,26 @@ control weighed it as 16 changes. With 600 of them sent at once, a revocation wa
 
 The right `change` has no quota, so imports stay parallel. Its holder could as well revoke everything.
 
+## Large removals
+
+A profile of `revoke_all` showed 40% of the time in searching the subject's set for each edge that had just been read from that set, and 10% in
+inserting freed names one by one. Edges are now looked up with a cursor, and names are merged as a sorted run.
+`cargo bench -p inforce-scim --bench removals` gave these CPU times, in 3 runs of each build in turn, at a load of 63 to 102:
+
+| | before | after |
+| --- | --- | --- |
+| `revoke_all` of 4 million grants on 100,000 resources | 2.7 to 3.0 s | 1.0 to 1.2 s |
+| the same, each on its own resource | 3.4 to 3.8 s | 1.7 to 1.8 s |
+| the same, and each expires | 5.4 to 6.1 s | 3.7 to 4.3 s |
+| SCIM removes 250,000 members by name | 0.60 to 0.76 s | 0.56 to 0.58 s |
+| SCIM deletes their group | 0.39 to 0.53 s | 0.33 to 0.39 s |
+
+Where 4 million names are freed, the next write takes 0.3 to 0.6 s to reclaim their memory. A third of what is left is page faults.
+
 ## What is missed
 
-- **A removal takes 0.6 to 0.7 µs a fact, with no bound.** One request of `revoke_all` that removed 1 million grants took 0.74 s and
-  122 MB, and one that removed 4 million took 2.4 s and 640 MB. Removing 250,000 members through SCIM took 0.9 to 1.3 s. To stay under
-  1 s, such a request must be refused, which is worse, or the index must hide a subject's edges at once and free them later. We have not built that.
+- **A removal is still linear, with no bound**, so a large enough `revoke_all` holds the log for over 1 s. Refusing it would be worse. To sweep
+  lazily, the subject could move to a fresh id, but each of its members holds the old one, and a group with millions of grants has many members.
+  Or a delta could say "empty this set", but caches would need a new format, and ids, expiries, the reverse index and questions about the
+  past would each have to know of grants that are gone and not yet swept. We have built neither.
 - A SCIM rename of the first edition still costs what it did.

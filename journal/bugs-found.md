@@ -245,3 +245,4 @@ Each test fails without its fix.
 | `roster replace` with a misspelt old name succeeded once the new node was a member. | Nodes remember former members, and refuse any other stranger. | `every_node_is_replaced_whether_it_leads_or_is_dead` in `crates/cli/tests/cluster/roster.rs` |
 | **Breaking the glass was refused while 100 of the person's accesses waited for a review.** | [The limit is a rate.](break-glass.md#a-full-list) | `slow_reviewers_never_refuse_an_emergency_but_a_flood_is_refused` in `crates/rights/src/review_list.rs` |
 | **Revoking a role on a ward said nothing, though the person kept one of its actions, or a chart in the ward.** | [The receipt walks down from both.](receipts.md#roles-and-wards) | `a_revoked_role_on_a_ward_is_followed_to_its_actions_and_charts_within_a_bound` in `crates/ledger/tests/ledger/receipts.rs` |
+| On a crowded machine a cache left its feeder in the middle of the largest range, for a node that had caught up and ranked higher, and began again. | A range that has begun is finished, unless its feeder fails. [The test that showed it still fails](bursts.md#the-largest-request-on-a-starved-machine) when the machine is starved. | `a_better_ranked_node_that_catches_up_waits_for_the_end_of_a_long_range` in `crates/protocol/src/policy/feeder.rs` |

@@ -69,3 +69,10 @@ and a thousand did so at once. So a spare thread now has the feed link while a l
 | a spare thread at nice 10 | 4, 3 | 1,888, 1,602 | 9, 9 |
 
 The more the burst gives way, the longer it takes, and at about 1,800 ms caches must refuse in any case. We took nice 7, between the last two rows; [its figures](benchmark-runs.md) are the current ones.
+
+## The largest request on a starved machine
+
+`limits::the_largest_request…` failed 2 of 12 runs at a load of 150 to 170 on 32 cores, each time with a refusal and no wrong answer.
+Beside 5 busy loops to a core it failed 3 of 3, and 3 of 3 with the spare threads at nice 0. Applying the range takes an agent 0.25 s of CPU
+in a debug build, for which it waited 1.2 s more even at nice 0, and receiving took 0.7 to 1.6 s. That is past the 2 s in which a cache must
+receive and apply a request. The logs also showed caches that changed feeders in the middle of the range, which is mended.

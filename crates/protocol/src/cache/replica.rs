@@ -149,7 +149,7 @@ impl Replica {
 
     /// Part of a long range has arrived.
     pub fn part_arrived(&mut self) {
-        self.feeders.keep_busy();
+        self.feeders.note_part();
     }
 
     /// C1: applies a range that continues the state, ignores a duplicate, and fetches a gap.

@@ -45,6 +45,8 @@ pub(crate) struct Feeders {
     quiet_rounds: u32,
     /// Whether a long range has been arriving or being applied since the last round.
     busy: bool,
+    /// Whether the current feeder has sent part of a range, and not yet its end.
+    mid_range: bool,
     heed_warnings_from: Moment,
 }
 
@@ -58,6 +60,7 @@ impl Feeders {
             active: false,
             quiet_rounds: 0,
             busy: false,
+            mid_range: false,
             heed_warnings_from: Moment::ZERO,
         }
     }
@@ -73,7 +76,13 @@ impl Feeders {
 
     /// A range has arrived.
     pub(crate) fn note_range(&mut self) {
-        self.active = true;
+        (self.active, self.mid_range) = (true, false);
+    }
+
+    /// Part of a long range has arrived.
+    pub(crate) fn note_part(&mut self) {
+        self.mid_range = true;
+        self.keep_busy();
     }
 
     /// The feed has failed to bring a renewal, so what it brought before proves nothing.
@@ -134,10 +143,12 @@ impl Feeders {
         self.avoided.retain(|_, spell| now < spell.end);
         let merit = |(node, latest): &(&NodeName, &Option<Position>)| {
             let well = self.current == Some(**node) || self.is_well(**latest);
+            // A node that only ranks higher is not worth starting a long range again.
+            let has_begun = self.current == Some(**node) && self.mid_range;
             let avoided_since = self.avoided.get(*node).map(|spell| spell.start);
             let rank = xxh3_64_with_seed(node.as_str().as_bytes(), self.seed);
             // Among avoided nodes the one avoided longest ago wins, so failures go round them all.
-            (well, std::cmp::Reverse(avoided_since), rank)
+            (has_begun, well, std::cmp::Reverse(avoided_since), rank)
         };
         let (&best, _) = nodes.iter().max_by_key(merit)?;
         if self.current.replace(best) == Some(best) {
@@ -148,9 +159,31 @@ impl Feeders {
     }
 
     fn back_off_for(&mut self, now: Moment, span: Duration) {
+        self.mid_range = false;
         if let Some(node) = self.current.take() {
             let jitter = span * u32::from(self.seed as u8) / u32::from(u8::MAX);
             self.avoided.insert(node, now..now + span + jitter);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_better_ranked_node_that_catches_up_waits_for_the_end_of_a_long_range() {
+        let (now, round) = (Moment::ZERO, Duration::from_millis(100));
+        let level = Progress::from_iter((1..=3).map(|node| (node.into(), Some(Position(2)))));
+        let best = Feeders::new(Incarnation([7; _])).choose(now, &level).unwrap();
+        let (mut feeders, mut uneven) = (Feeders::new(Incarnation([7; _])), level.clone());
+        uneven.insert(best, None);
+        assert_ne!(feeders.choose(now, &uneven), Some(best));
+
+        feeders.note_part();
+        assert_eq!(feeders.review(now, round, Position(1), &level), None);
+        assert_eq!(feeders.review(now, round, Position(1), &level), None);
+        feeders.note_range();
+        assert_eq!(feeders.review(now, round, Position(2), &level), Some(best));
     }
 }
