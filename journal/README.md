@@ -47,6 +47,7 @@ and trials that preceded the project, and is not in this repository.
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |
 | [Bindings](bindings.md) | What do five languages over one reader cost? |
+| [Enrolment](enrolment.md) | How do 1,200 servers get certificates without anybody copying a key? |
 | [Versions](versions.md) | How do 2 releases run side by side, and what notices a change of format? |
 | [Packages](packages.md) | How does inforce get onto a machine without Rust, and how do the tests leave a machine as they found it? |
 | [Operating](operating.md) | How do you test deployment files that you cannot deploy? |

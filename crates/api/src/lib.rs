@@ -12,6 +12,7 @@ mod change;
 mod check;
 #[cfg(feature = "client")]
 pub mod client;
+mod enrolment;
 mod explanation;
 mod grants_file;
 mod name;
@@ -41,6 +42,7 @@ pub use break_glass::{
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
+pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, Explanation};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use jiff::Timestamp;

@@ -2,7 +2,7 @@
 //!
 //! Postcard encodes by order: only append enum variants, and never add, remove or reorder a field.
 
-use inforce_protocol::{NodeAddress, NodeName, Position};
+use inforce_protocol::{CacheName, NodeAddress, NodeName, Position, Version};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -82,6 +82,36 @@ pub enum Administration {
         #[schema(value_type = u64)]
         position: Position,
     },
+    /// An enrolment token for each of these servers.
+    IssueEnrolmentTokens {
+        #[schema(value_type = Vec<String>)]
+        servers: Vec<CacheName>,
+        #[schema(value_type = String, format = DateTime)]
+        expires_at: Timestamp,
+    },
+    /// The actor, a server, traded the `token` of this id for a certificate. `key` is a digest of
+    /// its public key, and `issuer` the node that signed.
+    Enrol { token: String, key: String, issuer: String },
+    /// The actor, a server, got its next certificate.
+    RenewCertificate { key: String, issuer: String },
+    /// The end of every certificate and enrolment token that this server has had so far.
+    RevokeServer {
+        #[schema(value_type = String)]
+        server: CacheName,
+    },
+}
+
+impl Administration {
+    /// The cluster version from which the log may hold it (V1).
+    pub fn since(&self) -> Version {
+        match self {
+            Self::IssueEnrolmentTokens { .. }
+            | Self::Enrol { .. }
+            | Self::RenewCertificate { .. }
+            | Self::RevokeServer { .. } => Version::ENROLMENT,
+            _ => Version::OLDEST,
+        }
+    }
 }
 
 /// What an administrator may do. Every administrator may see the cluster's status.

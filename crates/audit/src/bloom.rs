@@ -93,6 +93,10 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::Restore { .. }
         | Administration::Release {}
         | Administration::Seal {}
+        | Administration::IssueEnrolmentTokens { .. }
+        | Administration::Enrol { .. }
+        | Administration::RenewCertificate { .. }
+        | Administration::RevokeServer { .. }
         | Administration::RevokeCertificate { .. } => None,
     }
 }

@@ -1,5 +1,7 @@
 //! A small certificate authority, for operators who have none of their own.
 
+mod issuer;
+
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -9,21 +11,26 @@ use std::time::Duration;
 use inforce_files::AtomicFile;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
-    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    DnType, ExtendedKeyUsagePurpose, IsCa, KeyIdMethod, KeyPair, KeyUsagePurpose,
     RevokedCertParams, SerialNumber,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use time::OffsetDateTime;
 
+pub use self::issuer::{ISSUER_FILE, ISSUER_KEY_FILE, Issuer};
 use crate::{CA_FILE, CERT_FILE, CRL_FILE, Identity, KEY_FILE};
 
 const CA_KEY_FILE: &str = "ca-key.pem";
 /// Every revoked certificate, from which the revocation list is made anew each time.
 const REVOKED_FILE: &str = "revoked.pem";
 
+const PEM_END: &str = "-----END CERTIFICATE-----";
+
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(10 * 365);
+/// A certificate is valid from this long before it is made, because no two clocks have to agree.
+pub const BACKDATED: Duration = DAY;
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
@@ -39,6 +46,9 @@ pub enum AuthorityError {
     /// The file holds no certificate that this authority issued.
     #[error("{0} holds no certificate from this authority")]
     Foreign(PathBuf),
+    /// A node that held this issuer's key could make other nodes, and operators.
+    #[error("{0} must have a name constraint that permits only the DNS name cache.inforce")]
+    Unconstrained(PathBuf),
     /// A key or certificate could not be parsed or made.
     #[error(transparent)]
     Certificate(#[from] rcgen::Error),
@@ -49,7 +59,7 @@ pub enum AuthorityError {
 pub struct Authority {
     dir: PathBuf,
     certificate: String,
-    issuer: Issuer<'static, KeyPair>,
+    issuer: rcgen::Issuer<'static, KeyPair>,
 }
 
 impl Authority {
@@ -64,7 +74,7 @@ impl Authority {
         }
         let key = new_key()?;
         let mut params = params(Vec::new(), "inforce authority", AUTHORITY_LIFETIME)?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         write(dir, CA_KEY_FILE, &key.serialize_pem(), SECRET)?;
         write(dir, CA_FILE, &params.self_signed(&key)?.pem(), PUBLIC)?;
@@ -75,7 +85,7 @@ impl Authority {
     pub fn open(dir: &Path) -> Result<Self, AuthorityError> {
         let certificate = read(&dir.join(CA_FILE))?;
         let key = KeyPair::from_pem(&read(&dir.join(CA_KEY_FILE))?)?;
-        let issuer = Issuer::from_ca_cert_pem(&certificate, key)?;
+        let issuer = rcgen::Issuer::from_ca_cert_pem(&certificate, key)?;
         Ok(Self { dir: dir.to_owned(), certificate, issuer })
     }
 
@@ -86,16 +96,23 @@ impl Authority {
         lifetime: Duration,
         dir: &Path,
     ) -> Result<(), AuthorityError> {
-        let name = identity.to_string();
-        let mut params = params(vec![name.clone()], &name, lifetime)?;
-        params.use_authority_key_identifier_extension = true;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if !matches!(identity, Identity::Operator(_)) {
-            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-        }
+        self.issue_for_hosts(identity, &[], lifetime, dir)
+    }
+
+    /// The same, with host names or IP addresses, so that the certificate serves for https too.
+    pub fn issue_for_hosts(
+        &self,
+        identity: &Identity,
+        hosts: &[String],
+        lifetime: Duration,
+        dir: &Path,
+    ) -> Result<(), AuthorityError> {
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &self.issuer)?;
+        let certificate =
+            member_params(identity, hosts, lifetime)?.signed_by(&key, &self.issuer)?;
+        if let Identity::Node(node) = identity {
+            self.delegate(*node, dir)?;
+        }
         // One that is there may trust further authorities, as during a change of authority.
         if !read(&dir.join(CA_FILE)).is_ok_and(|trusted| trusted.contains(&self.certificate)) {
             write(dir, CA_FILE, &self.certificate, PUBLIC)?;
@@ -107,7 +124,8 @@ impl Authority {
 
     /// Adds the certificate in the file `certificate` to the authority's own revocation list.
     pub fn revoke(&self, certificate: &Path) -> Result<(), AuthorityError> {
-        let pem = read(certificate)?;
+        // Not its issuer's, which may follow it.
+        let pem = read(certificate)?.split_inclusive(PEM_END).take(1).collect::<String>() + "\n";
         if self.serials(&pem).next().is_none() {
             return Err(AuthorityError::Foreign(certificate.to_owned()));
         }
@@ -153,10 +171,27 @@ impl Authority {
     }
 }
 
-/// Not the library's default, P-384, which costs each handshake milliseconds. A node that comes
+/// A P-256 key, and not the library's default, P-384, which costs each handshake milliseconds. A node that comes
 /// back shakes hands with the whole fleet at once.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+fn member_params(
+    identity: &Identity,
+    other_names: &[String],
+    lifetime: Duration,
+) -> Result<CertificateParams, rcgen::Error> {
+    let name = identity.to_string();
+    let mut params =
+        params([&name].into_iter().chain(other_names).cloned().collect(), &name, lifetime)?;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    if matches!(identity, Identity::Node(_) | Identity::Cache(_)) {
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    }
+    Ok(params)
 }
 
 fn params(
@@ -167,8 +202,7 @@ fn params(
     let mut params = CertificateParams::new(dns_names)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);
-    // Backdated, because no two clocks have to agree.
-    params.not_before = OffsetDateTime::now_utc() - DAY;
+    params.not_before = OffsetDateTime::now_utc() - BACKDATED;
     params.not_after = OffsetDateTime::now_utc() + lifetime.min(AUTHORITY_LIFETIME);
     Ok(params)
 }

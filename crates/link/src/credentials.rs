@@ -1,8 +1,7 @@
 //! A member's certificate, key and trust, reloaded when their files change.
 
 mod files;
-mod open_links;
-mod revocations;
+mod peers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,12 +15,10 @@ use tokio_util::sync::CancellationToken;
 
 use self::files::Loaded;
 pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
-use self::open_links::{OpenLinks, Peer};
-pub use self::revocations::Certificate;
-use self::revocations::Revocations;
+use self::peers::{Peer, Peers};
 use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
-use crate::{Identity, LinkError, Purpose, Reloader};
+use crate::{Certificate, Identity, LinkError, Purpose, Reloader};
 
 /// A member's certificate and key, and the authorities that it trusts. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -32,10 +29,9 @@ struct CredentialsDir {
     path: PathBuf,
     identity: Identity,
     loaded: Reloader<Arc<Loaded>>,
-    revocations: Mutex<Revocations>,
     newest_version: Version,
     cluster_version: RwLock<Version>,
-    open_links: Mutex<OpenLinks>,
+    peers: Mutex<Peers>,
 }
 
 impl Credentials {
@@ -55,16 +51,20 @@ impl Credentials {
             path,
             identity,
             loaded,
-            revocations: Mutex::default(),
             newest_version: newest,
             cluster_version: RwLock::default(),
-            open_links: Mutex::default(),
+            peers: Mutex::default(),
         })))
     }
 
     /// The identity in the certificate. No renewal changes it.
     pub fn identity(&self) -> &Identity {
         &self.0.identity
+    }
+
+    /// The directory that they are read from.
+    pub fn dir(&self) -> &Path {
+        &self.0.path
     }
 
     /// The certificate that it would present now.
@@ -74,7 +74,7 @@ impl Credentials {
 
     /// Ends every link to the holders of these certificates, and makes no more.
     pub fn revoke(&self, certificates: &[CertificateId]) {
-        self.0.revocations.lock().add(certificates);
+        self.0.peers.lock().revoke(certificates);
     }
 
     /// The newest version that it offers.
@@ -95,7 +95,7 @@ impl Credentials {
 
     /// The other end and the version of each open link.
     pub fn open_links(&self) -> Vec<(Identity, Version)> {
-        self.0.open_links.lock().list()
+        self.0.peers.lock().linked().map(|it| (it.certificate.holder.clone(), it.version)).collect()
     }
 
     pub(crate) fn client_config(&self) -> Arc<ClientConfig> {
@@ -108,14 +108,11 @@ impl Credentials {
 
     /// Notes who is at the other end of a finished handshake.
     pub(crate) fn admit(&self, tls: &CommonState) -> Result<Admission, LinkError> {
-        let leaf = tls.peer_certificates().and_then(<[_]>::first).ok_or(LinkError::NoIdentity)?;
-        let Certificate { id, holder: peer } =
-            Certificate::of(leaf).ok_or(LinkError::NoIdentity)?;
-        let revoked = self.0.revocations.lock().watch(id).ok_or(LinkError::Revoked)?;
         let agreed = Purpose::agreed(tls).filter(|&(_, it)| it >= self.cluster_version());
         let (_, version) = agreed.ok_or(LinkError::WireVersion)?;
-        let (peer, confirmed) = (self.0.open_links.lock().add((peer, version)), Instant::now());
-        Ok(Admission { credentials: self.clone(), peer, revoked, confirmed, _slot: None })
+        let peer =
+            self.0.peers.lock().admit(tls.peer_certificates().unwrap_or_default(), version)?;
+        Ok(Admission { credentials: self.clone(), peer, confirmed: Instant::now(), _slot: None })
     }
 
     /// Takes up changed files, and so ends the links that a new revocation list names.
@@ -142,7 +139,6 @@ impl Credentials {
 pub(crate) struct Admission {
     credentials: Credentials,
     peer: Arc<Peer>,
-    revoked: Arc<CancellationToken>,
     confirmed: Instant,
     _slot: Option<Arc<Slot>>,
 }
@@ -153,7 +149,11 @@ impl Admission {
     }
 
     pub(crate) fn peer(&self) -> &Identity {
-        &self.peer.0
+        &self.peer.certificate.holder
+    }
+
+    pub(crate) fn certificate(&self) -> &Certificate {
+        &self.peer.certificate
     }
 
     /// Keeps `slot` until both halves of the link are gone.
@@ -167,14 +167,14 @@ impl Admission {
             self.credentials.refresh();
             self.confirmed = Instant::now();
         }
-        if self.peer.1 < self.credentials.cluster_version() {
+        if self.peer.version < self.credentials.cluster_version() {
             return Err(LinkError::WireVersion);
         }
-        if self.revoked.is_cancelled() { Err(LinkError::Revoked) } else { Ok(()) }
+        if self.peer.revoked.is_cancelled() { Err(LinkError::Revoked) } else { Ok(()) }
     }
 
     /// Cancelled once the peer's certificate is revoked, for a link that is waiting.
     pub(crate) fn revoked(&self) -> Arc<CancellationToken> {
-        Arc::clone(&self.revoked)
+        Arc::clone(&self.peer.revoked)
     }
 }

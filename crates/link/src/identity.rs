@@ -14,6 +14,10 @@ pub enum Identity {
     Cache(CacheName),
     /// A person or tool that creates and repairs the cluster.
     Operator(String),
+    /// A server that has only an enrolment token, which it may trade for a certificate.
+    Enrolling(CacheName),
+    /// The key with which a node signs servers' certificates. It may open no link.
+    Issuer(NodeName),
 }
 
 /// A DNS name that is no [`Identity`].
@@ -25,6 +29,14 @@ pub enum Identity {
 pub struct BadIdentity(String);
 
 impl Identity {
+    /// The server that this is, or is to become.
+    pub fn server(&self) -> Option<CacheName> {
+        match self {
+            Self::Cache(name) | Self::Enrolling(name) => Some(*name),
+            Self::Node(_) | Self::Operator(_) | Self::Issuer(_) => None,
+        }
+    }
+
     /// The one identity that `certificate` carries. Other DNS names may stand beside it, but with
     /// two identities nobody could say whose leases and vouches these are.
     pub(crate) fn of(certificate: &webpki::EndEntityCert<'_>) -> Option<Self> {
@@ -39,6 +51,8 @@ impl fmt::Display for Identity {
             Self::Node(name) => write!(f, "{name}.node.inforce"),
             Self::Cache(name) => write!(f, "{name}.cache.inforce"),
             Self::Operator(name) => write!(f, "{name}.operator.inforce"),
+            Self::Enrolling(name) => write!(f, "{name}.enrolling.cache.inforce"),
+            Self::Issuer(name) => write!(f, "{name}.issuer.inforce"),
         }
     }
 }
@@ -50,6 +64,8 @@ impl FromStr for Identity {
         let identity = match text.split_once('.') {
             Some((name, "node.inforce")) => name.parse().map(Self::Node).ok(),
             Some((name, "cache.inforce")) => name.parse().map(Self::Cache).ok(),
+            Some((name, "enrolling.cache.inforce")) => name.parse().map(Self::Enrolling).ok(),
+            Some((name, "issuer.inforce")) => name.parse().map(Self::Issuer).ok(),
             Some((name, "operator.inforce")) => {
                 name.parse::<NodeName>().map(|_| Self::Operator(name.to_owned())).ok()
             }

@@ -7,6 +7,7 @@
 #[cfg(feature = "authority")]
 mod authority;
 mod budget;
+mod certificate;
 mod chunk;
 mod credentials;
 mod error;
@@ -27,11 +28,12 @@ mod socket;
 mod spool;
 
 #[cfg(feature = "authority")]
-pub use authority::{Authority, AuthorityError};
-pub use budget::FileBudget;
-pub use credentials::{
-    CA_FILE, CERT_FILE, CRL_FILE, Certificate, Credentials, CredentialsError, KEY_FILE,
+pub use authority::{
+    Authority, AuthorityError, BACKDATED, ISSUER_FILE, ISSUER_KEY_FILE, Issuer, new_key,
 };
+pub use budget::FileBudget;
+pub use certificate::{Certificate, Generation};
+pub use credentials::{CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};

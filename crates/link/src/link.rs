@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::credentials::Admission;
-use crate::{Frame, LinkError, Purpose, Receiver, Sender};
+use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender};
 
 /// The TLS state that a link's halves share. Neither holds it while waiting.
 pub(crate) type Session = Arc<Mutex<Connection>>;
@@ -84,6 +84,11 @@ impl Link {
     /// See [`Receiver::receive_frame`].
     pub async fn receive_frame(&mut self) -> Result<Frame, LinkError> {
         self.receiver.receive_frame().await
+    }
+
+    /// What the other end has proved.
+    pub fn peer_certificate(&self) -> &Certificate {
+        self.receiver.admission.certificate()
     }
 
     /// Where the other end is.

@@ -37,11 +37,13 @@ pub enum Purpose {
     AuditUpload,
     /// A snapshot that caches pass on to each other, from a node or from a cache.
     Share,
+    /// A server's request for its first certificate, or for its next.
+    Enrol,
 }
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Raft,
         Self::Operate,
         Self::Vouch,
@@ -50,6 +52,7 @@ impl Purpose {
         Self::Audit,
         Self::AuditUpload,
         Self::Share,
+        Self::Enrol,
     ];
 
     /// Whether `dialer` may open a link for this purpose.
@@ -60,6 +63,7 @@ impl Purpose {
                 matches!(dialer, Identity::Node(_) | Identity::Operator(_))
             }
             Self::Lease | Self::Feed | Self::Share => matches!(dialer, Identity::Cache(_)),
+            Self::Enrol => dialer.server().is_some(),
         }
     }
 
@@ -67,7 +71,7 @@ impl Purpose {
     pub(crate) fn frame_limit(self, sender: &Identity, accepted: bool) -> usize {
         match (self, sender) {
             (Self::Share, _) if accepted => MAX_SHARED_FRAME_BYTES,
-            (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
+            (Self::Share | Self::Enrol, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
             (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::AuditUpload, _) => {
                 MAX_CONTROL_FRAME_BYTES
@@ -103,6 +107,7 @@ impl fmt::Display for Purpose {
             Self::Audit => "audit",
             Self::AuditUpload => "audit-upload",
             Self::Share => "share",
+            Self::Enrol => "enrol",
         })
     }
 }

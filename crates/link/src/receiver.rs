@@ -25,7 +25,7 @@ pub struct Receiver {
     pub(crate) socket: OwnedReadHalf,
     session: Session,
     limit: usize,
-    admission: Admission,
+    pub(crate) admission: Admission,
     plaintext: BytesMut,
 }
 

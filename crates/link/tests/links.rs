@@ -113,12 +113,12 @@ async fn a_cache_may_not_send_a_large_frame() {
 
 #[tokio::test]
 async fn each_role_gets_only_its_own_purposes() {
-    use Purpose::{Audit, AuditUpload, Feed, Lease, Operate, Raft, Share, Vouch};
+    use Purpose::{Audit, AuditUpload, Enrol, Feed, Lease, Operate, Raft, Share, Vouch};
     let world = World::new();
     let node = world.member(NODE);
     let roles: [(&str, &[Purpose]); 3] = [
         ("b.node.inforce", &[Raft, Operate, Vouch, Audit, AuditUpload]),
-        (CACHE, &[Lease, Feed, Share]),
+        (CACHE, &[Lease, Feed, Share, Enrol]),
         ("ana.operator.inforce", &[Operate, AuditUpload]),
     ];
     for (name, allowed) in roles {

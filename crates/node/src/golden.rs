@@ -16,6 +16,7 @@ use crate::leases::gossip::Message;
 use crate::state::command::Command;
 use crate::state::mode::Mode;
 use crate::state::provision::Answer;
+use crate::state::spent_tokens::SpentTokens;
 use crate::state::{Additions, Consequences, State};
 
 const DAY_MS: u64 = 86_400_000;
@@ -27,7 +28,9 @@ fn shapes() {
         .shape::<(Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
         .shape::<(Rosters, Administrators, Directory)>("the end of a snapshot")
-        .shape::<(Additions, Mode, ReviewList, Version)>("what later releases added to it")
+        .shape::<(Additions, Mode, ReviewList, Version, SpentTokens)>(
+            "what later releases added to it",
+        )
         .check("node");
 }
 

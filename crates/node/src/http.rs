@@ -144,6 +144,8 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(break_glass::review_list, break_glass::break_glass))
         .routes(routes!(break_glass::review))
         .routes(routes!(certificates::revoke_certificate))
+        .routes(routes!(certificates::issue_tokens))
+        .routes(routes!(certificates::revoke_server))
         .merge(authzen::routes())
         .merge(scim::routes())
         .routes(routes!(health::status))

@@ -20,6 +20,7 @@ mod machine;
 mod node;
 mod read;
 mod receipts;
+mod registrar;
 mod replay;
 mod revocations;
 mod roster;

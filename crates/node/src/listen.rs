@@ -14,6 +14,7 @@ use crate::audit::{self, Audit};
 use crate::feed::{Feed, Snapshot, Snapshots, Subscriber};
 use crate::incarnations::Incarnations;
 use crate::leases::{self, Leases, RelayHandle};
+use crate::registrar::Registrar;
 use crate::runtimes::Runtimes;
 
 /// A cache says what it wants as soon as its link is open.
@@ -27,6 +28,7 @@ pub(crate) struct Services {
     pub(crate) audit: Arc<Audit>,
     pub(crate) leases: Arc<Leases>,
     pub(crate) incarnations: Incarnations,
+    pub(crate) registrar: Registrar,
     pub(crate) feed: Arc<Feed>,
     pub(crate) snapshots: Snapshots,
 }
@@ -56,6 +58,12 @@ async fn greet(
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
         (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.archive.store()).await?,
         (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
+        (Purpose::Enrol, _) => {
+            let request = link.receive_within(HELLO_TIMEOUT).await?;
+            let reply = node.registrar.answer(link.peer_certificate(), &request).await;
+            // This node has applied the entry by now, so a revocation before it has ended the link.
+            link.send(&reply).await?;
+        }
         (Purpose::Vouch, Identity::Node(peer)) => {
             hand_over(&runtimes.vouches, link, async move |link| {
                 leases::serve_peer(&node.leases, peer, link).await

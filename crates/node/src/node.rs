@@ -25,6 +25,7 @@ use crate::listen::{Services, listen};
 use crate::machine::Machine;
 use crate::read::StateReader;
 use crate::receipts::Receipts;
+use crate::registrar::Registrar;
 use crate::revocations::Revocations;
 use crate::runtimes::Runtimes;
 use crate::state::{NextExpiry, SharedRights, State};
@@ -58,6 +59,8 @@ pub struct Config {
     pub snapshot_every: Option<NonZeroU64>,
     /// No trim that this node takes may delete a younger entry of the audit trail.
     pub min_retention: Duration,
+    /// How long the certificates last that it issues to servers.
+    pub certificate_lifetime: Duration,
     /// The most caches that may run under one certificate's name.
     pub caches_per_server: NonZeroU32,
     /// A length of lease that every server may have, however it has delayed writes.
@@ -146,6 +149,7 @@ impl Node {
 
         let writer = Arc::new(Writer {
             name,
+            credentials: credentials.clone(),
             log: log.clone(),
             leases: leases.clone(),
             stamper,
@@ -158,27 +162,27 @@ impl Node {
             log: log.clone(),
             audit: audit.clone(),
             leases: leases.clone(),
+            registrar: Registrar::new(writer.clone(), config.certificate_lifetime),
             incarnations: Incarnations::new(caches),
             feed,
             snapshots: Snapshots::new(state.clone()),
         });
         services.runtimes.arrivals.spawn(listen(services.clone(), listener, limits(caches)));
         let reader = StateReader { log, leases, state, rights, read_index: Arc::default() };
-        let node = Self { credentials, reader, writer, audit, receipts, next_expiry };
-        node.spawn_tasks(dialer);
-        Ok(node)
+        Ok(Self { credentials, reader, writer, audit, receipts, next_expiry }.spawn_tasks(dialer))
     }
 
-    fn spawn_tasks(&self, dialer: Dialer) {
-        let Self { reader: StateReader { log, leases, state, .. }, writer, audit, .. } = self;
+    fn spawn_tasks(self, dialer: Dialer) -> Self {
+        let Self { reader: StateReader { log, leases, state, .. }, writer, audit, .. } = &self;
         tokio::spawn(confirm_read_index(log.clone(), leases.clone(), audit.clone()));
         tokio::spawn(report_trouble(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::settle_roster_changes(log.clone(), leases.clone()));
         tokio::spawn(housekeeping::expire_grants(writer.clone(), self.next_expiry.clone()));
         tokio::spawn(housekeeping::log_last_stamps(writer.clone(), audit.archive.clone()));
-        tokio::spawn(upgrade::raise_version(writer.clone(), self.credentials.clone()));
+        tokio::spawn(upgrade::raise_version(writer.clone()));
         tokio::spawn(writer.stamper.clone().run(leases.clone()));
         tokio::spawn(audit.clone().repair(self.name(), state.clone(), dialer));
+        self
     }
 
     /// The name in the node's certificate.

@@ -9,6 +9,7 @@ pub(crate) mod mode;
 pub(crate) mod provision;
 mod skip;
 mod snapshot;
+pub(crate) mod spent_tokens;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::mode::Mode;
+use self::spent_tokens::SpentTokens;
 use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -47,6 +49,7 @@ pub(crate) struct State {
     pub(crate) former_members: BTreeSet<NodeName>,
     /// The cluster version (V1).
     pub(crate) version: Version,
+    pub(crate) spent_tokens: SpentTokens,
 }
 
 /// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
@@ -141,6 +144,7 @@ impl State {
             mode,
             former_members,
             version: Version::default(),
+            spent_tokens: SpentTokens::default(),
         })
     }
 

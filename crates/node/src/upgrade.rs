@@ -29,7 +29,8 @@ pub(crate) fn not_speaking(
 }
 
 /// The leader logs the newest version that all speak, and this ends once there is none newer.
-pub(crate) async fn raise_version(writer: Arc<Writer>, credentials: Credentials) {
+pub(crate) async fn raise_version(writer: Arc<Writer>) {
+    let credentials = &writer.credentials;
     while credentials.cluster_version() < credentials.newest_version() {
         let nodes = &writer.leases.membership().nodes;
         let newer = credentials.newest_version().and_older();
@@ -37,8 +38,7 @@ pub(crate) async fn raise_version(writer: Arc<Writer>, credentials: Credentials)
         // A node that grants has applied every earlier change to the list of nodes (N4).
         if writer.leads()
             && writer.leases.is_granting()
-            && let Some(version) =
-                newer.find(|&it| not_speaking(it, &credentials, nodes).is_empty())
+            && let Some(version) = newer.find(|&it| not_speaking(it, credentials, nodes).is_empty())
             && let Err(error) = writer.log.propose(Command::Upgrade(version).encode()).await
         {
             tracing::debug!(%error, "cannot raise the cluster version");

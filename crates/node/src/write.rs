@@ -11,9 +11,10 @@ use bytes::Bytes;
 use inforce_api::{Administration, Change, RequestId, Rights, Safeguard, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{Outcome, Request};
+use inforce_link::Credentials;
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::node::InForce;
-use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token};
+use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Kind, Operation};
 use serde::de::DeserializeOwned;
@@ -40,6 +41,8 @@ pub(crate) struct Proposal {
     charge: Option<Charge>,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     repeatable: bool,
+    /// The cluster version that it needs (V1).
+    since: Version,
 }
 
 impl Proposal {
@@ -57,7 +60,7 @@ impl Proposal {
         let changes = request.weight();
         let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
-        Self { command, changes, charge, repeatable: true }
+        Self { command, changes, charge, repeatable: true, since: Version::OLDEST }
     }
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
@@ -76,9 +79,10 @@ impl Proposal {
 
     /// Encodes a request about the service itself.
     pub(crate) fn act(writer: &Writer, act: Act) -> Self {
+        let since = act.action.since();
         let command =
             Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
-        Self { command, changes: 0, charge: None, repeatable: false }
+        Self { command, changes: 0, charge: None, repeatable: false, since }
     }
 
     /// The same, for an act that is idempotent and whose sender may have few rights.
@@ -101,7 +105,13 @@ impl Proposal {
         // Renaming or emptying a group visits every member.
         let is_open_ended = operation.kind() == Kind::Group;
         let charge = Some(Charge { client: actor.name.clone(), is_open_ended });
-        Self { command: command.into(), changes: operation.members(), charge, repeatable: false }
+        Self {
+            command: command.into(),
+            changes: operation.members(),
+            charge,
+            repeatable: false,
+            since: Version::OLDEST,
+        }
     }
 }
 
@@ -114,6 +124,9 @@ pub(crate) enum WriteError {
     /// Nothing was applied. A node that is leaving would never learn that the write is in force.
     #[error("this node is joining the cluster or has left it; use another")]
     OffTheRoster,
+    /// Nothing was applied, since some member might not understand it.
+    #[error("this needs cluster version {0}: `inforce status` says who has yet to be upgraded")]
+    TooNew(Version),
     /// The error says whether anything may have been applied.
     #[error(transparent)]
     Log(#[from] ProposeError),
@@ -125,6 +138,7 @@ pub(crate) enum WriteError {
 /// Takes a request through admission control and the log, and waits until it is in force.
 pub(crate) struct Writer {
     pub(crate) name: NodeName,
+    pub(crate) credentials: Credentials,
     pub(crate) log: Log,
     pub(crate) leases: Arc<Leases>,
     pub(crate) stamper: Arc<Stamper>,
@@ -203,7 +217,7 @@ impl Writer {
 
     async fn admit(
         &self,
-        Proposal { changes, charge, .. }: &Proposal,
+        Proposal { changes, charge, since, .. }: &Proposal,
     ) -> Result<Permit, WriteError> {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
@@ -211,6 +225,9 @@ impl Writer {
         if !self.leases.is_granting() {
             sleep(START_TIMEOUT).await;
             self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?;
+        }
+        if *since > self.credentials.cluster_version() {
+            return Err(WriteError::TooNew(*since));
         }
         let permit = self.admission.acquire(*changes, self.leases.leaseholders(), charge.as_ref());
         permit.await.ok_or(WriteError::Overloaded)

@@ -256,6 +256,10 @@ impl Administrators {
             | Administration::Roster(_)
             | Administration::Backup {}
             | Administration::Skip { .. }
+            | Administration::IssueEnrolmentTokens { .. }
+            | Administration::Enrol { .. }
+            | Administration::RenewCertificate { .. }
+            | Administration::RevokeServer { .. }
             | Administration::RevokeCertificate { .. } => Ok(()),
         }
     }

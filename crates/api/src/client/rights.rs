@@ -2,8 +2,8 @@
 
 use super::{Client, Error};
 use crate::{
-    Administrator, Administrators, RevokeCertificateRequest, RightsRequest, TokenReply,
-    TokenRequest, WriteReply,
+    Administrator, Administrators, EnrolmentRequest, EnrolmentTokens, RevokeCertificateRequest,
+    RevokeServerRequest, RightsRequest, TokenReply, TokenRequest, WriteReply,
 };
 
 impl Client {
@@ -28,6 +28,19 @@ impl Client {
         request: &RevokeCertificateRequest,
     ) -> Result<WriteReply, Error> {
         self.post("/v1/certificates/revocations", request).await
+    }
+
+    /// Makes an enrolment token for each of some servers.
+    pub async fn enrolment_tokens(
+        &self,
+        request: &EnrolmentRequest,
+    ) -> Result<EnrolmentTokens, Error> {
+        self.post("/v1/servers/tokens", request).await
+    }
+
+    /// Revokes every certificate and enrolment token of a server.
+    pub async fn revoke_server(&self, request: &RevokeServerRequest) -> Result<WriteReply, Error> {
+        self.post("/v1/servers/revocations", request).await
     }
 
     /// Makes an API token.

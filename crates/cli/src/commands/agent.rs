@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use inforce_agent::{Config, Http};
 use inforce_http::{Endpoint, Secret};
-use inforce_link::{Dialer, NodeAddress};
+use inforce_link::Dialer;
 use inforce_protocol::LeaseLength;
 
+use super::cert::enrolment::Nodes;
 use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
@@ -32,12 +33,8 @@ pub(crate) struct Args {
     /// Where workers find the cache. It should be in shared memory.
     #[arg(long, value_name = "PATH")]
     cache: PathBuf,
-    /// A node. The log names any that are left out.
-    #[arg(long = "node", value_name = "NAME=ADDR", value_delimiter = ',', required = true)]
-    nodes: Vec<NodeAddress>,
-    /// Dial a node at another address than its own.
-    #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
-    routes: Vec<NodeAddress>,
+    #[command(flatten)]
+    nodes: Nodes,
     /// Fix the length of leases [default: it adapts, from 100ms up]
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     lease: Option<LeaseLength>,
@@ -63,8 +60,13 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
-    let Args { member, data, cache, nodes, routes, lease, share, http, https, search_url, .. } =
-        args;
+    let Args { member, data, cache, nodes, lease, share, http, https, search_url, .. } = args;
+    let (server, enrolment) = nodes.server(&member.tls)?;
+    if let Some(token) = enrolment {
+        server.enrol(&token).await?;
+    }
+    let (nodes, routes) = (server.nodes.clone(), server.routes.clone());
+    tokio::spawn(async move { inforce_enrol::keep_renewed(&server).await });
     let (stop, dialer) = (interrupted()?, Dialer::new(member.credentials()?, routes));
     let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
     if let Some(endpoint) = &http {

@@ -1,6 +1,9 @@
 //! `inforce cert`: issuing, renewing and revoking the certificates of nodes, caches and operators.
 
+pub(super) mod enrolment;
+
 use std::fmt;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,13 +13,14 @@ use inforce_link::{Authority, CERT_FILE, CRL_FILE, Certificate, Credentials, Ide
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
+use x509_parser::extensions::GeneralName;
 
 use crate::connection::Connection;
 use crate::failure::BadInput;
 use crate::output::{Output, count, word};
 use crate::runtime::block_on;
 
-/// Issue, renew and revoke certificates
+/// Issue, renew and revoke certificates, and enrol servers
 ///
 /// Your own authority works as well. Give each member a directory with ca.pem, cert.pem and
 /// key.pem, and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
@@ -34,7 +38,7 @@ pub(crate) enum Command {
     },
     /// Make the credentials of a new member
     #[command(after_help = "Examples:
-  inforce cert issue node node-1 --ca ca --out tls/node-1
+  inforce cert issue node node-1 --host node-1.example --ca ca --out tls/node-1
   inforce cert issue cache web-17 --ca ca --out tls/web-17 --valid-for 90days")]
     Issue {
         /// What the member may do.
@@ -44,6 +48,9 @@ pub(crate) enum Command {
         /// The directory to fill, which the member takes as --tls.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// A host name or IP address of the member, so that the certificate serves for https too.
+        #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
+        hosts: Vec<String>,
         #[command(flatten)]
         issuer: Issuer,
     },
@@ -65,6 +72,8 @@ pub(crate) enum Command {
   inforce cert revoke tls/web-17/cert.pem --reason stolen --ca ca --cluster demo
   inforce cert revoke tls/node-3/cert.pem --ca ca --publish tls/node-1 tls/node-2")]
     Revoke(Box<Revoke>),
+    #[command(flatten)]
+    Enrolment(Box<enrolment::Command>),
     /// Say whose credentials a directory holds, and until when
     #[command(after_help = "Example:\n  inforce cert show tls/node-1")]
     Show {
@@ -125,23 +134,46 @@ pub(crate) fn run(command: Command, output: Output) -> Result<()> {
             Authority::create(&ca)?;
             output.show(&json!({"ca": ca}), format!("made an authority in {}", ca.display()))
         }
-        Command::Issue { role, name, out, issuer } => {
+        Command::Issue { role, name, out, hosts, issuer } => {
             let identity = format!("{name}.{}.inforce", word(role)).parse::<Identity>();
-            issuer.issue(&identity.context(BadInput)?, &out, output)
+            issuer.issue(&identity.context(BadInput)?, &hosts, &out, output)
         }
-        Command::Renew { members, issuer } => members
-            .iter()
-            .try_for_each(|tls| issuer.issue(Credentials::load(tls)?.identity(), tls, output)),
+        Command::Renew { members, issuer } => members.iter().try_for_each(|tls| {
+            let old = Credentials::load(tls)?;
+            issuer.issue(old.identity(), &hosts_of(&old.certificate())?, tls, output)
+        }),
         Command::Revoke(args) => revoke(*args, output),
+        Command::Enrolment(command) => block_on(enrolment::run(*command, output)),
         Command::Show { tls } => show(&tls, output),
     }
 }
 
 impl Issuer {
-    fn issue(&self, identity: &Identity, tls: &Path, output: Output) -> Result<()> {
-        open(&self.ca)?.issue(identity, self.valid_for, tls)?;
+    fn issue(
+        &self,
+        identity: &Identity,
+        hosts: &[String],
+        tls: &Path,
+        output: Output,
+    ) -> Result<()> {
+        open(&self.ca)?.issue_for_hosts(identity, hosts, self.valid_for, tls)?;
         show(tls, output)
     }
+}
+
+/// The names in a certificate that are not inforce's own.
+fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
+    let names = certificate.subject_alternative_name()?.into_iter();
+    let hosts = names.flat_map(|it| &it.value.general_names).filter_map(|name| match *name {
+        GeneralName::DNSName(host) if !host.ends_with(".inforce") => Some(host.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    });
+    Ok(hosts.collect())
 }
 
 fn open(ca: &Path) -> Result<Authority> {
@@ -151,12 +183,14 @@ fn open(ca: &Path) -> Result<Authority> {
 fn revoke(args: Revoke, output: Output) -> Result<()> {
     let Revoke { certificate: file, ca, publish, reason, connection } = args;
     let certificate = std::fs::read_to_string(&file).unwrap_or_default();
-    let Certificate { id, holder } = Certificate::from_pem(&certificate)
+    let Certificate { id, holder, generation } = Certificate::from_pem(&certificate)
         .ok_or_else(|| anyhow!("{} holds no certificate of a member", file.display()))
         .context(BadInput)?;
     let client =
         (connection.is_given() || ca.is_none()).then(|| connection.client()).transpose()?;
     let mut text = format!("revoked {holder}'s certificate {id}");
+    // The authority's list cannot name what a node has issued.
+    let ca = ca.filter(|_| generation.is_none() || client.is_none());
     if let Some(ca) = &ca {
         let authority = open(ca)?;
         authority.revoke(&file)?;

@@ -59,6 +59,9 @@ pub(crate) struct Args {
     /// Let nobody, root included, trim a younger entry of the audit trail. Set it alike on all nodes.
     #[arg(long, value_name = "TIME", default_value = "366d", value_parser = humantime::parse_duration)]
     audit_min_retention: Duration,
+    /// How long the certificates last that it issues to enrolled servers.
+    #[arg(long, value_name = "TIME", default_value = "90d", value_parser = humantime::parse_duration)]
+    certificate_lifetime: Duration,
     /// The most caches that may run under one certificate's name: private ones, or agents.
     #[arg(long, value_name = "N", default_value = "64")]
     caches_per_server: NonZeroU32,
@@ -190,6 +193,7 @@ async fn serve(args: Args) -> Result<()> {
         routes,
         snapshot_every,
         min_retention,
+        certificate_lifetime: args.certificate_lifetime,
         caches_per_server,
         trusted_lease: args.trusted_lease,
     };

@@ -17,6 +17,7 @@ mod decision_log;
 mod diagnosis;
 mod directories;
 mod disks;
+mod enrolment;
 mod expiry;
 mod fallback;
 mod formats;

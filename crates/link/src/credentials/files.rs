@@ -14,7 +14,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use webpki::{BorrowedCertRevocationList, CertRevocationList, EndEntityCert};
 
-use super::revocations::certificate_id;
+use crate::certificate::certificate_id;
 use crate::{Identity, Purpose};
 
 /// The authorities whose certificates are trusted.

@@ -1,15 +1,24 @@
-//! `POST /v1/certificates/revocations`: revokes a member's certificate.
+//! `/v1/certificates` and `/v1/servers`: enrolment tokens, and revoking members' certificates.
+
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{Administration, Problem, RevokeCertificateRequest, WriteReply};
+use axum::http::header::CACHE_CONTROL;
+use axum::response::IntoResponse;
+use inforce_api::{
+    Administration, EnrolmentRequest, EnrolmentTokens, Problem, RevokeCertificateRequest,
+    RevokeServerRequest, WriteReply, unix_ms,
+};
+use inforce_enrol::Token;
 use inforce_http::Failures;
-use inforce_link::Certificate;
+use inforce_link::{Certificate, Generation};
 use inforce_rights::{Act, Refusal};
 
 use super::Shared;
 use super::auth::Operator;
+use super::problems::unavailable;
 
 /// Revoke the certificate of a server, a node or an operator
 ///
@@ -27,9 +36,65 @@ pub(super) async fn revoke_certificate(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let (RevokeCertificateRequest { certificate, reason }, _memory) = api.bodies.json(body).await?;
-    let Certificate { id, holder } = Certificate::from_pem(&certificate)
+    let Certificate { id, holder, .. } = Certificate::from_pem(&certificate)
         .ok_or_else(|| Refusal::Invalid("`certificate` is not a member's, in PEM".into()))?;
     let action =
         Administration::RevokeCertificate { holder: holder.to_string(), id: id.to_string() };
     api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
+}
+
+/// Revoke a server
+///
+/// Needs the right `operate`. Ends every certificate and enrolment token that the server has, and
+/// closes its links. The name can enrol again, with a token that is issued after this.
+#[utoipa::path(
+    post,
+    path = "/v1/servers/revocations",
+    request_body = RevokeServerRequest,
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn revoke_server(
+    State(api): Shared,
+    Operator(actor): Operator,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    let (RevokeServerRequest { server, reason }, _memory) = api.bodies.json(body).await?;
+    let action = Administration::RevokeServer { server };
+    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
+}
+
+/// Issue enrolment tokens
+///
+/// Needs the right `operate`. Each token lets one server get a certificate under that name, once.
+/// No node keeps the tokens.
+#[utoipa::path(
+    post,
+    path = "/v1/servers/tokens",
+    operation_id = "issue_enrolment_tokens",
+    request_body = EnrolmentRequest,
+    responses((status = OK, description = "The tokens.", body = EnrolmentTokens), Failures)
+)]
+pub(super) async fn issue_tokens(
+    State(api): Shared,
+    Operator(actor): Operator,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    let (EnrolmentRequest { servers, expires_at, reason }, _memory) = api.bodies.json(body).await?;
+    let left_ms = || unix_ms(expires_at).saturating_sub(api.leases.wall_clock.unix_ms());
+    if left_ms() == 0 || Duration::from_millis(left_ms()) > Token::MAX_LIFETIME {
+        return Err(Refusal::Invalid("a token must expire within 7 days from now".into()).into());
+    }
+    let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
+    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await?;
+
+    // Read after the entry, and so after every revocation that had been acknowledged.
+    let (membership, credentials) = (api.leases.membership(), api.node.credentials.clone());
+    let lifetime = Duration::from_millis(left_ms());
+    let mint = move || {
+        let each = servers.iter().map(|&name| (name, Generation::of(name, &membership.revoked)));
+        let tokens = Token::mint(credentials.dir(), each, lifetime).map_err(unavailable)?;
+        Ok::<_, Problem>(servers.into_iter().zip(tokens.iter().map(Token::encode)).collect())
+    };
+    let tokens = api.questions.run(mint).await??;
+    Ok(([(CACHE_CONTROL, "no-store")], Json(EnrolmentTokens { tokens })))
 }

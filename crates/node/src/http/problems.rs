@@ -9,7 +9,9 @@ impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {
         match error {
             WriteError::Overloaded => Self::new(ProblemKind::Overloaded, error),
-            WriteError::OffTheRoster | WriteError::Log(ProposeError::NotApplied) => {
+            WriteError::OffTheRoster
+            | WriteError::TooNew(_)
+            | WriteError::Log(ProposeError::NotApplied) => {
                 Self::new(ProblemKind::Unavailable, error)
             }
             WriteError::Log(ProposeError::Unknown) | WriteError::NotInForce(_) => {

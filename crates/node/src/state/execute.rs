@@ -109,6 +109,11 @@ impl State {
                 return self.break_glass(at, edition, act, &mut consequences.delta);
             }
             Administration::Review { position: of } => self.review(at, edition, &act, of),
+            // A server proves its name on its link, and needs no right.
+            Administration::Enrol { ref token, ref key, .. } => (self.mode.admit_change())
+                .and_then(|()| self.spent_tokens.spend(token, key, now_ms))
+                .map(|()| Done::Now),
+            Administration::RenewCertificate { .. } => Ok(Done::Now),
             _ => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
                 let locked_out = &|it: &str| self.ledger.locks_out(it, edition);

@@ -163,6 +163,17 @@ fn administration(action: &Administration) -> String {
         }
         Administration::Review { position } => format!("break-glass review {position}"),
         Administration::Seal {} => "seal".to_owned(),
+        Administration::IssueEnrolmentTokens { servers, expires_at } => {
+            let servers = Vec::from_iter(servers.iter().map(|it| it.as_str())).join(" ");
+            format!("cert tokens {servers} --expires {expires_at:.0}")
+        }
+        Administration::Enrol { token, key, issuer } => {
+            format!("enrol with token {token}: key {key}, signed by {issuer}")
+        }
+        Administration::RenewCertificate { key, issuer } => {
+            format!("renew the certificate: key {key}, signed by {issuer}")
+        }
+        Administration::RevokeServer { server } => format!("cert revoke-server {server}"),
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }
 }

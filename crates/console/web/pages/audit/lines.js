@@ -67,6 +67,14 @@ function administered(action, { text, resource, time }) {
   if (action.revoke_certificate) {
     return ["Revoke a certificate of ", text(action.revoke_certificate.holder)];
   }
+  if (action.issue_enrolment_tokens) {
+    const { servers, expires_at: until } = action.issue_enrolment_tokens;
+    const whom = servers.length === 1 ? text(servers[0]) : `${servers.length} servers`;
+    return ["Issue enrolment tokens for ", whom, " until ", time(until)];
+  }
+  if (action.enrol) return ["Enrol with a token"];
+  if (action.renew_certificate) return ["Renew the server's certificate"];
+  if (action.revoke_server) return ["Revoke the server ", text(action.revoke_server.server)];
   if (roster) {
     const added = roster.add ? [["add ", text(roster.add.name)]] : [];
     const removed = roster.remove ? [["remove ", text(roster.remove)]] : [];

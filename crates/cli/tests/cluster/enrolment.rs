@@ -1,0 +1,242 @@
+//! Servers that enrol with a one-time token, and renew their own certificates.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use inforce_enrol::{Reply, Request, Token};
+use inforce_faults::Wipe;
+use inforce_link::{Credentials, Dialer, Generation, Issuer, LinkError, Purpose, new_key};
+use inforce_local::Server;
+use rcgen::PublicKeyData;
+use tokio::time::sleep;
+
+use crate::backups::restore;
+use crate::harness::Answer::{Allow, Refused};
+use crate::harness::{Cluster, Ran, eventually, reader};
+use crate::upgrades::{start_older, upgrade};
+
+impl Cluster {
+    async fn make_tokens(&self, names: &str) {
+        self.inforce(&format!("cert tokens {names} --out tokens")).run().await.succeeded();
+    }
+
+    /// Enrols the directory `tls` with the token of `name`, or renews it, at one node.
+    async fn enrol(&self, name: &str, tls: &str, node: usize) -> Ran {
+        let (token, node) = (format!("tokens/{name}.token"), &self.nodes()[node].address);
+        let line = format!("cert enrol --tls {tls} --enrol-token-file {token} --node {node}");
+        self.inforce(&line).run().await
+    }
+
+    /// A server with no credentials but a token, once it answers checks.
+    async fn add_enrolled_server(&self) -> Arc<Server> {
+        let server = self.plan_server(&self.config().server).unwrap();
+        let token = self.dir().join(format!("tokens/{}.token", server.name));
+        server.edit_argv(|argv| argv.push(format!("--enrol-token-file={}", token.display())));
+        self.enrol_anew(&server).await;
+        server
+    }
+
+    async fn enrol_anew(&self, server: &Arc<Server>) {
+        self.make_tokens(&server.name).await;
+        fs::remove_dir_all(&server.tls).unwrap();
+        server.start().unwrap();
+        self.wait_for_servers(std::slice::from_ref(server)).await.unwrap();
+    }
+
+    /// The token of `name`, as credentials.
+    fn token_dialer(&self, name: &str) -> Dialer {
+        let text = fs::read_to_string(self.dir().join(format!("tokens/{name}.token"))).unwrap();
+        let dir = tempfile::tempdir_in(self.dir()).unwrap().keep();
+        text.parse::<Token>().unwrap().unpack(&dir).unwrap();
+        dialer(&dir)
+    }
+
+    /// Waits until the trail shows `words` this many times.
+    async fn has_audited(&self, words: &str, times: usize) {
+        let trail = async || self.inforce("audit --limit 10000").run().await.succeeded();
+        eventually(words, async || trail().await.matches(words).count() == times).await;
+    }
+}
+
+fn dialer(tls: &Path) -> Dialer {
+    Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-r").args([from, to]).status().unwrap().success()
+    );
+}
+
+#[tokio::test]
+async fn a_token_works_once_across_nodes_leaders_snapshots_and_a_lost_reply() {
+    let cluster = Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=5".into()]).await;
+    let fleet = Vec::from_iter((1..=1200).map(|number| format!("web-{number}")));
+    cluster.make_tokens(&fleet.join(" ")).await;
+    assert_eq!(fs::read_dir(cluster.dir().join("tokens")).unwrap().count(), 1200);
+
+    let race = (0..3).map(async |node| cluster.enrol("web-1", &format!("race-{node}"), node).await);
+    let (won, lost): (Vec<_>, _) =
+        join_all(race).await.into_iter().partition(|it| it.code == Some(0));
+    assert_eq!(won.len(), 1);
+    won[0].ended(0, "web-1.cache.inforce");
+    lost.iter().for_each(|ran| ran.ended(1, "has been used already"));
+
+    // The server has made its key and sent its request, and dies with the leader that took it.
+    let (key, leader) = (new_key().unwrap(), cluster.leader().await.unwrap());
+    fs::create_dir(cluster.dir().join("own")).unwrap();
+    fs::write(cluster.dir().join("own/key.pem"), key.serialize_pem()).unwrap();
+    let mut link =
+        cluster.token_dialer("web-2").dial(&leader.address, Purpose::Enrol).await.unwrap();
+    link.send(&Request { public_key: key.subject_public_key_info() }).await.unwrap();
+    cluster.has_audited("enrol with token", 4).await;
+    for filler in 0..20 {
+        cluster.write([reader(filler).grant()]).await;
+    }
+    leader.kill();
+    leader.wipe().and_then(|()| leader.start()).unwrap();
+    for node in 0..3 {
+        cluster.enrol("web-2", &format!("thief-{node}"), node).await.ended(1, "used already");
+    }
+    cluster.enrol("web-2", "own", 0).await.ended(0, "web-2.cache.inforce");
+    let trail = cluster.inforce("audit --actor web-2.cache.inforce").run().await.succeeded();
+    assert_eq!(trail.matches("enrol with token").count(), 5, "{trail}");
+}
+
+#[tokio::test]
+async fn a_token_expires_pins_its_authority_and_opens_no_other_link() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes()[0];
+    cluster.make_tokens("web-1").await;
+    for purpose in Purpose::ALL.into_iter().filter(|it| *it != Purpose::Enrol) {
+        let refused = cluster.token_dialer("web-1").dial(&node.address, purpose).await;
+        assert!(matches!(refused, Err(LinkError::Forbidden { .. })), "{purpose}");
+    }
+    let mut link = cluster.token_dialer("web-1").dial(&node.address, Purpose::Enrol).await.unwrap();
+    link.send(&Request { public_key: b"no key".to_vec() }).await.unwrap();
+    assert!(matches!(link.receive().await.unwrap(), Reply::Refused(_)));
+    cluster.enrol("server-1", "tls/server-1", 0).await.ended(1, "never enrolled");
+    let reading = cluster.appoint("maria", "--read --change").await;
+    let unentitled =
+        cluster.inforce("cert tokens web-9 --out tokens").env("INFORCE_TOKEN", reading);
+    unentitled.run().await.ended(1, "`operate`");
+    cluster.inforce("cert tokens web-9 --out tokens --expires 8d").run().await.ended(2, "7 days");
+
+    cluster.inforce("cert tokens web-2 --out tokens --expires 2s").run().await.succeeded();
+    sleep(Duration::from_secs(4)).await;
+    cluster.enrol("web-2", "late", 0).await.ended(1, "Expired");
+
+    // A node of the right name, which trusts the token, but has another authority.
+    cluster.inforce("cert init --ca other").run().await.succeeded();
+    node.kill();
+    let trusted = fs::read(node.tls.join("ca.pem")).unwrap();
+    cluster.inforce("cert renew tls/node-1 --ca other").run().await.succeeded();
+    fs::write(node.tls.join("ca.pem"), trusted).unwrap();
+    node.start().unwrap();
+    cluster.enrol("web-1", "misled", 0).await.ended(1, "invalid peer certificate");
+    cluster.enrol("web-1", "misled", 1).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_nodes_issuer_can_make_no_node_or_operator_and_its_revocation_ends_what_it_made() {
+    let cluster = Cluster::start(0).await;
+    let (home, node) = (&cluster.nodes()[0].tls, &cluster.nodes()[1].address);
+    let forge = |identity: &str| {
+        let (dir, key) = (cluster.dir().join(identity), new_key().unwrap());
+        let holder = (&identity.parse().unwrap(), Generation::default());
+        let chain = Issuer::open(home).unwrap().sign(holder, &key, Duration::from_hours(1));
+        copy(home, &dir);
+        fs::write(dir.join("cert.pem"), chain.unwrap()).unwrap();
+        fs::write(dir.join("key.pem"), key.serialize_pem()).unwrap();
+        dialer(&dir)
+    };
+    for identity in ["node-3.node.inforce", "mallory.operator.inforce"] {
+        let refused = forge(identity).dial(node, Purpose::Operate).await;
+        assert!(matches!(refused, Err(LinkError::Tls(_))), "{identity}: {refused:?}");
+    }
+    let server = forge("web-1.cache.inforce");
+    server.dial(node, Purpose::Lease).await.unwrap();
+    cluster.inforce("cert revoke tls/node-1/issuer.pem --ca ca").run().await.succeeded();
+    let is_revoked =
+        async || matches!(server.dial(node, Purpose::Lease).await, Err(LinkError::Revoked));
+    eventually("the node has applied it", is_revoked).await;
+
+    // An issuer with no such limit is never used.
+    fs::copy(cluster.dir().join("ca/ca.pem"), home.join("issuer.pem")).unwrap();
+    fs::copy(cluster.dir().join("ca/ca-key.pem"), home.join("issuer-key.pem")).unwrap();
+    assert!(Issuer::open(home).unwrap_err().to_string().contains("name constraint"));
+}
+
+#[tokio::test]
+async fn revoking_a_server_ends_all_its_certificates_and_tokens_even_after_a_restore() {
+    let cluster = Cluster::start(0).await;
+    let (server, dir) = (cluster.add_enrolled_server().await, cluster.dir());
+    let (ana, mut worker) = (reader("ana"), cluster.worker(0));
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
+    // A thief has renewed a copy, and an unused token lies about, and so does a manual certificate.
+    copy(&server.tls, &dir.join("stolen"));
+    cluster.enrol("server-1", "stolen", 1).await.succeeded();
+    cluster.make_tokens("server-1").await;
+    cluster.inforce("cert issue cache server-1 --ca ca --out manual").run().await.succeeded();
+    cluster.inforce("backup before").run().await.succeeded();
+
+    cluster.inforce("cert revoke-server server-1").run().await.succeeded();
+    assert_eq!(worker.check(&ana).await, Refused);
+    for (node, tls) in ["stolen", "manual", "fresh"].into_iter().enumerate() {
+        cluster.client.only(node).write(&inforce_api::WriteRequest::new(vec![])).await.unwrap();
+        cluster.enrol("server-1", tls, node).await.ended(1, "revoked");
+    }
+    server.kill();
+    cluster.enrol_anew(&server).await;
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
+
+    // A cluster that has lost the revocation shuts the successor out, until that is repeated.
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
+    restore(&cluster, 0..3, "before --old-nodes-are-stopped").run().await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.enrol("server-1", "tls/server-1", 0).await.ended(1, "revoked");
+    cluster.inforce("cert revoke stolen/cert.pem --ca ca").run().await.succeeded();
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
+    cluster.has_audited("cert revoke server-1.cache.inforce", 1).await;
+}
+
+#[tokio::test]
+async fn renewals_refuse_nothing_while_certificates_expire_and_nodes_restart() {
+    const LIFETIME: Duration = Duration::from_secs(15);
+    let lifetime = format!("--certificate-lifetime={}s", LIFETIME.as_secs());
+    let cluster = Cluster::start_with(|config| config.node_args = vec![lifetime]).await;
+    let servers = [cluster.add_enrolled_server().await, cluster.add_enrolled_server().await];
+    let first = cluster.dir().join("first");
+    copy(&servers[0].tls, &first);
+    let refused = cluster.under_load(async |load| {
+        sleep(LIFETIME + Duration::from_secs(1)).await;
+        // Every link is made anew, which the first certificates could not do.
+        for (index, node) in cluster.nodes().iter().enumerate() {
+            cluster.inforce(&format!("drain {}", node.name)).run().await.succeeded();
+            node.restart().unwrap();
+            cluster.wait_for_node(index).await.unwrap();
+            load.goes_on().await;
+        }
+    });
+    assert_eq!(refused.await, 0);
+    cluster.enrol("server-1", "first", 0).await.ended(1, "Expired");
+}
+
+#[tokio::test]
+async fn enrolment_waits_until_every_member_has_been_upgraded() {
+    let cluster = start_older().await;
+    cluster.servers().iter().for_each(|server| server.kill());
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        let early = cluster.inforce("cert tokens web-1 --out tokens --timeout 5s").run().await;
+        early.ended(75, "needs cluster version 6");
+        upgrade(node).await;
+        cluster.wait_for_node(index).await.unwrap();
+    }
+    cluster.make_tokens("web-1").await;
+    cluster.enrol("web-1", "web-1", 0).await.succeeded();
+}

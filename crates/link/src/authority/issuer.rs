@@ -1,0 +1,87 @@
+//! A node's intermediate authority, which can make certificates for servers and for nobody else.
+//!
+//! That limit is an X.509 name constraint, so every member's TLS library enforces it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use inforce_protocol::NodeName;
+use rcgen::{
+    BasicConstraints, GeneralSubtree, IsCa, KeyPair, KeyUsagePurpose, NameConstraints,
+    PublicKeyData, SerialNumber,
+};
+use x509_parser::extensions::GeneralName;
+
+use super::{
+    AUTHORITY_LIFETIME, Authority, AuthorityError, PUBLIC, SECRET, member_params, new_key, params,
+    read, write,
+};
+use crate::{Generation, Identity};
+
+/// The issuer's certificate, followed by any intermediate ones above it.
+pub const ISSUER_FILE: &str = "issuer.pem";
+/// The issuer's private key.
+pub const ISSUER_KEY_FILE: &str = "issuer-key.pem";
+
+const PERMITTED: &str = "cache.inforce";
+
+impl Authority {
+    /// Gives a node its issuer. Renewing the node keeps it, so that there is just one to revoke.
+    pub(super) fn delegate(&self, node: NodeName, dir: &Path) -> Result<(), AuthorityError> {
+        if read(&dir.join(ISSUER_FILE)).is_ok_and(|pem| self.serials(&pem).next().is_some()) {
+            return Ok(());
+        }
+        let (name, key) = (Identity::Issuer(node).to_string(), new_key()?);
+        let mut params = params(vec![name.clone()], &name, AUTHORITY_LIFETIME)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params.name_constraints = Some(NameConstraints {
+            permitted_subtrees: vec![GeneralSubtree::DnsName(PERMITTED.to_owned())],
+            excluded_subtrees: Vec::new(),
+        });
+        write(dir, ISSUER_KEY_FILE, &key.serialize_pem(), SECRET)?;
+        write(dir, ISSUER_FILE, &params.signed_by(&key, &self.issuer)?.pem(), PUBLIC)
+    }
+}
+
+/// Signs servers' certificates and enrolment tokens.
+#[derive(Debug)]
+pub struct Issuer {
+    chain: String,
+    signer: rcgen::Issuer<'static, KeyPair>,
+}
+
+impl Issuer {
+    /// Opens the issuer among a node's credentials.
+    pub fn open(dir: &Path) -> Result<Self, AuthorityError> {
+        let chain = read(&dir.join(ISSUER_FILE))?;
+        if permits_only_servers(&chain) != Some(true) {
+            return Err(AuthorityError::Unconstrained(dir.join(ISSUER_FILE)));
+        }
+        let key = KeyPair::from_pem(&read(&dir.join(ISSUER_KEY_FILE))?)?;
+        Ok(Self { signer: rcgen::Issuer::from_ca_cert_pem(&chain, key)?, chain })
+    }
+
+    /// A certificate for the holder of `key`, and then the issuer's own, in PEM.
+    pub fn sign(
+        &self,
+        (identity, generation): (&Identity, Generation),
+        key: &impl PublicKeyData,
+        lifetime: Duration,
+    ) -> Result<String, AuthorityError> {
+        // One name that all servers share, by which Prometheus can verify any of them.
+        let names = [generation.to_string(), PERMITTED.to_owned()];
+        let mut params = member_params(identity, &names, lifetime)?;
+        // The library would derive it from the key, which a renewal keeps.
+        params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
+        Ok(params.signed_by(key, &self.signer)?.pem() + &self.chain)
+    }
+}
+
+fn permits_only_servers(pem: &str) -> Option<bool> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).ok()?;
+    let certificate = pem.parse_x509().ok()?;
+    let permitted = certificate.name_constraints().ok()??.value.permitted_subtrees.as_ref()?;
+    Some(matches!(&permitted[..], [only] if only.base == GeneralName::DNSName(PERMITTED)))
+}

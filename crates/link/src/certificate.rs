@@ -1,0 +1,90 @@
+//! What a member's certificate says, and the ids by which it can be revoked.
+
+use std::fmt;
+
+use inforce_protocol::{CacheName, CertificateId};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use webpki::EndEntityCert;
+
+use crate::Identity;
+
+/// What matters of a member's certificate.
+#[derive(Clone, Debug)]
+pub struct Certificate {
+    /// The id by which the certificate is revoked. An enrolled server keeps its key from one
+    /// certificate to the next, so they all have their generation's id.
+    pub id: CertificateId,
+    /// The member that the certificate names.
+    pub holder: Identity,
+    /// Set if a node has signed it.
+    pub generation: Option<Generation>,
+}
+
+impl Certificate {
+    /// The first certificate in `pem`, if that is a member's.
+    pub fn from_pem(pem: &str) -> Option<Self> {
+        Self::of(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?)
+    }
+
+    pub(crate) fn of(der: &CertificateDer<'_>) -> Option<Self> {
+        let leaf = EndEntityCert::try_from(der).ok()?;
+        let holder = Identity::of(&leaf)?;
+        let generation = leaf.valid_dns_names().find_map(Generation::parse);
+        let id = match (&holder, generation) {
+            (Identity::Cache(server), Some(generation)) => generation.id(*server),
+            _ => certificate_id(leaf.issuer(), leaf.serial()),
+        };
+        Some(Self { id, holder, generation })
+    }
+
+    /// The server that it is for. One that the authority issued itself is of the first generation.
+    pub(crate) fn lineage(&self) -> Option<(CacheName, Generation)> {
+        Some((self.holder.server()?, self.generation.unwrap_or_default()))
+    }
+}
+
+/// How often a server had been revoked when it got its token. Revoking a server ends one
+/// generation: all its tokens and certificates, known or not. The name can then enrol again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Generation(u32);
+
+/// Follows the number, in a DNS name that stands beside the identity.
+const GENERATION_SUFFIX: &str = ".generation.cache.inforce";
+
+impl Generation {
+    /// The one that `server` is in, by the sorted list of what has been `revoked`.
+    pub fn of(server: CacheName, revoked: &[CertificateId]) -> Self {
+        let is_over = |number: &u32| revoked.binary_search(&Self(*number).id(server)).is_ok();
+        Self((0..u32::MAX).take_while(is_over).count() as u32)
+    }
+
+    /// The id by which it is revoked.
+    pub fn id(self, server: CacheName) -> CertificateId {
+        certificate_id(Identity::Cache(server).to_string().as_bytes(), &self.0.to_le_bytes())
+    }
+
+    pub(crate) fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
+    }
+
+    fn parse(dns_name: &str) -> Option<Self> {
+        dns_name.strip_suffix(GENERATION_SUFFIX)?.parse().ok().map(Self)
+    }
+}
+
+/// As a DNS name.
+impl fmt::Display for Generation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{GENERATION_SUFFIX}", self.0)
+    }
+}
+
+/// Not a fingerprint of the whole certificate: its holder could change that, since anyone can turn
+/// an ECDSA signature into a second valid one.
+pub(crate) fn certificate_id(issuer: &[u8], serial: &[u8]) -> CertificateId {
+    let mut id = [0; 16];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(blake3::hash(issuer).as_bytes()).update(serial).finalize_xof().fill(&mut id);
+    CertificateId(id)
+}

@@ -1,0 +1,75 @@
+//! The other ends of a member's open links, and the certificates that may have none, whether the
+//! log or a file said so.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Weak};
+
+use inforce_protocol::{CertificateId, Version};
+use rustls::pki_types::CertificateDer;
+use tokio_util::sync::CancellationToken;
+use webpki::EndEntityCert;
+
+use crate::certificate::certificate_id;
+use crate::{Certificate, LinkError};
+
+/// The other end of one link.
+#[derive(Debug)]
+pub(super) struct Peer {
+    pub(super) certificate: Certificate,
+    pub(super) version: Version,
+    pub(super) revoked: Arc<CancellationToken>,
+    /// Revoking any of these ends the link: each certificate of the chain, and a server's generation.
+    grounds: Vec<CertificateId>,
+}
+
+/// A revocation is final: no older snapshot or list takes it back while the process runs.
+#[derive(Debug, Default)]
+pub(super) struct Peers {
+    revoked: HashSet<CertificateId>,
+    linked: Vec<Weak<Peer>>,
+}
+
+impl Peers {
+    pub(super) fn revoke(&mut self, certificates: &[CertificateId]) {
+        self.revoked.extend(certificates);
+        let ended = self.linked().filter(|peer| self.any_is_revoked(&peer.grounds));
+        ended.for_each(|peer| peer.revoked.cancel());
+    }
+
+    /// Lists the holder of a verified `chain`, until what this returns is dropped.
+    pub(super) fn admit(
+        &mut self,
+        chain: &[CertificateDer<'_>],
+        version: Version,
+    ) -> Result<Arc<Peer>, LinkError> {
+        let certificate = chain.first().and_then(Certificate::of).ok_or(LinkError::NoIdentity)?;
+        let parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
+        let mut grounds = Vec::from_iter(parsed.map(|it| certificate_id(it.issuer(), it.serial())));
+        if let Some((server, generation)) = certificate.lineage() {
+            grounds.push(generation.id(server));
+            // After a restore that has lost a revocation, the next would end the wrong generation.
+            if generation.previous().is_some_and(|it| !self.revoked.contains(&it.id(server))) {
+                return Err(LinkError::Revoked);
+            }
+        }
+        if self.any_is_revoked(&grounds) {
+            return Err(LinkError::Revoked);
+        }
+        if self.linked.len() == self.linked.capacity() {
+            self.linked.retain(|peer| peer.strong_count() > 0);
+            // Or a nearly full list would be swept at every link.
+            self.linked.reserve(self.linked.len());
+        }
+        let peer = Arc::new(Peer { certificate, version, revoked: Arc::default(), grounds });
+        self.linked.push(Arc::downgrade(&peer));
+        Ok(peer)
+    }
+
+    pub(super) fn linked(&self) -> impl Iterator<Item = Arc<Peer>> {
+        self.linked.iter().filter_map(Weak::upgrade)
+    }
+
+    fn any_is_revoked(&self, ids: &[CertificateId]) -> bool {
+        ids.iter().any(|id| self.revoked.contains(id))
+    }
+}
