@@ -41,7 +41,7 @@ We meant to ask before a system-wide install. It turned out that none is needed.
 That leaves the toolchains, which we no longer try to install: Debian 12's Go and Node were too old for the SDKs anyway.
 
 **Time.** Stages ran in turn, and each built what it needed first. Now all builds come first and overlap, and nothing compiles while a cluster runs.
-Stages with one small cluster then run side by side, with 6 cores each. The 4 runs of `verify` last 390 s instead of 805 s, with only each other for company.
+Stages with one small cluster then run side by side, with 6 cores each. The 4 runs of `verify` have only each other for company. In one trial all passed, in 413 s, where their times add up to 879 s.
 Below 12 cores, stages still run in turn. The unit and integration tests fill the machine by themselves, and keep it.
 
 `cargo build` and `cargo test` enable different features, and each links its own binary to `target/debug/inforce`. Side by side, one could swap the binary
