@@ -4,7 +4,7 @@ use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Grant, Name, StoreName, Ulid, bounded};
+use crate::{Grant, Name, bounded};
 
 /// The most checks in one request.
 pub const MAX_CHECKS: usize = 1_000;
@@ -22,10 +22,10 @@ pub struct CheckRequest {
     /// A store's id or name. Its model then answers, and the three names are a user, a relation and
     /// an object, such as `user:ana`, `viewer` and `doc:1`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub store: Option<StoreName>,
+    pub store: Option<Name>,
     /// The id of one of that store's models. By default, the newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub model: Option<Ulid>,
+    pub model: Option<Name>,
     /// A write's token: the check is refused unless it reflects that write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -55,10 +55,10 @@ pub struct Check {
     /// A store's id or name. Its model then answers, and the three names are a user, a relation and
     /// an object, such as `user:ana`, `viewer` and `doc:1`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub store: Option<StoreName>,
+    pub store: Option<Name>,
     /// The id of one of that store's models. By default, the newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub model: Option<Ulid>,
+    pub model: Option<Name>,
 }
 
 impl From<Grant> for Check {

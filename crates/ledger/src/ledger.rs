@@ -154,7 +154,15 @@ impl Ledger {
         request: &Request<'_>,
     ) -> Result<(Outcome, Delta), Error> {
         self.pass(position);
-        let outcome = self.judge(unix_ms, request, FirstOutcome::Applied);
+        let created = request.created(position);
+        // An id that this position gives may have been chosen earlier, as by an import.
+        let clashes = created.as_ref().is_some_and(|id| self.is_taken(&request.changes[0], id));
+        let clash = clashes.then_some(Objection { hazard: Hazard::IdTaken, change: 0 });
+        let outcome = self.judge(
+            unix_ms,
+            request,
+            clash.map_or(FirstOutcome::Applied, FirstOutcome::refused),
+        );
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
@@ -162,7 +170,6 @@ impl Ledger {
             Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
         match &request.changes[..] {
             [op] if op.stands_alone() => {
-                let created = request.created(position);
                 batch.restructure(op, created.as_deref().unwrap_or_default(), unix_ms);
             }
             changes => batch.extend(changes, unix_ms),

@@ -66,8 +66,10 @@ pub struct Model {
     pub(crate) record: u32,
     pub(crate) definitions: Vec<u32>,
     pub(crate) labels: Vec<u32>,
+    /// The labels whose tuples need no condition, sorted, so that judging a tuple needs no plan.
+    pub(crate) admitted: Vec<u32>,
     pub(crate) steps: usize,
-    /// Compiled when it is first needed, so that a node's start does not wait for it.
+    /// Compiled when it is first needed, since neither a check nor a valid tuple does.
     #[serde(skip)]
     pub(crate) plan: OnceLock<Plan>,
 }

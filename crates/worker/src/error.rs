@@ -116,17 +116,20 @@ impl From<OpenError> for Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {field} must be 1 to {MAX_NAME_BYTES} bytes with no NUL")]
 pub struct BadName {
-    /// `"subject"`, `"action"` or `"resource"`.
+    /// `"subject"`, `"action"`, `"resource"`, `"store"` or `"model"`.
     pub field: &'static str,
 }
 
 #[inline]
 pub(crate) fn validate(question: &Question) -> Result<(), BadName> {
-    let Question { subject, action, resource, .. } = *question;
-    for (field, name) in [("subject", subject), ("action", action), ("resource", resource)] {
-        if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.as_bytes().contains(&0) {
-            return Err(BadName { field });
-        }
-    }
-    Ok(())
+    let check = |field, name: &str| {
+        let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.as_bytes().contains(&0);
+        is_valid.then_some(()).ok_or(BadName { field })
+    };
+    check("subject", question.subject)?;
+    check("action", question.action)?;
+    check("resource", question.resource)?;
+    let Some(scope) = question.scope else { return Ok(()) };
+    check("store", scope.store)?;
+    scope.model.map_or(Ok(()), |model| check("model", model))
 }

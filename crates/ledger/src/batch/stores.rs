@@ -1,6 +1,6 @@
 //! The steps that create and delete stores and models. Each change here has been judged already.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use inforce_index::relate::plan::{self, Entry};
@@ -99,8 +99,11 @@ impl Batch<'_> {
             self.fill(Id(id), steps.map(|step| step.renumbered(&labels, &definitions).encode()));
         }
         let steps = plan.definitions.iter().map(|it| it.steps.len()).sum::<usize>() + labels.len();
-        let (id, json, plan) = (id.to_owned(), json.to_owned(), plan.into());
-        Model { id, json, record: record.0, definitions, labels, steps, plan }
+        let bare = plan.labels.iter().zip(&labels).filter(|(label, _)| label.is_unconditional);
+        let mut admitted = Vec::from_iter(bare.map(|(_, &id)| id));
+        admitted.sort_unstable();
+        let (id, json, plan) = (id.to_owned(), json.to_owned(), OnceLock::new());
+        Model { id, json, record: record.0, definitions, labels, admitted, steps, plan }
     }
 
     /// Gives the store this label, with all that the new model asks of it.

@@ -6,7 +6,7 @@
 use inforce_api::Ulid;
 use inforce_index::relate::plan;
 use inforce_index::{Id, Space};
-use inforce_model::Plan;
+use inforce_model::{Plan, Tuple};
 
 use super::{MAX_LABELS, MAX_STORES, Mirror, Store};
 use crate::{Hazard, Ledger, Op, TupleKey};
@@ -25,12 +25,18 @@ impl Ledger {
                 unless(strict && !self.has(tuple), Hazard::NoTuple)
             }
             _ if op.stands_alone() && changes.len() > 1 => Err(Hazard::NotAlone),
-            Op::CreateStore { name, id, allow_same_name } => {
-                self.may_create(name, id, allow_same_name)
+            Op::CreateStore { id: Some(id), .. } | Op::WriteModel { id: Some(id), .. }
+                if self.is_taken(op, id) =>
+            {
+                Err(Hazard::IdTaken)
+            }
+            Op::CreateStore { name, allow_same_name, .. } => {
+                unless(self.stores.by_id.len() >= MAX_STORES, Hazard::Full)?;
+                unless(!allow_same_name && !self.stores.is_free(name), Hazard::NameTaken)
             }
             Op::DeleteStore { store } => self.store(store).map(drop),
-            Op::WriteModel { store, definition, id } => {
-                self.may_write(self.store(store)?, definition, id)
+            Op::WriteModel { store, definition, .. } => {
+                self.may_write(self.store(store)?, definition)
             }
             Op::RetireModel { store, model } => {
                 let place = self.store(store)?.models.iter().position(|it| it.id == model);
@@ -63,35 +69,36 @@ impl Ledger {
     }
 
     fn admits(&self, key: TupleKey<'_>, model: Option<&str>) -> Result<(), Hazard> {
-        let plan = self.store(key.store)?.model(model).ok_or(Hazard::NoModel)?.plan();
-        let tuple = key.parse().map_err(|_| Hazard::MalformedTuple)?;
-        let Some(label) = plan.label(&tuple.label()) else {
-            let relation = plan.definition(&format!("{}#{}", tuple.object.kind, tuple.relation));
-            return Err(relation.map_or(Hazard::UnknownRelation, |_| Hazard::UserNotAdmitted));
-        };
-        let is_implicit =
-            tuple.user.object == tuple.object && tuple.user.relation == Some(tuple.relation);
-        unless(is_implicit, Hazard::ImplicitTuple)?;
-        unless(!plan.labels[label].is_unconditional, Hazard::NeedsCondition)
+        let store = self.store(key.store)?;
+        let model = store.model(model).ok_or(Hazard::NoModel)?;
+        let tuple @ Tuple { user, relation, object } =
+            key.parse().map_err(|_| Hazard::MalformedTuple)?;
+        let label = store.label(self.index.view(), &tuple.label());
+        if label.is_some_and(|Id(id)| model.admitted.binary_search(&id).is_ok()) {
+            unless(user.object == object && user.relation == Some(relation), Hazard::ImplicitTuple)
+        } else if model.plan().label(&tuple.label()).is_some() {
+            Err(Hazard::NeedsCondition)
+        } else if model.plan().definition(&format!("{}#{relation}", object.kind)).is_some() {
+            Err(Hazard::UserNotAdmitted)
+        } else {
+            Err(Hazard::UnknownRelation)
+        }
     }
 
-    fn may_create(
-        &self,
-        name: &str,
-        id: Option<&str>,
-        allow_same_name: bool,
-    ) -> Result<(), Hazard> {
+    /// Whether `op` would create something under an id that is in use.
+    pub(crate) fn is_taken(&self, op: &Op<'_>, id: &str) -> bool {
         let stores = &self.stores;
-        unless(stores.by_id.len() >= MAX_STORES, Hazard::Full)?;
-        unless(!allow_same_name && !stores.is_free(name), Hazard::NameTaken)?;
-        // A deleted store's labels carry its id until they have been swept.
-        let is_taken = |id| stores.by_id.contains_key(id) || stores.sweep.dying.contains_key(id);
-        unless(id.is_some_and(is_taken), Hazard::IdTaken)
+        match *op {
+            Op::WriteModel { store, .. } => {
+                stores.find(store).and_then(|it| it.model(Some(id))).is_some()
+            }
+            // A deleted store's labels carry its id until they have been swept.
+            _ => stores.by_id.contains_key(id) || stores.sweep.dying.contains_key(id),
+        }
     }
 
-    fn may_write(&self, store: &Store, json: &str, id: Option<&str>) -> Result<(), Hazard> {
+    fn may_write(&self, store: &Store, json: &str) -> Result<(), Hazard> {
         let plan = Plan::compile(json).map_err(|_| Hazard::InvalidModel)?;
-        unless(id.is_some() && store.model(id).is_some(), Hazard::IdTaken)?;
         let is_new = |name| store.label(self.index.view(), name).is_none();
         let new = plan.labels.iter().filter(|label| is_new(&label.name)).count();
         unless(store.labels.len() + new > MAX_LABELS, Hazard::Full)?;

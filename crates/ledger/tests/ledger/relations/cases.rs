@@ -1,9 +1,9 @@
 //! What random models do not show: lock-outs, limits, copies, deletion and refusals.
 
-use inforce_api::{NameKind, NamesQuery};
+use inforce_api::{NameKind, NamesQuery, WriteRequest};
 use inforce_index::Writer;
 use inforce_index::relate::{self, Scope, Unanswerable};
-use inforce_ledger::{Edition, Hazard, MAX_MODELS};
+use inforce_ledger::{Edition, Hazard, MAX_MODELS, Objection, Outcome, Request};
 use inforce_protocol::{Incarnation, Origin, Position};
 use serde_json::{Value, json};
 
@@ -216,4 +216,16 @@ fn thousands_of_groups_take_no_allocation_and_little_stack() {
         assert_eq!(heap.count_total, 0);
     };
     std::thread::Builder::new().stack_size(128 << 10).spawn(checks).unwrap().join().unwrap();
+}
+
+#[test]
+fn an_id_that_the_log_gives_never_replaces_one_that_was_chosen() {
+    let mut node = Node::new();
+    let create = serde_json::from_value(json!([{"op": "create_store", "name": "given"}])).unwrap();
+    let (request, position) = (WriteRequest::new(create), node.ledger.position().next().next());
+    let request = Request::new(&request, "root");
+    node.send(json!([{"op": "create_store", "name": "chosen", "id": request.created(position)}]))
+        .unwrap();
+    let (outcome, _) = node.ledger.apply(position, 0, &request).unwrap();
+    assert_eq!(outcome, Outcome::Refused(Objection { hazard: Hazard::IdTaken, change: 0 }));
 }
