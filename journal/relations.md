@@ -1,0 +1,51 @@
+# Relations: OpenFGA's models on our index
+
+**The problem.** The hospital could not state "treats the patient *and* is a clinician", or "the patient has blocked this nurse". Translated generously,
+grants express 437 of the 1,579 assertions in OpenFGA's tests. An application can combine checks itself, but then `revoke_all` erases the block.
+Figures marked † come from the design study's prototype. The others were measured on this code, on a shared and busy machine.
+
+## Where a tuple lives
+
+| option | result |
+| --- | --- |
+| Only at the object, walking down | 34 µs (p50) in the hospital, and 227 µs on a document with 5,000 groups † |
+| Always at both ends | Needs no copying, but takes 793 MB for 582, and 47 ms for 14 to apply 20,000 deletions † |
+| **A home by the kind of user, and a mirror where a model needs one** | Chosen. 4.8 µs in the hospital †. A plain user's tuple is in the user's record, as a grant is; a userset or a wildcard is in the object's |
+
+The study kept a followed link only at its object. Here the home never depends on the model, and the link is *mirrored* there. That costs one more edge
+for each link. In return, expiry, the reverse index, the audit trail and `revoke_all` know one edge for each tuple, and the batch adds mirrors in one place.
+
+## Where a plan lives
+
+| option | verdict |
+| --- | --- |
+| A new space of names, and a new kind of sealed block, as the study proposed | Changes the seals, the header, and the formats of deltas, snapshots and checkpoints. Each needs a version, and agents and workers must upgrade together. |
+| **Records among the actions, under names that start with NUL, with each step as 2 edges** | Chosen. Everything that carries grants carries plans, ids are freed by the same counts, and no format changes but by 7 more relations. |
+
+The price is 2 seeks for each step, and 3 lookups by name for each check: the store, the relation and the user's type.
+A worker from before this change refuses, as `damaged`, a check whose subject has a tuple. It never answers wrongly.
+
+## A model that follows tuples which have no mirror yet
+
+| option | verdict |
+| --- | --- |
+| Copy them in the model's entry | Unbounded: no index lists tuples by label, so it reads all 60 million. |
+| Accept the model as *pending*, and activate it after the copy | A write would have 2 positions. Retries, receipts, the audit's past and "in force" all assume 1. |
+| **Refuse the model without remembering that, start the copy, and have the node send it again** | Chosen. The copy changes no answer, and the model applies at one position. The same pass sweeps deleted stores. |
+
+## The evaluator
+
+- It keeps its own stack of 256 small frames, and reads a record again after a return. Recursion would take a thread's stack in proportion to the model's nesting times the graph's depth.
+- A cycle is Kleene's *unknown*. `Yes` and `No` then hold whatever the path, so only those are remembered. Too deep is a fourth value, which only a decisive operand overrules.
+- A change to a store or a model stands alone in its request. Otherwise each tuple would have to be judged against earlier changes, and one entry could compile 256 models.
+- The 65th model retires the oldest, rather than being refused, because OpenFGA's clients have no way to retire one.
+- A label is marked if it can *ever* deny, not only if it can *only* deny, as the study had it. A team that both reads and can be blocked would otherwise lose its block at an offboarding.
+
+## How we know
+
+150 random histories of 3 models each, with a restart in each, ask 144,000 questions under every pinned model. A naive evaluator, which iterates to a fixed
+point over all objects, agrees with every one. 8,347 are allows, and 51 of the models needed a copy. The mutants in `xtask/mutants.toml` show that the tests notice
+a lifted block, an ignored suspension, a model that does not wait, and an error that passes for a denial.
+
+**Wrong guesses.** Judging a tuple first used the compiled plan. After a restart, one request could then compile every store's model while it held the log.
+An id derived from the position also looked unique, until imports could choose ids.
