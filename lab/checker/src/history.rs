@@ -107,6 +107,13 @@ pub struct Request {
     pub precondition: Option<Precondition>,
 }
 
+impl Request {
+    /// Whether its changes are to stores. No request has those and grants too.
+    pub fn is_for_stores(&self) -> bool {
+        self.changes.first().is_some_and(|(ward, _)| ward.scope().is_some())
+    }
+}
+
 /// A grant that must exist, or must not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Precondition {
@@ -140,7 +147,7 @@ pub enum Outcome {
     InForce(Position),
     /// This attempt changed nothing and never will.
     NotApplied,
-    /// The request's precondition did not hold.
+    /// The request's precondition did not hold, or its store could not take it.
     PreconditionFailed,
     /// The id belongs to other changes.
     Conflict,
@@ -261,6 +268,13 @@ pub struct Round {
     pub replies: Vec<Reply>,
 }
 
+impl Round {
+    /// A moment after the last check.
+    pub(crate) fn end(&self) -> Moment {
+        Moment(self.began.0 + self.took)
+    }
+}
+
 /// The ways to ask.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manner {
@@ -285,4 +299,8 @@ pub enum Reply {
     Refused(Option<String>),
     /// Any other error.
     Failed(String),
+    /// There is no such store. The error names no position.
+    NoStore,
+    /// The store has no model, or not the one that the check was pinned to.
+    NoModel,
 }

@@ -17,6 +17,7 @@ pub mod record;
 mod report;
 mod requests;
 mod rules;
+pub mod store;
 mod time;
 mod timeline;
 pub mod ward;

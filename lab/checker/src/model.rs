@@ -68,6 +68,7 @@ impl Model {
             }
             Op::SetParent { resource, parent } => _ = self.parents.insert((resource, parent)),
             Op::UnsetParent { resource, parent } => _ = self.parents.remove(&(resource, parent)),
+            Op::Store(_) => panic!("{op:?} is not for a ward of grants"),
         }
     }
 

@@ -1,7 +1,11 @@
 //! The right answer to every question at every position, from the acknowledged requests alone.
 
+mod stores;
+
 use std::{collections::HashMap, time::Duration};
 
+pub(crate) use self::stores::StoreVersion;
+use self::stores::StoreVersions;
 use crate::{
     conditions::Conditions,
     history::{Moment, Position},
@@ -42,6 +46,8 @@ impl<'a> Versions<'a> {
 pub(crate) struct Timeline {
     wards: HashMap<Ward, Vec<Version>>,
     untouched: [Version; 1],
+    /// By number.
+    stores: Vec<StoreVersions>,
 }
 
 /// An op, its position, and when that was acknowledged.
@@ -68,14 +74,19 @@ impl Timeline {
             is_gone: (conditions.expired_by(acknowledged.max(due + CLOCK_GRAIN)))
                 .map_or(Position::MAX, |moment| requests.first_sent_after(moment)),
         };
+        let stores = (0..=u8::MAX).map(|it| steps.remove(&Ward::store(it)).unwrap_or_default());
+        let stores = stores.map(StoreVersions::replay).collect();
         let wards = steps.into_iter().map(|(ward, steps)| (ward, versions(steps, expiry)));
-        let mut timeline = Self { wards: wards.collect(), untouched: Default::default() };
+        let mut timeline = Self { wards: wards.collect(), untouched: Default::default(), stores };
         doubts.into_iter().for_each(|(ward, since)| timeline.doubt(ward, since));
         timeline
     }
 
     /// Nothing is known of a ward once a request of unknown fate may have touched it.
     fn doubt(&mut self, ward: Ward, since: Position) {
+        if let Some(scope) = ward.scope() {
+            return self.stores[usize::from(scope.store)].doubt(since);
+        }
         let versions = self.wards.entry(ward).or_insert_with(|| vec![Version::default()]);
         versions.retain(|version| version.since < since);
         versions.push(Version { since, grants: Bounds::UNKNOWN, allowed: Bounds::UNKNOWN });
@@ -83,6 +94,10 @@ impl Timeline {
 
     pub(crate) fn ward(&self, ward: Ward) -> Versions<'_> {
         Versions(self.wards.get(&ward).map_or(&self.untouched, Vec::as_slice))
+    }
+
+    pub(crate) fn store(&self, store: u8) -> &StoreVersions {
+        &self.stores[usize::from(store)]
     }
 
     pub(crate) fn wards(&self) -> impl Iterator<Item = Ward> {

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::time::Moment;
+use crate::{store::StoreOp, time::Moment};
 
 /// The subjects of a ward. Any of them may serve as a group.
 pub const SUBJECTS: u8 = 8;
@@ -19,9 +19,40 @@ pub const RESOURCES: u8 = 4;
 /// The questions that can be asked in a ward, which are also the grants that it can hold.
 pub const TRIPLES: u8 = SUBJECTS * ACTIONS * RESOURCES;
 
-/// One small world.
+/// One small world: of grants or, if it has a [`Scope`], of a store's tuples.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ward(pub u32);
+
+/// A store, and the model that a check is pinned to. Models count from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the type's comment explains its fields")]
+pub struct Scope {
+    pub store: u8,
+    pub pin: Option<u32>,
+}
+
+/// A scope is packed into the ward's number, so that the workers of builds from before stores
+/// record rounds that can still be read.
+impl Ward {
+    /// No ward of grants has this number, or a higher one.
+    pub const FIRST_STORE: u32 = 1 << 31;
+
+    /// A store, under its newest model.
+    pub fn store(store: u8) -> Self {
+        Self(Self::FIRST_STORE | u32::from(store))
+    }
+
+    /// The same store, under the model with this number, or else under its newest.
+    pub fn pinned(self, pin: Option<u32>) -> Self {
+        Self(Self::store(self.0 as u8).0 | pin.unwrap_or(0) << u8::BITS)
+    }
+
+    /// None for a ward of grants.
+    pub fn scope(self) -> Option<Scope> {
+        let pin = self.0.checked_sub(Self::FIRST_STORE)? >> u8::BITS;
+        Some(Scope { store: self.0 as u8, pin: (pin > 0).then_some(pin) })
+    }
+}
 
 /// A subject, an action and a resource of one ward: a grant, or a question.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,4 +117,5 @@ pub enum Op {
     DefineRole { role: u8, actions: Vec<u8> },
     SetParent { resource: u8, parent: u8 },
     UnsetParent { resource: u8, parent: u8 },
+    Store(StoreOp),
 }

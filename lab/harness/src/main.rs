@@ -4,6 +4,7 @@
 
 mod bench;
 mod binaries;
+mod models;
 mod verify;
 
 use std::process::ExitCode;

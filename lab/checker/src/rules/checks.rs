@@ -3,8 +3,10 @@
 use crate::{
     Checker, Count, Report, Rule,
     conditions::Spans,
-    history::{Handle, Manner, Moment, Position, Reply, Round, Span},
-    ward::Triple,
+    history::{Handle, Manner, Position, Reply, Round, Span},
+    rules::stores,
+    store::Answer,
+    ward::{Scope, Triple, Ward},
 };
 
 pub(crate) fn judge(
@@ -62,20 +64,15 @@ impl Judge<'_> {
         for (question, reply) in round.first.onwards().zip(&round.replies) {
             self.report.add(Count::OwedAnAnswer, duty == Duty::Answer);
             self.report.add(Count::LeftToNeighbours, duty == Duty::FallBack);
-            match reply {
-                Reply::Allow(lead) | Reply::Deny(lead) => {
-                    let position = round.told.saturating_add_signed(*lead);
-                    self.require(Rule::Refuse, duty != Duty::Refuse, round, || {
-                        "answered more than a lease after it was cut off from leases".into()
-                    });
-                    self.report.add(Count::ByNeighbour, duty == Duty::FallBack);
-                    self.position(round, position, *first_position.get_or_insert(position));
-                    self.decision(round, position, question, matches!(reply, Reply::Allow(_)));
-                }
-                Reply::Refused(reason) => self.refusal(round, duty, reason.as_deref()),
-                Reply::Failed(error) => {
-                    self.require(Rule::Retryable, false, round, || format!("failed: {error}"));
-                }
+            let Some((answer, position)) = self.read(round, duty, reply) else { continue };
+            self.require(Rule::Refuse, duty != Duty::Refuse, round, || {
+                "answered more than a lease after it was cut off from leases".into()
+            });
+            self.report.add(Count::ByNeighbour, duty == Duty::FallBack);
+            self.position(round, position, *first_position.get_or_insert(position));
+            match round.ward.scope() {
+                None => self.decision(round, position, question, answer == Answer::Allow),
+                Some(scope) => self.under_model(round, scope, (position, question, answer)),
             }
         }
         // A neighbour's answer does not show that this server has recovered.
@@ -84,9 +81,53 @@ impl Judge<'_> {
         }
     }
 
+    /// What a reply says, and of which position. One that says nothing is judged here.
+    fn read(&mut self, round: &Round, duty: Duty, reply: &Reply) -> Option<(Answer, Position)> {
+        let at = |lead: &i64| round.told.saturating_add_signed(*lead);
+        match reply {
+            Reply::Allow(lead) => return Some((Answer::Allow, at(lead))),
+            Reply::Deny(lead) => return Some((Answer::Deny, at(lead))),
+            Reply::NoStore => return self.place(round, Answer::NoStore),
+            Reply::NoModel => return self.place(round, Answer::NoModel),
+            Reply::Refused(reason) => self.refusal(round, duty, reason.as_deref()),
+            Reply::Failed(error) => {
+                self.require(Rule::Retryable, false, round, || format!("failed: {error}"));
+            }
+        }
+        None
+    }
+
+    /// An error names no position. It gets the first that is fresh enough and would give it.
+    fn place(&mut self, round: &Round, error: Answer) -> Option<(Answer, Position)> {
+        let first = match round.manner {
+            Manner::Http => round.told,
+            Manner::AtLeast(lead) => self.highest.max(round.told + lead),
+            Manner::Singly | Manner::Together => self.highest.max(round.told),
+        };
+        let last = match self.checker.conditions.stage {
+            Some(_) => self.checker.requests.first_sent_after(round.end()) - 1,
+            None => Position::MAX,
+        };
+        let place = |scope| stores::first_erring(self.checker, scope, (first, last), error);
+        let position = round.ward.scope().and_then(place);
+        self.require(Rule::Prefix, position.is_some(), round, || {
+            let scope = round.ward.scope();
+            format!("gave {error:?} in {scope:?}, as no position from {first} to {last} does")
+        });
+        Some((error, position?))
+    }
+
+    fn under_model(&mut self, round: &Round, scope: Scope, check: (Position, Triple, Answer)) {
+        let is_right = stores::is_right(self.checker, (round, scope), check, &mut self.report);
+        self.require(Rule::Prefix, is_right, round, || {
+            let ((position, question, answer), ward) = (check, Ward::store(scope.store).0);
+            format!("gave {answer:?} to {question} in {scope:?} (ward {ward}) at {position}")
+        });
+    }
+
     fn duty(&self, round: &Round) -> Duty {
         let conditions = &self.checker.conditions;
-        let span = Span { from: round.began, to: Moment(round.began.0 + round.took) };
+        let span = Span { from: round.began, to: round.end() };
         let from_the_future = matches!(round.manner, Manner::AtLeast(1..));
         if self.leaseless.cover(span) {
             let all_leaseless = self.leaseless_neighbours.iter().all(|spans| spans.cover(span));
@@ -153,6 +194,7 @@ impl Judge<'_> {
             reason.clone_into(&mut self.reason);
         }
         self.report.add(Count::Refused, true);
+        self.report.add(Count::RefusedUnderModel, round.ward.scope().is_some());
         self.report.add(Count::RefusedLeaseless, duty == Duty::Refuse);
         let stranded = || self.stranded.cover(Span { from: round.began, to: round.began });
         self.report.add(Count::RefusedStranded, duty == Duty::Refuse && stranded());

@@ -19,12 +19,14 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
     ] {
         require_some(count, report);
     }
-    let (answered, refused) = (report.count(Count::Answered), report.count(Count::Refused));
+    let answered = report.count(Count::Answered);
+    let refused = report.count(Count::Refused) - report.count(Count::RefusedUnderModel);
     report.require(Rule::Evidence, answered > refused, || "most checks were refused".into());
     let doubtful = report.count(Count::Undecidable);
     report.require(Rule::Evidence, answered > 2 * doubtful, || {
         "most answers could have gone either way".into()
     });
+    stores(checker, report);
     for event in checker.events {
         match event {
             Event::Failure(moment, what) => {
@@ -38,6 +40,19 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
     if let Some(stage) = checker.conditions.stage {
         faults(checker, stage, report);
     }
+}
+
+/// A run that wrote to stores must have met each thing that a model can do to an answer.
+fn stores(checker: &Checker, report: &mut Report) {
+    if !checker.requests.stories.iter().any(|story| story.request.is_for_stores()) {
+        return;
+    }
+    use Count::{ByModel, ByRetirement, ByTuple, Excluded, Intersected, ModelAllowed, Pinned};
+    for count in [ModelAllowed, Excluded, Intersected, Pinned, ByTuple, ByModel, ByRetirement] {
+        require_some(count, report);
+    }
+    let most = report.count(Count::UnderModel) > report.count(Count::RefusedUnderModel);
+    report.require(Rule::Evidence, most, || "most checks under a model were refused".into());
 }
 
 /// An outage holds some requests back, but a run must not pass at a lower rate than it claims.

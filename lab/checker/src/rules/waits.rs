@@ -1,17 +1,22 @@
 //! The rules for when a write is acknowledged: not late for caches, and never without a majority.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use crate::{
     Checker, Count, Report, Rule,
     history::{Fault, Reach, Server, Span},
-    requests::Fate,
+    requests::{Fate, Story},
+    rules::stores,
+    store::Store,
+    ward::Op,
 };
 
 /// The longest that any cache may delay a write, whatever it does.
 const MAX_LEASE: Duration = Duration::from_secs(2);
 /// What a write may take when no cache delays it. The promise bounds the delay on top of that.
 const UNDELAYED: Duration = Duration::from_millis(250);
+/// What a model may take on top, if it is the first to follow tuples that must then be copied.
+const COPYING: Duration = Duration::from_secs(3);
 /// For the report alone, to show how closely adaptive leases were judged.
 const SHORT_LEASE: Duration = Duration::from_millis(250);
 
@@ -37,6 +42,7 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
 fn bounds(checker: &Checker, report: &mut Report) {
     let conditions = &checker.conditions;
     let hampered = conditions.during(|reach| matches!(reach, Reach::Hampered(_)));
+    let copying = copying(checker);
     let mut longest = None;
     for attempt in checker.requests.attempts().filter(|it| conditions.nodes_are_well(it.span)) {
         let span = attempt.span;
@@ -44,7 +50,8 @@ fn bounds(checker: &Checker, report: &mut Report) {
         let lease = conditions.leases.longest(&silenced, span);
         let delay = if hampered.meeting(span).is_empty() { lease } else { MAX_LEASE };
         let running = conditions.running_time(span);
-        report.require(Rule::Wait, running <= delay + UNDELAYED, || {
+        let own = UNDELAYED + COPYING * u32::from(copying.contains(&attempt.request));
+        report.require(Rule::Wait, running <= delay + own, || {
             let (id, outcome) = (attempt.request, &attempt.outcome);
             format!(
                 "request {id} waited from {span} for {outcome:?}; the machine ran {running:?}, \
@@ -57,6 +64,14 @@ fn bounds(checker: &Checker, report: &mut Report) {
         longest = longest.max(Some((running, span.length())));
     }
     report.longest_wait = longest.map(|(running, wait)| (wait, running));
+}
+
+/// The requests whose model may have waited for a copy.
+fn copying(checker: &Checker) -> HashSet<u64> {
+    let waits = |store: Option<&Store>, op: &Op| store.is_none_or(|it| it.may_need_a_copy(op));
+    let stories = checker.requests.stories.iter();
+    let may_wait = |it: &&Story| stores::ever(checker, it.request, (it.told(), it.told()), waits);
+    stories.filter(may_wait).map(|story| story.request.id).collect()
 }
 
 /// The servers that were unreachable at some time in `span`.

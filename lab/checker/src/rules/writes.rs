@@ -6,6 +6,8 @@ use crate::{
     Checker, Count, Report, Rule,
     history::{Attempt, Outcome, Position},
     requests::{Fate, Story},
+    rules::stores,
+    store::Store,
     ward::Op,
 };
 
@@ -52,6 +54,14 @@ fn applied(checker: &Checker, story: &Story, position: Position, report: &mut Re
         });
         report.add(Count::PreconditionsHeld, true);
     }
+    let before = position.saturating_sub(1);
+    let is_unfit = |store: Option<&Store>, op: &Op| store.is_some_and(|it| !it.takes(op));
+    report.require(
+        Rule::Precondition,
+        !stores::ever(checker, request, (before, before), is_unfit),
+        || format!("{request:?} applied at {position}, though its store could not take it"),
+    );
+    report.add(Count::ToStores, request.is_for_stores());
     let expiring = |(_, op): &&(_, Op)| matches!(op, Op::Grant { expires: Some(_), .. });
     report.add(Count::Acknowledged, true);
     report.add(Count::Changes, request.changes.len() as u64);
@@ -63,6 +73,10 @@ fn applied(checker: &Checker, story: &Story, position: Position, report: &mut Re
 fn rejected(checker: &Checker, story: &Story, attempt: &Attempt, report: &mut Report) {
     let (first, last) = (story.told(), checker.requests.first_sent_after(attempt.span.to) - 1);
     let request = story.request;
+    let is_unfit = |store: Option<&Store>, op: &Op| store.is_none_or(|it| !it.takes(op));
+    if stores::ever(checker, request, (first, last), is_unfit) {
+        return report.add(Count::Unfit, true);
+    }
     let failed = request.precondition.is_some_and(|wanted| {
         let versions = checker.timeline.ward(wanted.ward).between(first, last);
         versions.iter().any(|version| version.grants.holds(wanted.grant) != Some(wanted.exists))

@@ -5,4 +5,5 @@ mod history;
 mod leases;
 mod meaning;
 mod runs;
+mod stores;
 mod writes;

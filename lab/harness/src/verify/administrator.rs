@@ -2,10 +2,14 @@
 
 mod reads;
 mod schedule;
+mod stores;
 mod trail;
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -16,6 +20,7 @@ use inforce_api::{
 };
 use inforce_checker::{
     history::{Attempt, Event, Moment, Outcome, Position, Request},
+    store::{StoreOp, Tuple},
     ward::{Op, TRIPLES, Triple, Ward},
 };
 use parking_lot::Mutex;
@@ -48,8 +53,11 @@ pub(crate) struct Load {
     #[arg(long, default_value_t = 2_000)]
     pub(crate) burst: usize,
     /// Independent sets of names, of up to twenty grants and links each
-    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..Ward::FIRST_STORE.into()))]
     pub(crate) wards: u32,
+    /// Stores, whose tuples and models change besides
+    #[arg(long, default_value_t = 4)]
+    pub(crate) stores: u8,
 }
 
 /// A request as the checker knows it and as the API does.
@@ -69,6 +77,7 @@ pub(crate) struct Administrator {
     /// When the youngest of the acknowledged requests was first sent.
     youngest_success: Mutex<Moment>,
     watched: Mutex<Vec<(Position, Option<u64>)>>,
+    is_closing: AtomicBool,
 }
 
 impl Administrator {
@@ -78,7 +87,7 @@ impl Administrator {
         clock: Clock,
         event_log: EventLog,
     ) -> Arc<Self> {
-        let (decided, youngest_success, watched) = Default::default();
+        let (decided, youngest_success, watched, is_closing) = Default::default();
         Arc::new(Self {
             publisher,
             clock,
@@ -87,6 +96,7 @@ impl Administrator {
             decided,
             youngest_success,
             watched,
+            is_closing,
         })
     }
 
@@ -112,9 +122,16 @@ impl Administrator {
         // On a task of its own, because `closing` may block this one to start and kill processes.
         let (stop, stopped) = oneshot::channel();
         let schedule = tokio::spawn(self.clone().keep_schedule(load, seed, timed, stopped));
+        let mut stores: JoinSet<()> =
+            (0..load.stores).map(|store| self.clone().keep_models(store, seed)).collect();
+        if load.stores > 0 {
+            stores.spawn(self.clone().keep_tuples(load, seed));
+        }
         let result = closing.await;
         _ = stop.send(());
-        let tasks = schedule.await.expect("the schedule panicked");
+        self.is_closing.store(true, Ordering::Relaxed);
+        let mut tasks = schedule.await.expect("the schedule panicked");
+        tasks.spawn(async { _ = stores.join_all().await });
         self.close(tasks).await;
         watcher.abort();
         self.publisher.announce(|notice| notice.over = true);
@@ -136,12 +153,12 @@ impl Administrator {
     }
 
     /// Sends a request until its fate is known. Some go to two nodes at once, and some are given
-    /// up after "not applied", so that the word is put to the test.
-    async fn pursue(self: Arc<Self>, request: Request) {
+    /// up after "not applied", so that the word is put to the test. Returns whether it was decided.
+    async fn pursue(self: Arc<Self>, request: Request) -> bool {
         let (body, written) = (names::request(&request, self.clock), Instant::now());
         let submission = Arc::new(Submission { id: request.id, aim: aim(&request), body, written });
         self.event_log.record(&Event::Request(request));
-        self.publisher.announce(|notice| notice.pending = submission.aim);
+        self.publisher.announce(|notice| notice.set_pending(submission.aim));
         let (began, mut in_doubt) = (self.clock.now(), false);
         loop {
             let copies = if random_ratio(1, 20) { 2 } else { 1 };
@@ -156,11 +173,12 @@ impl Administrator {
             }
             in_doubt |= outcomes.iter().any(|outcome| *outcome != Outcome::NotApplied);
             if !in_doubt && rand::random() {
-                return;
+                return false;
             }
             sleep(RETRY_BACKOFF).await;
         }
         self.remember(submission);
+        true
     }
 
     /// Seldom replaces an old request, so that some stay for minutes.
@@ -185,6 +203,11 @@ impl Administrator {
 
     async fn attempt(&self, submission: &Submission, altered: bool) -> Outcome {
         let mut body = submission.body.clone();
+        let is_for_stores = submission.aim.0.scope().is_some();
+        if altered && is_for_stores {
+            // A change to a store or a model must be alone in its request.
+            body.changes.clear();
+        }
         body.changes
             .extend(altered.then(|| names::grant(submission.aim.0, submission.aim.1).grant()));
         let (node, told, from) =
@@ -194,11 +217,11 @@ impl Administrator {
         if let Ok(reply) = &reply {
             self.publisher.announce(|notice| {
                 if reply.position.0 > notice.told() {
-                    (notice.token, notice.acknowledged) = (Some(reply.token), submission.aim);
+                    notice.set_acknowledged(reply.token, submission.aim);
                 }
             });
         }
-        let outcome = outcome(reply);
+        let outcome = outcome(reply, is_for_stores);
         let attempt =
             Attempt { request: submission.id, altered, told, span, outcome: outcome.clone() };
         self.event_log.record(&Event::Attempt(attempt));
@@ -212,14 +235,21 @@ impl Administrator {
 
 /// A question whose answer the request is likely to change.
 fn aim(request: &Request) -> (Ward, Triple) {
+    let any = Triple(random_range(0..TRIPLES));
     match request.changes.last() {
         Some(&(ward, Op::Grant { grant, .. } | Op::Revoke { grant })) => (ward, grant),
-        Some(&(ward, _)) => (ward, Triple(random_range(0..TRIPLES))),
+        Some((ward, Op::Store(StoreOp::WriteModel(it)))) => (ward.pinned(Some(it.number)), any),
+        Some((ward, Op::Store(StoreOp::RetireModel(it)))) => (ward.pinned(Some(*it)), any),
+        Some(&(ward, Op::Store(StoreOp::WriteTuple(it) | StoreOp::DeleteTuple(it)))) => {
+            let Tuple(_, user, object) = it;
+            (ward, Triple::new(user, any.action(), object))
+        }
+        Some(&(ward, _)) => (ward, any),
         None => Default::default(),
     }
 }
 
-fn outcome(reply: Result<WriteReply, Error>) -> Outcome {
+fn outcome(reply: Result<WriteReply, Error>, is_for_stores: bool) -> Outcome {
     let error = match reply {
         Ok(reply) if reply.token.position == reply.position => {
             return Outcome::InForce(reply.position.0);
@@ -230,6 +260,11 @@ fn outcome(reply: Result<WriteReply, Error>) -> Outcome {
     match (error.kind(), error.outcome()) {
         (Some(ProblemKind::IdReused), _) => Outcome::Conflict,
         (Some(ProblemKind::PreconditionFailed), _) => Outcome::PreconditionFailed,
+        (Some(ProblemKind::NotFound | ProblemKind::Conflict | ProblemKind::InvalidTuple), _)
+            if is_for_stores =>
+        {
+            Outcome::PreconditionFailed
+        }
         _ if !error.is_retryable() => Outcome::Absurd(error.to_string()),
         (_, inforce_api::Outcome::NotApplied) => Outcome::NotApplied,
         (_, inforce_api::Outcome::Unknown) => Outcome::Unknown,

@@ -2,15 +2,22 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use inforce_api::{CheckReply, CheckRequest, Verdict};
+use inforce_api::{CheckReply, CheckRequest, Grant, Name, Verdict};
 use inforce_checker::{
     history::{Handle, Manner, Position, Reply, Round, Server},
     record::Recorder,
+    ward::{Triple, Ward},
 };
-use reqwest::{Response, StatusCode, header::RETRY_AFTER};
+use inforce_worker::Unanswerable;
+use reqwest::{Client, Response, StatusCode, header::RETRY_AFTER};
 use tokio::time::sleep;
 
-use crate::verify::{administrator::Administrator, clock::Clock, names, probe};
+use crate::verify::{
+    administrator::Administrator,
+    clock::Clock,
+    names,
+    probe::{self, StoreAims},
+};
 
 const PAUSE: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,25 +37,34 @@ impl HttpProbe {
         let name = format!("server-{}-http", self.server + 1);
         let handle = Handle { server: self.server, name, neighbours: 0 };
         let mut recorder = Recorder::of_rounds(&self.records, &handle)?;
-        let http =
-            reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build()?;
+        let http = Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build()?;
+        let mut aims = StoreAims::default();
         loop {
             let notice = self.administrator.publisher.latest();
             if notice.over {
                 return Ok(recorder.flush()?);
             }
-            let ((ward, first), told, began) =
-                (notice.acknowledged, notice.told(), self.clock.now());
-            let question =
-                CheckRequest { wait_ms: self.wait_ms, ..names::grant(ward, first).into() };
-            let response = http.post(format!("{}/v1/check", self.url)).json(&question).send();
-            let reply = async { read(response.await?, told).await }.await;
-            let replies =
-                vec![reply.unwrap_or_else(|error| Reply::Refused(Some(error.to_string())))];
-            let (took, manner) = (self.clock.now().0 - began.0, Manner::Http);
-            recorder.record(&Round { began, took, told, ward, first, manner, replies })?;
+            for aim in [notice.acknowledged].into_iter().chain(aims.next(&notice)) {
+                recorder.record(&self.round(&http, notice.told(), aim).await)?;
+            }
             sleep(PAUSE).await;
         }
+    }
+
+    async fn round(&self, http: &Client, told: Position, (ward, first): (Ward, Triple)) -> Round {
+        let ([subject, action, resource], (store, model)) =
+            (names::question(ward, first), names::scope(ward));
+        let name = |text: String| Name::new(text).expect("every spelling is a valid name");
+        let grant =
+            Grant { subject: name(subject), action: name(action), resource: name(resource) };
+        let (store, model) = (store.map(name), model.map(name));
+        let question = CheckRequest { wait_ms: self.wait_ms, store, model, ..grant.into() };
+        let began = self.clock.now();
+        let response = http.post(format!("{}/v1/check", self.url)).json(&question).send();
+        let reply = async { read(response.await?, told).await }.await;
+        let replies = vec![reply.unwrap_or_else(|error| Reply::Refused(Some(error.to_string())))];
+        let (took, manner) = (self.clock.now().0 - began.0, Manner::Http);
+        Round { began, took, told, ward, first, manner, replies }
     }
 }
 
@@ -63,6 +79,14 @@ async fn read(response: Response, told: Position) -> reqwest::Result<Reply> {
         StatusCode::SERVICE_UNAVAILABLE if retryable => {
             Reply::Refused(Some(response.text().await?))
         }
-        _ => Reply::Failed(format!("{status}: {}", response.text().await?)),
+        _ => {
+            let text = response.text().await?;
+            let says = |error: Unanswerable| text.contains(&error.to_string());
+            match status {
+                StatusCode::NOT_FOUND if says(Unanswerable::NoStore) => Reply::NoStore,
+                StatusCode::NOT_FOUND if says(Unanswerable::NoModel) => Reply::NoModel,
+                _ => Reply::Failed(format!("{status}: {text}")),
+            }
+        }
     })
 }

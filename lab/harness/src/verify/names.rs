@@ -1,5 +1,7 @@
 //! Converts the checker's numbered names and requests to the API's, and back.
 
+mod stores;
+
 use inforce_api::{Change, Grant, Must, Name, WriteRequest};
 use inforce_checker::{
     history::{Precondition, Request},
@@ -12,7 +14,7 @@ const ID_PREFIX: &str = "verify-";
 
 /// Subjects, actions and resources share their names, so that confusing two kinds shows. Some
 /// wards have long names that differ only at the end, and some have names that CSV must quote.
-pub(crate) fn spell(ward: Ward, number: u8) -> String {
+fn spell(ward: Ward, number: u8) -> String {
     match ward.0 % 16 {
         1 => format!("{:~>700}/{}/{number}", "", ward.0),
         2 | 3 => format!("Zoë, \"护士\"\n/{}/{number}", ward.0),
@@ -30,6 +32,20 @@ pub(crate) fn grant(ward: Ward, triple: Triple) -> Grant {
         action: name(ward, triple.action()),
         resource: name(ward, triple.resource()),
     }
+}
+
+/// The three names of a check, in a ward of either kind.
+pub(crate) fn question(ward: Ward, triple: Triple) -> [String; 3] {
+    match ward.scope() {
+        Some(scope) => stores::question(scope.store, triple),
+        None => [triple.subject(), triple.action(), triple.resource()].map(|it| spell(ward, it)),
+    }
+}
+
+/// The store and the model that a check in this ward names.
+pub(crate) fn scope(ward: Ward) -> (Option<String>, Option<String>) {
+    let Some(scope) = ward.scope() else { return (None, None) };
+    (Some(stores::store(scope.store)), scope.pin.map(|it| stores::model_id(it).to_string()))
 }
 
 /// The inverse of [`grant`].
@@ -68,6 +84,9 @@ fn precondition(wanted: Precondition) -> inforce_api::Precondition {
 }
 
 fn change(ward: Ward, op: &Op, clock: Clock) -> Change {
+    if let Some(scope) = ward.scope() {
+        return stores::change(scope.store, op);
+    }
     let name = |number| name(ward, number);
     match *op {
         Op::Grant { grant: triple, expires } => {
@@ -93,5 +112,6 @@ fn change(ward: Ward, op: &Op, clock: Clock) -> Change {
         Op::UnsetParent { resource, parent } => {
             Change::UnsetParent { resource: name(resource), parent: name(parent) }
         }
+        Op::Store(_) => panic!("{op:?} is not for a ward of grants"),
     }
 }

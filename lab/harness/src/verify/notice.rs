@@ -43,9 +43,28 @@ pub(crate) struct Notice {
     pub(crate) wards: u32,
     /// The run is over.
     pub(crate) over: bool,
+    /// The same two for stores, once one has been written to. They come last, since the workers of
+    /// earlier builds read only as far as here.
+    pub(crate) store_acknowledged: Option<(Ward, Triple)>,
+    pub(crate) store_pending: Option<(Ward, Triple)>,
 }
 
 impl Notice {
+    pub(crate) fn set_pending(&mut self, aim: (Ward, Triple)) {
+        match aim.0.scope() {
+            Some(_) => self.store_pending = Some(aim),
+            None => self.pending = aim,
+        }
+    }
+
+    pub(crate) fn set_acknowledged(&mut self, token: Token, aim: (Ward, Triple)) {
+        self.token = Some(token);
+        match aim.0.scope() {
+            Some(_) => self.store_acknowledged = Some(aim),
+            None => self.acknowledged = aim,
+        }
+    }
+
     pub(crate) fn told(&self) -> Position {
         self.token.map_or(0, |token| token.position.0)
     }

@@ -12,12 +12,13 @@ use anyhow::{Context, Result};
 use inforce_checker::{
     history::{Handle, Manner, Position, Reply, Round},
     record::Recorder,
-    ward::{SUBJECTS, TRIPLES, Triple, Ward},
+    ward::{TRIPLES, Triple, Ward},
 };
 use inforce_link::NodeAddress;
 use inforce_protocol::LeaseLength;
 use inforce_worker::{
-    Cache, CheckError, Demand, Fallback, PrivateCache, PrivateConfig, Question, Token, Wait,
+    Cache, CheckError, Demand, Fallback, PrivateCache, PrivateConfig, Question, Scope, Token,
+    Unanswerable, Wait,
 };
 use rand::random_range;
 
@@ -106,6 +107,7 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
     let demand = if args.lease.is_some() && neighbours == 0 { NO_WAIT } else { Demand::default() };
     let mut asker =
         Asker { cache, demand, clock, length: args.round.get().into(), last_error: None };
+    let mut aims = StoreAims::default();
 
     let period = Duration::from_secs(args.round.get().into()) / args.checks;
     let (mut due, mut flushed) = (Instant::now(), Instant::now());
@@ -116,7 +118,10 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
             return Ok(recorder.flush()?);
         }
         if notice.token.is_some() {
-            recorder.record(&asker.round(&notice))?;
+            recorder.record(&asker.round(&notice, aim(&notice)))?;
+        }
+        if let Some(aim) = aims.next(&notice) {
+            recorder.record(&asker.round(&notice, aim))?;
         }
         let now = Instant::now();
         if now >= due {
@@ -129,6 +134,39 @@ fn probe(args: &Args, cache: &Cache) -> Result<()> {
     }
 }
 
+/// The change just acknowledged, the one under way, or anything at all.
+fn aim(notice: &Notice) -> (Ward, Triple) {
+    match random_range(0..3) {
+        0 => notice.acknowledged,
+        1 => notice.pending,
+        _ => (Ward(random_range(0..notice.wards)), Triple(random_range(0..TRIPLES))),
+    }
+}
+
+/// The same among stores, for an extra round after half of the others.
+#[derive(Default)]
+pub(crate) struct StoreAims {
+    /// Some models that were lately written or retired.
+    pins: [Option<Ward>; 16],
+}
+
+impl StoreAims {
+    pub(crate) fn next(&mut self, notice: &Notice) -> Option<(Ward, Triple)> {
+        let (latest, _) = notice.store_acknowledged?;
+        let slot = random_range(0..self.pins.len());
+        if latest != latest.pinned(None) && !self.pins.contains(&Some(latest)) {
+            self.pins[slot] = Some(latest);
+        }
+        let (ward, first) = match random_range(0..6) {
+            0 => notice.store_acknowledged?,
+            1 => notice.store_pending?,
+            2 => (self.pins[slot].unwrap_or(latest), Triple(random_range(0..TRIPLES))),
+            _ => return None,
+        };
+        Some((if rand::random() { ward } else { ward.pinned(None) }, first))
+    }
+}
+
 struct Asker<'a> {
     cache: &'a Cache,
     demand: Demand,
@@ -138,26 +176,20 @@ struct Asker<'a> {
 }
 
 impl Asker<'_> {
-    /// Asks about the change just acknowledged, the one under way, or anything at all.
-    fn round(&mut self, notice: &Notice) -> Round {
-        let (ward, first) = match random_range(0..3) {
-            0 => notice.acknowledged,
-            1 => notice.pending,
-            _ => (Ward(random_range(0..notice.wards)), Triple(random_range(0..TRIPLES))),
-        };
+    fn round(&mut self, notice: &Notice, (ward, first): (Ward, Triple)) -> Round {
         let manner = match random_range(0..16) {
             0 | 1 => Manner::Together,
             2 => Manner::AtLeast(random_range(0..3)),
             _ => Manner::Singly,
         };
-        let names: Vec<_> = (0..SUBJECTS).map(|number| names::spell(ward, number)).collect();
-        let name = |number| names[usize::from(number)].as_str();
-        let questions: Vec<_> = (first.onwards().take(self.length))
-            .map(|it| Question {
-                scope: None,
-                subject: name(it.subject()),
-                action: name(it.action()),
-                resource: name(it.resource()),
+        let spelled: Vec<_> =
+            first.onwards().take(self.length).map(|it| names::question(ward, it)).collect();
+        let (store, model) = names::scope(ward);
+        let scope = store.as_deref().map(|store| Scope { store, model: model.as_deref() });
+        let questions: Vec<_> = (spelled.iter())
+            .map(|[subject, action, resource]| Question {
+                scope,
+                ..Question::new(subject, action, resource)
             })
             .collect();
 
@@ -185,16 +217,16 @@ impl Asker<'_> {
                 .map(|&allowed| Ok((allowed, answered?.token.position.0)))
                 .collect();
         }
-        let ask = |&Question { subject, action, resource, .. }| match (manner, token) {
+        let ask = |&question| match (manner, token) {
             // A real token comes with the acknowledgement, when every cache is that far anyway.
             // Only one from the future shows whether tokens are looked at.
             (Manner::AtLeast(lead), Some(mut token)) => {
                 token.position.0 += lead;
                 let otherwise = if lead > 0 { NO_WAIT } else { self.demand };
                 let demand = Demand { at_least: Some(token), ..otherwise };
-                self.cache.check_with(subject, action, resource, demand)
+                self.cache.ask(question, demand)
             }
-            _ => self.cache.check_with(subject, action, resource, self.demand),
+            _ => self.cache.ask(question, self.demand),
         };
         questions
             .iter()
@@ -203,8 +235,11 @@ impl Asker<'_> {
     }
 
     fn failure(&mut self, error: CheckError, manner: Manner) -> Reply {
-        if !error.is_retryable() {
-            return Reply::Failed(error.to_string());
+        match error {
+            CheckError::Unanswerable(Unanswerable::NoStore) => return Reply::NoStore,
+            CheckError::Unanswerable(Unanswerable::NoModel) => return Reply::NoModel,
+            _ if !error.is_retryable() => return Reply::Failed(error.to_string()),
+            _ => {}
         }
         let expected = matches!(manner, Manner::AtLeast(1..));
         let is_new = !expected && self.last_error.replace(error) != Some(error);

@@ -1,5 +1,7 @@
 //! Generates the administrator's requests from a seed.
 
+pub(crate) mod stores;
+
 use std::time::Duration;
 
 use inforce_checker::{

@@ -3,3 +3,4 @@
 mod bench;
 mod harness;
 mod recorders;
+mod verify;

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use inforce_checker::history::{Event, Offer, PUNCTUAL};
 use rand::random_ratio;
 use tokio::{
@@ -21,6 +22,10 @@ const LEAST_IN_FLIGHT: usize = 1_000;
 const BURST_EVERY: Duration = Duration::from_secs(7);
 const EXPORT_EVERY: Duration = Duration::from_secs(2);
 
+pub(super) fn most_in_flight(load: Load) -> usize {
+    (load.writes as usize * SECONDS_IN_FLIGHT).max(LEAST_IN_FLIGHT)
+}
+
 impl Administrator {
     /// Records how much of the load was offered, and returns the tasks that are still under way.
     pub(super) async fn keep_schedule(
@@ -31,12 +36,11 @@ impl Administrator {
         mut stopped: oneshot::Receiver<()>,
     ) -> JoinSet<()> {
         let (mut workload, mut tasks) = (Workload::new(seed, load.wards), JoinSet::new());
-        let most_in_flight = (load.writes as usize * SECONDS_IN_FLIGHT).max(LEAST_IN_FLIGHT);
         let (began, mut offer) = (Instant::now(), Offer::default());
         let periods = [Duration::from_secs(1) / load.writes, BURST_EVERY, EXPORT_EVERY];
         let [mut writes, mut bursts, mut exports] = periods.map(interval);
         loop {
-            let room = tasks.len() < most_in_flight;
+            let room = tasks.len() < most_in_flight(load);
             tokio::select! {
                 _ = &mut stopped => break,
                 Some(task) = tasks.join_next() => task.expect("a task panicked"),
@@ -44,7 +48,7 @@ impl Administrator {
                     offer.sent += 1;
                     offer.late += u64::from(due.elapsed() > PUNCTUAL);
                     let request = workload.request(timed.then(|| self.clock.now()));
-                    tasks.spawn(self.clone().pursue(request));
+                    tasks.spawn(self.clone().pursue(request).map(drop));
                     if random_ratio(1, 10) {
                         tasks.spawn(self.clone().repeat());
                         let this = self.clone();
@@ -52,7 +56,7 @@ impl Administrator {
                     }
                 }
                 _ = bursts.tick(), if room => {
-                    tasks.spawn(self.clone().pursue(workload.burst(load.burst)));
+                    tasks.spawn(self.clone().pursue(workload.burst(load.burst)).map(drop));
                 }
                 _ = exports.tick(), if room => {
                     let this = self.clone();

@@ -1,0 +1,105 @@
+//! Spells the checker's stores, tuples and models as the API does.
+
+use inforce_api::{Change, ModelJson, Name, Ulid};
+use inforce_checker::{
+    store::{Formula, Kind, Model, StoreOp, Tuple},
+    ward::{Op, Triple},
+};
+
+use crate::models::{Rule, computed, direct, from};
+
+pub(super) fn store(store: u8) -> String {
+    format!("clinic-{store}")
+}
+
+pub(super) fn model_id(number: u32) -> Ulid {
+    u128::from(number).into()
+}
+
+/// The user, the relation and the object. All stores share their patients and teams, so that
+/// confusing two stores shows. Each has users of its own, since a suspension spans stores.
+pub(super) fn question(store: u8, triple: Triple) -> [String; 3] {
+    let user = format!("user:{}", person(store, triple.subject()));
+    [user, permission(triple.action()), format!("patient:{}", triple.resource())]
+}
+
+fn person(store: u8, number: u8) -> String {
+    format!("nurse-{store}-{number}")
+}
+
+fn permission(number: u8) -> String {
+    format!("may_{number}")
+}
+
+pub(super) fn change(number: u8, op: &Op) -> Change {
+    let store = store(number).parse().expect("a valid name");
+    let subject = |subject| name(person(number, subject));
+    match *op {
+        Op::RevokeAll { subject: it } => Change::RevokeAll { subject: subject(it) },
+        Op::Suspend { subject: it } => Change::Suspend { subject: subject(it) },
+        Op::Resume { subject: it } => Change::Resume { subject: subject(it) },
+        Op::Store(StoreOp::Create) => {
+            Change::CreateStore { name: store, id: None, allow_same_name: false }
+        }
+        Op::Store(StoreOp::Delete) => Change::DeleteStore { store },
+        Op::Store(StoreOp::WriteModel(ref it)) => {
+            Change::WriteModel { store, definition: model(it), id: Some(model_id(it.number)) }
+        }
+        Op::Store(StoreOp::RetireModel(it)) => Change::RetireModel { store, model: model_id(it) },
+        Op::Store(StoreOp::WriteTuple(it)) => crate::models::write(store, tuple(number, it)),
+        Op::Store(StoreOp::DeleteTuple(it)) => crate::models::delete(store, tuple(number, it)),
+        _ => panic!("{op:?} is not for a store"),
+    }
+}
+
+fn name(text: String) -> Name {
+    Name::new(text).expect("every spelling is a valid name")
+}
+
+fn tuple(store: u8, Tuple(kind, from, to): Tuple) -> [String; 3] {
+    let (user, team) = (format!("user:{}", person(store, from)), format!("team:{from}#member"));
+    let (user, relation, object) = match kind {
+        Kind::Member => (user, "member", "team"),
+        Kind::Nested => (team, "member", "team"),
+        Kind::Staff => (user, "staff", "unit"),
+        Kind::Unit => (format!("unit:{from}"), "unit", "patient"),
+        Kind::Treats => (user, "treats", "patient"),
+        Kind::TeamTreats => (team, "treats", "patient"),
+        Kind::Blocked => (user, "blocked", "patient"),
+        Kind::TeamBlocked => (team, "blocked", "patient"),
+        Kind::Open => ("user:*".into(), "open", "patient"),
+    };
+    [user, relation.into(), format!("{object}:{to}")]
+}
+
+fn model(model: &Model) -> ModelJson {
+    let with_teams = || direct(&["user", "team#member"]);
+    let treats = if model.teams_treat { with_teams() } else { direct(&["user"]) };
+    let names = [0, 1, 2, 3].map(permission);
+    let permissions = names.iter().map(String::as_str).zip(model.permissions.iter().map(rule));
+    let mut patient = vec![
+        ("unit", direct(&["unit"])),
+        ("treats", treats),
+        ("blocked", with_teams()),
+        ("open", direct(&["user:*"])),
+    ];
+    patient.extend(permissions);
+    crate::models::model([
+        ("user", vec![]),
+        ("team", vec![("member", with_teams())]),
+        ("unit", vec![("staff", direct(&["user"]))]),
+        ("patient", patient),
+    ])
+}
+
+fn rule(formula: &Formula) -> Rule {
+    match formula {
+        Formula::Treats => computed("treats"),
+        Formula::Blocked => computed("blocked"),
+        Formula::Open => computed("open"),
+        Formula::StaffFromUnit => from("staff", "unit"),
+        Formula::Or(pair) => rule(&pair[0]).or(rule(&pair[1])),
+        Formula::And(pair) => rule(&pair[0]).and(rule(&pair[1])),
+        Formula::ButNot(pair) => rule(&pair[0]).but_not(rule(&pair[1])),
+    }
+}
