@@ -48,4 +48,5 @@ point over all objects, agrees with every one. 8,347 are allows, and 51 of the m
 a lifted block, an ignored suspension, a model that does not wait, and an error that passes for a denial.
 
 **Wrong guesses.** Judging a tuple first used the compiled plan. After a restart, one request could then compile every store's model while it held the log.
-An id derived from the position also looked unique, until imports could choose ids.
+The request fuzzer then found a model of 63 KB that held the log for 55 ms, 5 ms over its budget: it resolved the same names 10 times, and deleting a store erased all
+its plans at once. Names are now resolved once, and the sweep erases retired plans. An id derived from the position also looked unique, until imports could choose ids.

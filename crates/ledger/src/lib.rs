@@ -43,7 +43,7 @@ pub use pin::Pin;
 pub use receipt::Baseline;
 pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
 pub use snapshot::Snapshot;
-pub use stores::{MAX_LABELS, MAX_MODELS, MAX_STORE_STEPS, MAX_STORES, Model, Store, StoredTuple};
+pub use stores::{MAX_LABELS, MAX_MODELS, MAX_STORES, Model, Store, StoredTuple};
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 

@@ -28,9 +28,6 @@ pub const MAX_STORES: usize = 100_000;
 /// The most models of a store that answer. Writing one more retires the oldest.
 pub const MAX_MODELS: usize = 64;
 
-/// The same for their steps, together. It bounds the work of deleting the store.
-pub const MAX_STORE_STEPS: usize = 100_000;
-
 /// The most labels of a store, those of retired models included while they have tuples.
 pub const MAX_LABELS: usize = 20_000;
 
@@ -43,6 +40,7 @@ pub(crate) struct Stores {
     /// By the id of their records.
     pub(crate) labels: OrdMap<u32, Label>,
     pub(crate) sweep: Sweep,
+    pub(crate) models_written: u64,
 }
 
 /// A family of tuples, and the models that they are read by.
@@ -62,13 +60,14 @@ pub struct Store {
 pub struct Model {
     pub(crate) id: String,
     pub(crate) json: String,
+    /// How many models the cluster had had before it.
+    pub(crate) nth: u64,
     /// The ids of its own record, and of those of its plan's definitions and labels.
     pub(crate) record: u32,
     pub(crate) definitions: Vec<u32>,
     pub(crate) labels: Vec<u32>,
     /// The labels whose tuples need no condition, sorted, so that judging a tuple needs no plan.
     pub(crate) admitted: Vec<u32>,
-    pub(crate) steps: usize,
     /// Compiled when it is first needed, since neither a check nor a valid tuple does.
     #[serde(skip)]
     pub(crate) plan: OnceLock<Plan>,
@@ -108,9 +107,9 @@ impl Stores {
         self.by_id.get(self.by_name.get(store).map_or(store, String::as_str))
     }
 
-    /// Whether there is nothing here, as in every cluster that has only grants.
+    /// Whether there is nothing to keep, as in every cluster that has only grants.
     pub(crate) fn is_empty(&self) -> bool {
-        self.by_id.is_empty() && self.labels.is_empty()
+        self.by_id.is_empty() && self.models_written == 0
     }
 
     /// The home of a tuple, if its store has its label.

@@ -6,10 +6,13 @@
 //!
 //! | record | named by | its entries |
 //! | --- | --- | --- |
-//! | store | its id; another by its name | the id of the first record, and that of the newest model |
-//! | model | its store's record, and its id | one, which keeps the record in being |
-//! | definition | its model's record, and `type` or `type#relation` | its [`Step`]s |
-//! | label | its store's id, and [`Tuple::label`](inforce_model::Tuple::label) | one, as for a model |
+//! | store | its id; another by its name | the id of the first record, and the newest model's number |
+//! | model | its store's record, and its id | its number |
+//! | definition | its model's number, and `type` or `type#relation` | its [`Step`]s |
+//! | label | its store's id, and [`Tuple::label`](inforce_model::Tuple::label) | one, which keeps the record in being |
+//!
+//! Unlike an id, a model's number is not reused. So nothing can reach a retired model's definitions,
+//! and they are erased at leisure.
 
 use arrayvec::ArrayString;
 use inforce_model::Step;
@@ -33,12 +36,28 @@ pub type RecordName = ArrayString<MAX_NAME_BYTES>;
 /// A code and two operands.
 pub type Entry = (u32, [u32; 2]);
 
-/// The entry of a model or a label.
+/// Which model a definition belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModelNumber(u32);
+
+impl ModelNumber {
+    /// That of the `nth` model of a cluster. The numbers wrap around after 268 million.
+    pub fn of(nth: u64) -> Self {
+        Self((nth % u64::from(NO_MODEL)) as u32)
+    }
+}
+
+/// The entry of a label.
 pub const ANCHOR: Entry = (0, [0, 0]);
 
+/// The entry of a model.
+pub fn model_entry(model: ModelNumber) -> Entry {
+    (0, [model.0, 0])
+}
+
 /// The entry of a store, whose record by id is `store`.
-pub fn store_entry(store: Id, newest_model: Option<Id>) -> Entry {
-    (0, [store.0, newest_model.map_or(NO_MODEL, |id| id.0)])
+pub fn store_entry(store: Id, newest_model: Option<ModelNumber>) -> Entry {
+    (0, [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
 }
 
 /// The edges that give `record` these entries.
@@ -58,12 +77,12 @@ pub fn store_name(store: &str) -> RecordName {
 
 /// The name of a model's record.
 pub fn model_name(store: Id, model: &str) -> RecordName {
-    name(&["\0model ", &digits(store), model])
+    name(&["\0model ", &digits(store.0), model])
 }
 
 /// The name of the record of `type` or `type#relation`.
-pub fn definition_name(model: Id, definition: &str) -> RecordName {
-    name(&["\0def ", &digits(model), definition])
+pub fn definition_name(model: ModelNumber, definition: &str) -> RecordName {
+    name(&["\0def ", &digits(model.0), definition])
 }
 
 /// The name of a label's record. The audit trail has it without the NUL.
@@ -71,27 +90,30 @@ pub fn label_name(store_id: &str, label: &str) -> RecordName {
     name(&["\0", store_id, ":", label])
 }
 
-/// The record of the model that answers in `scope`.
-pub fn model(source: &impl Source, Scope { store, model }: Scope<'_>) -> Result<Id, Stop> {
+/// The model that answers in `scope`.
+pub fn model(source: &impl Source, Scope { store, model }: Scope<'_>) -> Result<ModelNumber, Stop> {
     let record = source.find(Space::Action, &store_name(store))?.ok_or(Unanswerable::NoStore)?;
     let (_, [store, newest]) = entry(source, record, 0)?;
-    let model = match model {
-        Some(id) => source.find(Space::Action, &model_name(Id(store), id))?.map(|it| it.0),
-        None => (newest != NO_MODEL).then_some(Id(newest)),
+    let number = match model {
+        Some(id) => match source.find(Space::Action, &model_name(Id(store), id))? {
+            Some(record) => entry(source, record, 0)?.1[0],
+            None => NO_MODEL,
+        },
+        None => newest,
     };
-    Ok(model.ok_or(Unanswerable::NoModel)?)
+    if number == NO_MODEL { Err(Unanswerable::NoModel.into()) } else { Ok(ModelNumber(number)) }
 }
 
 /// The record of a type of `model`, or of one of that type's relations.
 #[inline]
 pub fn definition<S: Source>(
     source: &S,
-    model: Id,
+    model: ModelNumber,
     kind: &str,
     relation: Option<&str>,
 ) -> Result<Option<(Id, S::Record)>, Damaged> {
     let [mark, relation] = relation.map_or(["", ""], |relation| ["#", relation]);
-    source.find(Space::Action, &name(&["\0def ", &digits(model), kind, mark, relation]))
+    source.find(Space::Action, &name(&["\0def ", &digits(model.0), kind, mark, relation]))
 }
 
 /// Step `nth` of a definition.
@@ -123,10 +145,10 @@ fn name(parts: &[&str]) -> RecordName {
     name
 }
 
-/// An id as 7 letters, which is quicker than formatting it.
+/// A number of 28 bits as 7 letters, which is quicker than formatting it.
 #[inline]
-fn digits(id: Id) -> ArrayString<7> {
+fn digits(number: u32) -> ArrayString<7> {
     let mut digits = ArrayString::new();
-    (0..7).for_each(|nth| digits.push(char::from(b'a' + (id.0 >> (4 * nth) & 0xf) as u8)));
+    (0..7).for_each(|nth| digits.push(char::from(b'a' + (number >> (4 * nth) & 0xf) as u8)));
     digits
 }

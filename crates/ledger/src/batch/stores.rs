@@ -3,13 +3,13 @@
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
-use inforce_index::relate::plan::{self, Entry};
+use inforce_index::relate::plan::{self, Entry, ModelNumber};
 use inforce_index::{Id, Relation, Space};
 use inforce_model::Plan;
 
 use super::Batch;
 use crate::Op;
-use crate::stores::{Label, MAX_MODELS, MAX_STORE_STEPS, Mirror, Model, Store};
+use crate::stores::{Label, MAX_MODELS, Mirror, Model, Store};
 
 impl Batch<'_> {
     /// Makes a change that [stands alone](Op::stands_alone). `created` is the id of what it creates.
@@ -20,11 +20,7 @@ impl Batch<'_> {
             Op::WriteModel { store, definition, .. } => self.revise(store, |batch, store| {
                 let model = batch.write_model(store, created, definition);
                 store.models.insert(0, Arc::new(model));
-                let totals = store.models.iter().scan(0, |steps, model| {
-                    *steps += model.steps;
-                    Some(*steps)
-                });
-                totals.take(MAX_MODELS).take_while(|&steps| steps <= MAX_STORE_STEPS).count()
+                store.models.len().min(MAX_MODELS)
             }),
             Op::RetireModel { store, model } => self.revise(store, |_, store| {
                 store.models.sort_by_key(|it| it.id == model);
@@ -53,7 +49,7 @@ impl Batch<'_> {
     /// The store stops answering at once. Its tuples are left to the sweep.
     fn delete_store(&mut self, store: &str) {
         let store = self.judged(store);
-        self.records_of(&store).into_iter().for_each(|record| self.erase(record));
+        self.records_of(&store).into_iter().for_each(|record| _ = self.erase(record));
         store.models.iter().for_each(|model| self.erase_model(model));
         for &id in &store.labels {
             if self.is_idle(id) {
@@ -89,21 +85,23 @@ impl Batch<'_> {
         let plan = Plan::compile(json).expect("the model has been judged");
         let owner = self.records_of(store)[0];
         let record = self.built_id(Space::Action, &plan::model_name(owner, id));
-        self.fill(record, [plan::ANCHOR]);
+        let nth = self.stores.models_written;
+        self.stores.models_written += 1;
+        let number = ModelNumber::of(nth);
+        self.fill(record, [plan::model_entry(number)]);
         let labels: Vec<_> = plan.labels.iter().map(|it| self.label(store, it)).collect();
         let definitions: Vec<_> = (plan.definitions.iter())
-            .map(|it| self.built_id(Space::Action, &plan::definition_name(record, &it.name)).0)
+            .map(|it| self.built_id(Space::Action, &plan::definition_name(number, &it.name)).0)
             .collect();
         for (definition, &id) in plan.definitions.iter().zip(&definitions) {
             let steps = definition.steps.iter();
             self.fill(Id(id), steps.map(|step| step.renumbered(&labels, &definitions).encode()));
         }
-        let steps = plan.definitions.iter().map(|it| it.steps.len()).sum::<usize>() + labels.len();
         let bare = plan.labels.iter().zip(&labels).filter(|(label, _)| label.is_unconditional);
         let mut admitted = Vec::from_iter(bare.map(|(_, &id)| id));
         admitted.sort_unstable();
         let (id, json, plan) = (id.to_owned(), json.to_owned(), OnceLock::new());
-        Model { id, json, record: record.0, definitions, labels, admitted, steps, plan }
+        Model { id, json, nth, record: record.0, definitions, labels, admitted, plan }
     }
 
     /// Gives the store this label, with all that the new model asks of it.
@@ -124,7 +122,8 @@ impl Batch<'_> {
 
     fn save(&mut self, store: Store) {
         let records = self.records_of(&store);
-        let entry = plan::store_entry(records[0], store.models.first().map(|it| Id(it.record)));
+        let entry =
+            plan::store_entry(records[0], store.models.first().map(|it| ModelNumber::of(it.nth)));
         for record in records {
             self.erase(record);
             self.fill(record, [entry]);
@@ -146,12 +145,15 @@ impl Batch<'_> {
         !self.names.has_tuples(Id(label)) && !self.stores.sweep.includes(label)
     }
 
+    /// The model stops answering at once. Its definitions are left to the sweep.
     fn erase_model(&mut self, model: &Model) {
-        model.definitions.iter().chain([&model.record]).for_each(|&id| self.erase(Id(id)));
+        self.erase(Id(model.record));
+        self.stores.sweep.retired.push_back(model.definitions.clone());
     }
 
-    fn erase(&mut self, record: Id) {
-        self.view.edges(Relation::Plan, record).for_each(|edge| self.remove(edge));
+    /// Returns how many edges the record had.
+    pub(crate) fn erase(&mut self, record: Id) -> usize {
+        self.view.edges(Relation::Plan, record).map(|edge| self.remove(edge)).count()
     }
 
     fn fill(&mut self, record: Id, entries: impl IntoIterator<Item = Entry>) {

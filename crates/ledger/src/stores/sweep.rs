@@ -1,9 +1,11 @@
 //! Work on every tuple of a label, a bounded piece to each log entry: removing those of a deleted
 //! store, and copying to their objects those that a new model starts to follow.
 //!
+//! It also erases the plans of retired models.
+//!
 //! No index lists tuples by label, so a pass reads all tuples, for many labels at once.
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use inforce_index::{Delta, Edge, Id, Relation, Space, View};
 use inforce_model::Plan;
 use inforce_protocol::Position;
@@ -17,6 +19,9 @@ use crate::{Error, Ledger, Op};
 /// The records and tuples that one entry reads: a few tens of milliseconds.
 const READS: usize = 200_000;
 
+/// An entry erases no further plan once it has erased this many edges.
+const ERASED: usize = 10_000;
+
 const HOMES: [Relation; 2] = [Relation::Objects, Relation::Usersets];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,11 +34,17 @@ pub(crate) struct Sweep {
     pub(crate) waiting: OrdSet<u32>,
     /// How many labels each deleted store has left.
     pub(crate) dying: OrdMap<String, usize>,
+    /// The records of the definitions of each retired model.
+    pub(crate) retired: Vector<Vec<u32>>,
 }
 
 impl Sweep {
     pub(crate) fn includes(&self, label: u32) -> bool {
         self.current.contains(&label) || self.waiting.contains(&label)
+    }
+
+    fn has_labels(&self) -> bool {
+        !self.current.is_empty() || !self.waiting.is_empty()
     }
 
     /// The next tuples of the current labels, and whether they are the last.
@@ -68,27 +79,19 @@ impl Sweep {
 impl Ledger {
     /// Whether [`sweep`](Self::sweep) has work to do.
     pub fn needs_sweep(&self) -> bool {
-        !self.stores.sweep.current.is_empty() || !self.stores.sweep.waiting.is_empty()
+        self.stores.sweep.has_labels() || !self.stores.sweep.retired.is_empty()
     }
 
     /// Does the next piece of that work. It changes no answer.
     pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
         self.pass(position);
-        if !self.needs_sweep() {
-            return Ok(Delta::default());
-        }
-        let (tuples, is_over) = self.stores.sweep.advance(self.index.view());
-        let mut batch =
-            Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
-        for tuple in tuples {
-            if batch.stores.labels[&tuple.to.0].is_dead {
-                batch.remove(tuple);
-            } else if let Some(mirror) = batch.stores.mirror(tuple) {
-                batch.add(mirror);
-            }
-        }
-        if is_over {
-            batch.end_pass();
+        let view = self.index.view();
+        let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
+        // Tuples first, since a model may be waiting for them.
+        if batch.stores.sweep.has_labels() {
+            batch.sweep_tuples(view);
+        } else {
+            batch.erase_retired();
         }
         let finished = batch.finish(&mut self.expiries);
         self.publish(finished)
@@ -111,6 +114,29 @@ impl Ledger {
 }
 
 impl Batch<'_> {
+    fn sweep_tuples(&mut self, view: View<'_>) {
+        let (tuples, is_over) = self.stores.sweep.advance(view);
+        for tuple in tuples {
+            if self.stores.labels[&tuple.to.0].is_dead {
+                self.remove(tuple);
+            } else if let Some(mirror) = self.stores.mirror(tuple) {
+                self.add(mirror);
+            }
+        }
+        if is_over {
+            self.end_pass();
+        }
+    }
+
+    fn erase_retired(&mut self) {
+        let mut erased = 0;
+        while erased < ERASED
+            && let Some(definitions) = self.stores.sweep.retired.pop_front()
+        {
+            erased += definitions.into_iter().map(|id| self.erase(Id(id))).sum::<usize>();
+        }
+    }
+
     fn end_pass(&mut self) {
         for id in std::mem::take(&mut self.stores.sweep.current) {
             let (label, sweep) = (&mut self.stores.labels[&id], &mut self.stores.sweep);

@@ -16,7 +16,7 @@ pub(super) fn resolve(model: &Model) -> Result<Graph, BadModel> {
     let declared = declare(model).map_err(BadModel)?;
     let names = declared.keys().cloned().collect();
     let labels = labels(model, &declared)?;
-    let mut resolver = Resolver { names, labels, steps_left: MAX_STEPS };
+    let mut resolver = Resolver { names, labels, tuples: BTreeMap::new(), steps_left: MAX_STEPS };
     let rules = declared.iter().map(|(name, &(owner, relation))| match relation {
         Some(relation) => resolver.relation(owner, relation).map_err(|why| invalid(name, &why)),
         None => Ok(Rule::Any(Vec::new())),
@@ -96,6 +96,8 @@ impl Restriction {
 struct Resolver {
     names: Vec<String>,
     labels: Vec<Label>,
+    /// The steps that read each relation's tuples. A model can ask for them thousands of times.
+    tuples: BTreeMap<String, Vec<Step>>,
     steps_left: usize,
 }
 
@@ -136,6 +138,9 @@ impl Resolver {
         let (name, restrictions) =
             (format!("{}#{relation}", owner.name), owner.restrictions(relation));
         self.spend(restrictions.len())?;
+        if let Some(steps) = self.tuples.get(&name) {
+            return Ok(steps.clone());
+        }
         let step = |restriction: &Restriction| {
             let wanted = restriction.label(&name);
             let label = self.labels.partition_point(|it| it.name < wanted) as u32;
@@ -149,6 +154,7 @@ impl Resolver {
         let mut steps: Vec<_> = restrictions.iter().map(step).collect();
         steps.sort_unstable_by_key(|step| step.encode());
         steps.dedup();
+        self.tuples.insert(name, steps.clone());
         Ok(steps)
     }
 
