@@ -4,12 +4,15 @@
 //! Nodes compile a model again whenever they replay it, so what is valid here must stay valid. A
 //! stricter rule belongs before the log.
 
+mod conditions;
 mod json;
 mod lower;
 mod resolve;
 mod soundness;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeMap;
 
 use crate::Step;
 
@@ -32,6 +35,8 @@ pub struct Plan {
     pub definitions: Vec<Definition>,
     /// Every kind of tuple that the model admits, sorted by name.
     pub labels: Vec<Label>,
+    /// The text of each [`Condition`](crate::Condition), by name.
+    pub conditions: BTreeMap<String, String>,
 }
 
 /// A type, or a relation of one.
@@ -66,9 +71,10 @@ impl Plan {
             return Err(BadModel(format!("a model may take {MAX_MODEL_BYTES} bytes of JSON")));
         }
         let model = serde_json::from_str(json).map_err(|error| BadModel(error.to_string()))?;
+        let conditions = conditions::spell(&model)?;
         let graph = resolve::resolve(&model)?;
         soundness::check(&graph)?;
-        Ok(lower::lower(graph))
+        Ok(lower::lower(graph, conditions))
     }
 
     /// The place of `type` or `type#relation` in `definitions`.

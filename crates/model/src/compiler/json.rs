@@ -133,6 +133,16 @@ impl TryFrom<OneOf> for Rewrite {
 pub(super) struct Condition {
     pub(super) name: String,
     pub(super) expression: String,
+    #[serde(default, deserialize_with = "or_default")]
+    pub(super) parameters: BTreeMap<String, ParameterType>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ParameterType {
+    #[serde(alias = "typeName")]
+    pub(super) type_name: String,
+    #[serde(default, deserialize_with = "or_default", alias = "genericTypes")]
+    pub(super) generic_types: Vec<ParameterType>,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(

@@ -1,9 +1,11 @@
 //! Flattens a valid model into steps, and marks its plain groups and the labels that can deny.
 
+use std::collections::BTreeMap;
+
 use super::{Definition, Graph, Label, Plan, Rule, references};
 use crate::Step;
 
-pub(super) fn lower(mut graph: Graph) -> Plan {
+pub(super) fn lower(mut graph: Graph, conditions: BTreeMap<String, String>) -> Plan {
     mark_denials(&mut graph);
     let Graph { names, rules, labels } = graph;
     let plain: Vec<_> = (0..).zip(&rules).map(|(at, rule)| is_plain(at, rule, &labels)).collect();
@@ -12,7 +14,7 @@ pub(super) fn lower(mut graph: Graph) -> Plan {
         lowering.root(rule);
         Definition { name, steps: lowering.steps }
     });
-    Plan { definitions: definitions.collect(), labels }
+    Plan { definitions: definitions.collect(), labels, conditions }
 }
 
 /// Any relation can be checked, so a label can deny if any reaches it through an odd number of
@@ -79,11 +81,10 @@ impl Lowering<'_> {
         match *rule {
             Rule::Any(ref rules) => rules.iter().for_each(|rule| self.alternatives(rule)),
             Rule::All(_) | Rule::But(_) => self.operand(rule),
-            // Under this model, a tuple without a condition does not count.
-            Rule::Leaf(leaf)
-                if references(leaf).0.is_some_and(|it| !self.labels[it].is_unconditional) => {}
             Rule::Leaf(Step::Userset { label, target })
-                if self.plain[target as usize] && target as usize != self.place =>
+                if self.plain[target as usize]
+                    && target as usize != self.place
+                    && self.labels[label as usize].conditions.is_empty() =>
             {
                 self.steps.push(Step::Groups { label, target });
             }

@@ -33,11 +33,6 @@ fn declare(model: &Model) -> Result<Declared<'_>, String> {
     if !["1.1", "1.2"].contains(&model.schema_version.as_str()) {
         return Err("`schema_version` must be 1.1 or 1.2".into());
     }
-    for (key, condition) in &model.conditions {
-        if *key != condition.name || !is_relation(key) || condition.expression.is_empty() {
-            return Err(format!("the condition {key:?} needs that `name`, and an `expression`"));
-        }
-    }
     let mut declared = Declared::new();
     for owner @ Type { name, relations, .. } in &model.type_definitions {
         if !is_type(name) || RESERVED.contains(&name.as_str()) {

@@ -1,0 +1,18 @@
+//! The conditions of a model, in CEL, with OpenFGA's types and rules.
+//!
+//! A node [checks](check) a condition before it is written, and asks whether a tuple's context
+//! [`fits`] it. A worker runs it with an [`Evaluator`]. Neither an expression nor a context is
+//! trusted: both are bounded in depth, all work draws on a `budget`, and a panic is an error.
+
+mod budget;
+#[cfg(feature = "checker")]
+mod checker;
+mod evaluator;
+mod functions;
+mod program;
+mod values;
+
+#[cfg(feature = "checker")]
+pub use checker::check;
+pub use evaluator::Evaluator;
+pub use values::{Misfit, fits};

@@ -1,0 +1,126 @@
+//! Turns a context's JSON into values of the types that a condition declares, as OpenFGA does.
+//!
+//! Nodes judge tuples by these rules as they apply the log, so what fits here must always fit.
+
+use std::collections::HashMap;
+
+use cel::common::types::{
+    CelBool, CelDouble, CelDuration, CelInt, CelList, CelMap, CelMapKey, CelNull, CelString,
+    CelTimestamp, CelUInt,
+};
+use cel::common::value::Val;
+use chrono::{DateTime, FixedOffset, TimeDelta};
+use inforce_model::{Condition, Kind, Type};
+use serde_json::{Map, Value};
+
+use crate::functions::Address;
+
+pub(crate) type Values = Map<String, Value>;
+type Boxed<'v> = Box<dyn Val + 'v>;
+
+/// The nanoseconds in each unit of a duration.
+const UNITS: [(&str, i128); 8] = [
+    ("ns", 1),
+    ("us", 1_000),
+    ("\u{b5}s", 1_000),
+    ("\u{3bc}s", 1_000),
+    ("ms", 1_000_000),
+    ("s", 1_000_000_000),
+    ("m", 60_000_000_000),
+    ("h", 3_600_000_000_000),
+];
+
+/// Why a tuple may not have a context.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Misfit {
+    /// It names something that is no parameter of the condition.
+    Unknown,
+    /// It gives a parameter a value of another type.
+    Mistyped,
+}
+
+/// Whether a tuple with `condition` may have `context`. The time is linear in their lengths.
+pub fn fits(condition: Condition<'_>, context: &str) -> Result<(), Misfit> {
+    let mut values: Values = serde_json::from_str(context).map_err(|_| Misfit::Mistyped)?;
+    for (name, kind) in condition.parameters() {
+        if values.remove(name).is_some_and(|value| convert(kind, &value).is_none()) {
+            return Err(Misfit::Mistyped);
+        }
+    }
+    if values.is_empty() { Ok(()) } else { Err(Misfit::Unknown) }
+}
+
+pub(crate) fn convert<'v>(kind: Type<'_>, json: &'v Value) -> Option<Boxed<'v>> {
+    Some(match (kind.kind()?, json) {
+        (Kind::Any, Value::Null) => Box::new(CelNull),
+        (Kind::Any | Kind::Bool, &Value::Bool(it)) => Box::new(CelBool::from(it)),
+        (Kind::Any | Kind::String, Value::String(it)) => Box::new(CelString::from(it.as_str())),
+        (Kind::Any, Value::Number(_)) | (Kind::Double, _) => Box::new(CelDouble::from(double(json)?)),
+        (Kind::Int, _) => Box::new(CelInt::from(i64::try_from(integer(json)?).ok()?)),
+        (Kind::Uint, _) => Box::new(CelUInt::from(u64::try_from(integer(json)?).ok()?)),
+        (Kind::Duration, Value::String(it)) => Box::new(CelDuration::from(duration(it)?)),
+        (Kind::Timestamp, Value::String(it)) => Box::new(CelTimestamp::from(timestamp(it)?)),
+        (Kind::IpAddress, Value::String(it)) => Box::new(Address::parse(it)?),
+        (Kind::Any, Value::Array(items)) => list(kind, items)?,
+        (Kind::List(kind), Value::Array(items)) => list(kind, items)?,
+        (Kind::Any, Value::Object(entries)) => map(kind, entries)?,
+        (Kind::Map(kind), Value::Object(entries)) => map(kind, entries)?,
+        _ => return None,
+    })
+}
+
+fn list<'v>(kind: Type<'_>, items: &'v [Value]) -> Option<Boxed<'v>> {
+    let items = items.iter().map(|item| convert(kind, item));
+    Some(Box::new(CelList::from(items.collect::<Option<Vec<_>>>()?)))
+}
+
+fn map<'v>(kind: Type<'_>, entries: &'v Values) -> Option<Boxed<'v>> {
+    let entries = entries.iter().map(|(key, it)| Some((CelMapKey::from(&**key), convert(kind, it)?)));
+    Some(Box::new(CelMap::from(entries.collect::<Option<HashMap<_, _>>>()?)))
+}
+
+/// A number may come as a string, since many writers of JSON have only 53 bits.
+fn double(json: &Value) -> Option<f64> {
+    json.as_f64().or_else(|| json.as_str()?.parse().ok()).filter(|it| it.is_finite())
+}
+
+fn integer(json: &Value) -> Option<i128> {
+    const EXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    let whole = json.as_number().map_or_else(|| json.as_str()?.parse().ok(), |it| it.as_i128());
+    whole.or_else(|| double(json).filter(|it| it.fract() == 0.0 && it.abs() < EXACT).map(|it| it as i128))
+}
+
+/// RFC 3339, without the lower case, the space and the leap second that Go refuses.
+fn timestamp(text: &str) -> Option<DateTime<FixedOffset>> {
+    let time = DateTime::parse_from_rfc3339(text).ok()?;
+    let is_strict = text.is_ascii() && !text.contains([' ', 't', 'z']);
+    // CEL reads hours and days in UTC, whatever zone the time was spelled in.
+    (is_strict && time.timestamp_subsec_nanos() < 1_000_000_000).then(|| time.to_utc().into())
+}
+
+/// Go's spelling, such as `-1h30m` or `0.5s`.
+fn duration(text: &str) -> Option<TimeDelta> {
+    let is_number = |it: char| it.is_ascii_digit() || it == '.';
+    let (mut rest, mut nanos) = (text.strip_prefix(['-', '+']).unwrap_or(text), 0_i128);
+    if rest == "0" {
+        return Some(TimeDelta::zero());
+    }
+    loop {
+        let (number, after) = rest.split_at(rest.find(|it| !is_number(it))?);
+        let (unit, after) = after.split_at(after.find(is_number).unwrap_or(after.len()));
+        nanos = nanos.checked_add(scaled(number, UNITS.iter().find(|it| it.0 == unit)?.1)?)?;
+        rest = after;
+        if rest.is_empty() {
+            let nanos = if text.starts_with('-') { -nanos } else { nanos };
+            return nanos.try_into().ok().map(TimeDelta::nanoseconds);
+        }
+    }
+}
+
+/// A decimal number times `unit`, rounded down.
+fn scaled(number: &str, unit: i128) -> Option<i128> {
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let kept = &fraction[..fraction.len().min(18)];
+    let digits: i128 = [whole, kept].concat().parse().ok().filter(|_| !fraction.contains('.'))?;
+    Some(digits.checked_mul(unit)? / 10_i128.pow(kept.len() as u32))
+}

@@ -1,0 +1,83 @@
+//! What a caller may add to a tuple or to a check: a condition, a context, and contextual tuples.
+
+#[cfg(feature = "json")]
+mod json;
+
+use std::ops::Deref;
+
+#[cfg(feature = "json")]
+use serde::{Deserialize, Serialize};
+
+/// The longest JSON of a context. It is OpenFGA's default too.
+pub const MAX_CONTEXT_BYTES: usize = 32 << 10;
+/// The most contextual tuples of a check. It is OpenFGA's limit too.
+pub const MAX_CONTEXTUAL_TUPLES: usize = 100;
+
+/// Values for the parameters of conditions: a JSON object, on one line and with its keys in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "schema", schema(value_type = Object, as = ConditionContext))]
+pub struct Context(Option<Box<str>>);
+
+impl Context {
+    /// The JSON of a context that has no values.
+    pub const EMPTY: &str = "{}";
+
+    /// Whether it has no values.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+impl Deref for Context {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        self.0.as_deref().unwrap_or(Self::EMPTY)
+    }
+}
+
+/// Makes a tuple count only while one of the model's conditions holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "json", derive(Serialize, Deserialize), serde(deny_unknown_fields))]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct TupleCondition {
+    /// Which condition.
+    pub name: String,
+    /// Values for some of its parameters. They override those of a check.
+    #[cfg_attr(feature = "json", serde(default, skip_serializing_if = "Context::is_empty"))]
+    pub context: Context,
+}
+
+/// A tuple that counts for one check only, in place of any stored one with the same three names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "json", derive(Serialize, Deserialize), serde(deny_unknown_fields))]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct ContextualTuple {
+    /// `type:id`, `type:id#relation` or `type:*`.
+    pub user: String,
+    /// A relation of the object's type that admits this user.
+    pub relation: String,
+    /// `type:id`.
+    pub object: String,
+    /// As for a stored tuple.
+    #[cfg_attr(feature = "json", serde(default, skip_serializing_if = "Option::is_none"))]
+    pub condition: Option<TupleCondition>,
+}
+
+/// What the caller of a check asserts. Nothing vouches for it, or for how fresh it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "json", derive(Serialize, Deserialize), serde(default, deny_unknown_fields))]
+pub struct Given {
+    /// Values for the parameters that a tuple's own context leaves open.
+    pub context: Context,
+    /// At most [`MAX_CONTEXTUAL_TUPLES`].
+    pub contextual_tuples: Vec<ContextualTuple>,
+}
+
+impl Given {
+    /// Whether it asserts nothing.
+    pub fn is_empty(&self) -> bool {
+        self.context.is_empty() && self.contextual_tuples.is_empty()
+    }
+}

@@ -1,0 +1,78 @@
+//! Reads a context's JSON, within limits that make it safe to read again anywhere.
+
+use std::str::FromStr;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+
+use super::{Context, Given, MAX_CONTEXT_BYTES};
+
+/// Parsing takes many times the memory of the text, so white space has a limit too.
+const MAX_SENT_BYTES: usize = 4 * MAX_CONTEXT_BYTES;
+
+/// Workers read a context recursively, on their callers' stacks.
+const MAX_DEPTH: usize = 16;
+
+impl TryFrom<Map<String, Value>> for Context {
+    type Error = serde_json::Error;
+
+    fn try_from(values: Map<String, Value>) -> Result<Self, Self::Error> {
+        let (is_empty, mut object) = (values.is_empty(), Value::Object(values));
+        if depth(&object) > MAX_DEPTH {
+            return Err(Error::custom(format!("a context may nest {MAX_DEPTH} levels deep")));
+        }
+        object.sort_all_objects();
+        let json = object.to_string();
+        if json.len() > MAX_CONTEXT_BYTES {
+            return Err(too_long());
+        }
+        Ok(Self((!is_empty).then(|| json.into())))
+    }
+}
+
+/// Takes `null` for an empty context, as OpenFGA's clients send it.
+impl FromStr for Context {
+    type Err = serde_json::Error;
+
+    fn from_str(json: &str) -> Result<Self, Self::Err> {
+        if json.len() > MAX_SENT_BYTES {
+            return Err(too_long());
+        }
+        serde_json::from_str::<Option<Map<_, _>>>(json)?.unwrap_or_default().try_into()
+    }
+}
+
+impl Serialize for Context {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let raw: &RawValue = serde_json::from_str(self).map_err(serde::ser::Error::custom)?;
+        raw.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Context {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Box::<RawValue>::deserialize(from)?.get().parse().map_err(Error::custom)
+    }
+}
+
+impl FromStr for Given {
+    type Err = serde_json::Error;
+
+    fn from_str(json: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(json)
+    }
+}
+
+fn depth(value: &Value) -> usize {
+    match value {
+        Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+        Value::Object(entries) => 1 + entries.values().map(depth).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+fn too_long() -> serde_json::Error {
+    Error::custom(format!("a context may take {MAX_CONTEXT_BYTES} bytes of JSON"))
+}
