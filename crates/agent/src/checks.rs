@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use inforce_api::{
-    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, Grant, Problem, ProblemKind,
-    Verdict,
+    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, Given, Grant, Problem,
+    ProblemKind, Verdict,
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
@@ -40,8 +40,19 @@ pub(crate) async fn one(
     body: Body,
 ) -> Result<Json<CheckReply>, Problem> {
     let (request, _memory) = api.bodies.json(body).await?;
-    let CheckRequest { subject, action, resource, store, model, at_least, wait_ms } = request;
-    let checks = vec![Check { subject, action, resource, store, model }];
+    let CheckRequest {
+        subject,
+        action,
+        resource,
+        store,
+        model,
+        context,
+        contextual_tuples,
+        at_least,
+        wait_ms,
+    } = request;
+    let checks =
+        vec![Check { subject, action, resource, store, model, context, contextual_tuples }];
     let reply = api.decide(&ChecksRequest { checks, at_least, wait_ms }).await?;
     Ok(Json(CheckReply { decision: reply.decisions[0], position: reply.position }))
 }
@@ -76,7 +87,9 @@ impl Api {
         event: &str,
         request: &ChecksRequest,
     ) -> Result<ChecksReply, Problem> {
-        let questions: Vec<_> = request.checks.iter().map(question).collect::<Result<_, _>>()?;
+        let given = Vec::from_iter(request.checks.iter().map(given));
+        let questions = request.checks.iter().zip(&given).map(question);
+        let questions: Vec<_> = questions.collect::<Result<_, _>>()?;
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
@@ -110,7 +123,7 @@ impl Api {
         let Reply { token, unanswerable: Some(why) } = reply else {
             return Err(Problem::new(ProblemKind::NotCurrent, "the store has just changed"));
         };
-        let unanswerable = Some(why.code().to_owned());
+        let unanswerable = Some(why.spelled());
         Ok(ChecksReply { decisions: Vec::new(), position: token.position, token, unanswerable })
     }
 
@@ -157,13 +170,19 @@ impl Api {
     }
 }
 
-fn question(
-    Check { subject, action, resource, store, model }: &Check,
-) -> Result<Question<'_>, Problem> {
-    if model.is_some() && store.is_none() {
-        return Err(Problem::new(ProblemKind::BadRequest, "a `model` needs a `store`"));
+fn given(check: &Check) -> Given {
+    Given { context: check.context.clone(), contextual_tuples: check.contextual_tuples.clone() }
+}
+
+fn question<'a>(
+    (Check { subject, action, resource, store, model, .. }, given): (&'a Check, &'a Given),
+) -> Result<Question<'a>, Problem> {
+    let (model, given) = (model.as_deref(), Some(given).filter(|it| !it.is_empty()));
+    if (model.is_some() || given.is_some()) && store.is_none() {
+        let detail = "`model`, `context` and `contextual_tuples` need a `store`";
+        return Err(Problem::new(ProblemKind::BadRequest, detail));
     }
-    let scope = store.as_deref().map(|store| Scope { store, model: model.as_deref() });
+    let scope = store.as_deref().map(|store| Scope { store, model, given });
     Ok(Question { subject, action, resource, scope })
 }
 

@@ -1,7 +1,7 @@
 //! The changes that an administrator can make, and the conditions that a batch can depend on.
 
+use inforce_model::TupleCondition;
 use jiff::Timestamp;
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -102,7 +102,8 @@ pub enum Change {
     /// Makes every check that is pinned to an older `model` an error. This must be the only change.
     RetireModel { store: StoreName, model: Ulid },
     /// Gives `user` the `relation` on `object`, until `expires_at` as for a grant. The store's newest
-    /// model, or else `model`, must admit it. If `strict`, the store must not have had it.
+    /// model, or else `model`, must admit it. If `strict`, the store must not have had it. With a
+    /// `condition`, it counts only while that holds. Writing a tuple again replaces its condition.
     WriteTuple {
         store: StoreName,
         user: Name,
@@ -115,6 +116,8 @@ pub enum Change {
         expires_at: Option<Timestamp>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         strict: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        condition: Option<TupleCondition>,
     },
     /// Removes exactly that tuple, whatever the model says. If `strict`, the store must have had it.
     DeleteTuple {
@@ -165,7 +168,7 @@ struct Fields {
     relation: Option<Name>,
     object: Option<Name>,
     strict: Option<bool>,
-    condition: Option<IgnoredAny>,
+    condition: Option<TupleCondition>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -216,6 +219,7 @@ impl Fields {
             ("relation", self.relation.is_some()),
             ("object", self.object.is_some()),
             ("strict", self.strict.is_some()),
+            ("condition", self.condition.is_some()),
         ];
         fields.into_iter().find_map(|(name, given)| given.then_some(name))
     }
@@ -237,9 +241,6 @@ impl TryFrom<Fields> for Change {
                 }
             };
         }
-        if fields.condition.is_some() {
-            return Err("a tuple with a condition is not supported".to_owned());
-        }
         let change = match fields.op {
             Op::Grant => take!(Grant { subject, action, resource; expires_at }),
             Op::Revoke => take!(Revoke { subject, action, resource }),
@@ -256,7 +257,7 @@ impl TryFrom<Fields> for Change {
             Op::WriteModel => take!(WriteModel { store, definition; id }),
             Op::RetireModel => take!(RetireModel { store, model }),
             Op::WriteTuple => {
-                take!(WriteTuple { store, user, relation, object; model, expires_at; strict })
+                take!(WriteTuple { store, user, relation, object; model, expires_at, condition; strict })
             }
             Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),
         };

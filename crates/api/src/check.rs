@@ -1,5 +1,6 @@
 //! `POST /v1/check` and `POST /v1/checks` on an agent.
 
+use inforce_model::{Context, ContextualTuple, MAX_CONTEXTUAL_TUPLES};
 use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -26,6 +27,14 @@ pub struct CheckRequest {
     /// The id of one of that store's models. By default, the newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model: Option<Name>,
+    /// Values for the parameters of that model's conditions.
+    #[serde(default, skip_serializing_if = "Context::is_empty")]
+    pub context: Context,
+    /// Tuples that count for this check alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "bounded::list::<MAX_CONTEXTUAL_TUPLES, _, _>")]
+    #[schema(max_items = 100)]
+    pub contextual_tuples: Vec<ContextualTuple>,
     /// A write's token: the check is refused unless it reflects that write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -38,7 +47,18 @@ pub struct CheckRequest {
 
 impl From<Grant> for CheckRequest {
     fn from(Grant { subject, action, resource }: Grant) -> Self {
-        Self { subject, action, resource, store: None, model: None, at_least: None, wait_ms: None }
+        let (store, model, context, contextual_tuples, at_least, wait_ms) = Default::default();
+        Self {
+            subject,
+            action,
+            resource,
+            store,
+            model,
+            context,
+            contextual_tuples,
+            at_least,
+            wait_ms,
+        }
     }
 }
 
@@ -59,11 +79,20 @@ pub struct Check {
     /// The id of one of that store's models. By default, the newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model: Option<Name>,
+    /// Values for the parameters of that model's conditions.
+    #[serde(default, skip_serializing_if = "Context::is_empty")]
+    pub context: Context,
+    /// Tuples that count for this check alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "bounded::list::<MAX_CONTEXTUAL_TUPLES, _, _>")]
+    #[schema(max_items = 100)]
+    pub contextual_tuples: Vec<ContextualTuple>,
 }
 
 impl From<Grant> for Check {
     fn from(Grant { subject, action, resource }: Grant) -> Self {
-        Self { subject, action, resource, store: None, model: None }
+        let (store, model, context, contextual_tuples) = Default::default();
+        Self { subject, action, resource, store, model, context, contextual_tuples }
     }
 }
 

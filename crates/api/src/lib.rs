@@ -45,6 +45,7 @@ pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, Explanation};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
+pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId, StoreName};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize};

@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::fmt::Debug;
 use std::str::FromStr;
 
-use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, Ulid, time};
+use inforce_api::{
+    AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, TupleCondition, Ulid, time,
+};
 use inforce_ledger::{Fact, Op, TupleKey};
 
 use crate::bloom::administrator;
@@ -171,10 +173,23 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         Op::RetireModel { store, model } => {
             Change::RetireModel { store: valid(store), model: valid(model) }
         }
-        Op::WriteTuple { tuple, model, expires_unix_ms, strict } => {
+        Op::WriteTuple { tuple, model, expires_unix_ms, strict, condition } => {
             let (store, [user, relation, object]) = spelled(tuple);
             let (model, expires_at) = (model.map(valid), expires_unix_ms.map(time));
-            Change::WriteTuple { store, user, relation, object, model, expires_at, strict }
+            let condition = condition.map(|(name, context)| TupleCondition {
+                name: name.to_owned(),
+                context: valid(context),
+            });
+            Change::WriteTuple {
+                store,
+                user,
+                relation,
+                object,
+                model,
+                expires_at,
+                strict,
+                condition,
+            }
         }
         Op::DeleteTuple { tuple, strict } => {
             let (store, [user, relation, object]) = spelled(tuple);

@@ -17,6 +17,9 @@ const MAX_MESSAGE_BYTES: usize = 500;
 
 /// Why the first of these named conditions that is invalid is so.
 pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> Result<(), String> {
+    if conditions.is_empty() {
+        return Ok(());
+    }
     let each = || {
         conditions.iter().try_for_each(|&(name, condition)| {
             check_one(condition).map_err(|why| {

@@ -74,10 +74,12 @@ impl<'a> Evaluator<'a> {
             for (name, kind) in condition.parameters() {
                 let json = own.get(name).or_else(|| given.get(name));
                 let json = json.ok_or_else(|| Failure::Missing(Parameter::new(name)))?;
-                let value = convert(kind, json).ok_or_else(|| Failure::Mistyped(Parameter::new(name)))?;
+                let value =
+                    convert(kind, json).ok_or_else(|| Failure::Mistyped(Parameter::new(name)))?;
                 variables.add_variable_as_val(name, value);
             }
-            let Program { tree, cost } = programs.of(condition.expression()).ok_or(Failure::Failed)?;
+            let Program { tree, cost } =
+                programs.of(condition.expression()).ok_or(Failure::Failed)?;
             spend(*cost)?;
             match variables.resolve(tree) {
                 Ok(Value::Bool(holds)) => Ok(holds),

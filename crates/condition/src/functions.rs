@@ -85,7 +85,8 @@ impl Address {
 }
 
 fn ipaddress(text: &CelString<'_>) -> Result<Address, ExecutionError> {
-    Address::parse(text.inner()).ok_or_else(|| ExecutionError::function_error("ipaddress", "malformed"))
+    Address::parse(text.inner())
+        .ok_or_else(|| ExecutionError::function_error("ipaddress", "malformed"))
 }
 
 fn in_cidr(address: &Address, cidr: &CelString<'_>) -> Result<CelBool, ExecutionError> {

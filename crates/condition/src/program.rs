@@ -45,7 +45,9 @@ fn meter(node: &mut IdedExpr, depth: u16) -> Result<usize, String> {
         Expr::Literal(_) => 0,
         Expr::Ident(name) => name.len() / BYTES_PER_UNIT,
         Expr::Select(it) => it.field.len() / BYTES_PER_UNIT + meter(&mut it.operand, depth)?,
-        Expr::Call(it) => meter_all(it.target.as_deref_mut().into_iter().chain(&mut it.args), depth)?,
+        Expr::Call(it) => {
+            meter_all(it.target.as_deref_mut().into_iter().chain(&mut it.args), depth)?
+        }
         Expr::List(list) => meter_all(&mut list.elements, depth)?,
         Expr::Map(map) => {
             let values = map.entries.iter_mut().map(|entry| match &mut entry.expr {

@@ -55,7 +55,9 @@ pub(crate) fn convert<'v>(kind: Type<'_>, json: &'v Value) -> Option<Boxed<'v>> 
         (Kind::Any, Value::Null) => Box::new(CelNull),
         (Kind::Any | Kind::Bool, &Value::Bool(it)) => Box::new(CelBool::from(it)),
         (Kind::Any | Kind::String, Value::String(it)) => Box::new(CelString::from(it.as_str())),
-        (Kind::Any, Value::Number(_)) | (Kind::Double, _) => Box::new(CelDouble::from(double(json)?)),
+        (Kind::Any, Value::Number(_)) | (Kind::Double, _) => {
+            Box::new(CelDouble::from(double(json)?))
+        }
         (Kind::Int, _) => Box::new(CelInt::from(i64::try_from(integer(json)?).ok()?)),
         (Kind::Uint, _) => Box::new(CelUInt::from(u64::try_from(integer(json)?).ok()?)),
         (Kind::Duration, Value::String(it)) => Box::new(CelDuration::from(duration(it)?)),
@@ -75,7 +77,8 @@ fn list<'v>(kind: Type<'_>, items: &'v [Value]) -> Option<Boxed<'v>> {
 }
 
 fn map<'v>(kind: Type<'_>, entries: &'v Values) -> Option<Boxed<'v>> {
-    let entries = entries.iter().map(|(key, it)| Some((CelMapKey::from(&**key), convert(kind, it)?)));
+    let entries =
+        entries.iter().map(|(key, it)| Some((CelMapKey::from(&**key), convert(kind, it)?)));
     Some(Box::new(CelMap::from(entries.collect::<Option<HashMap<_, _>>>()?)))
 }
 
@@ -87,7 +90,9 @@ fn double(json: &Value) -> Option<f64> {
 fn integer(json: &Value) -> Option<i128> {
     const EXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
     let whole = json.as_number().map_or_else(|| json.as_str()?.parse().ok(), |it| it.as_i128());
-    whole.or_else(|| double(json).filter(|it| it.fract() == 0.0 && it.abs() < EXACT).map(|it| it as i128))
+    whole.or_else(|| {
+        double(json).filter(|it| it.fract() == 0.0 && it.abs() < EXACT).map(|it| it as i128)
+    })
 }
 
 /// RFC 3339, without the lower case, the space and the leap second that Go refuses.

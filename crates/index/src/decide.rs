@@ -14,6 +14,9 @@ use crate::relate::{self, Scope, Stop, Unanswerable};
 use crate::walk::{Reached, Walk, visit_all};
 use crate::{Edge, Id, Relation, Space};
 
+/// The units of work after which a call evaluates no further model: those of 10 of the costliest checks.
+const MAX_SPENT: usize = 1_000_000;
+
 /// May this subject do this action on this resource?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Question<'a> {
@@ -47,10 +50,11 @@ pub enum Verdict {
 }
 
 /// Whether `question` is allowed. A name that the state does not know holds nothing.
+/// `spent` is the work of the conditions in the same call.
 #[inline]
-pub(crate) fn allows(state: State, question: &Question) -> Result<bool, Stop> {
+pub(crate) fn allows(state: State, question: &Question, spent: &mut usize) -> Result<bool, Stop> {
     if let Some(scope) = question.scope {
-        return relates(state, scope, question);
+        return relates(state, scope, question, spent);
     }
     let names = [question.subject, question.action, question.resource].map(str::as_bytes);
     match state.find_each(names)? {
@@ -61,9 +65,17 @@ pub(crate) fn allows(state: State, question: &Question) -> Result<bool, Stop> {
 
 /// Apart, so that a check of grants does not pay for its stack.
 #[inline(never)]
-fn relates(state: State, scope: Scope, question: &Question) -> Result<bool, Stop> {
+fn relates(
+    state: State,
+    scope: Scope,
+    question: &Question,
+    spent: &mut usize,
+) -> Result<bool, Stop> {
+    if *spent > MAX_SPENT {
+        return Err(Unanswerable::TooComplex.into());
+    }
     let tuple = Tuple::parse(question.subject, question.action, question.resource);
-    relate::check(&state, scope, tuple.map_err(Unanswerable::from)?, &mut ())
+    relate::check_and_count(&state, scope, tuple.map_err(Unanswerable::from)?, &mut (), spent)
 }
 
 /// Decides for a subject, an action and a resource, given with their records.

@@ -1,5 +1,7 @@
 //! The state as a graph: names have ids, and edges join them.
 
+use inforce_model::{Object, Tuple};
+
 /// The longest name of a subject, an action or a resource.
 pub const MAX_NAME_BYTES: usize = 1024;
 
@@ -67,11 +69,13 @@ pub enum Relation {
     Users,
     /// The reverse of `Usersets`.
     Shares,
+    /// From a record among the actions to the pieces of its [`text`](crate::relate::text).
+    Text,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -88,6 +92,7 @@ impl Relation {
         Self::Plan,
         Self::Users,
         Self::Shares,
+        Self::Text,
     ];
 
     /// The space that its edges leave from.
@@ -96,7 +101,7 @@ impl Relation {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
             Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
             Self::Users | Self::Shares => Space::Subject,
-            Self::Roles | Self::Actions | Self::Plan => Space::Action,
+            Self::Roles | Self::Actions | Self::Plan | Self::Text => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
     }
@@ -113,9 +118,18 @@ impl Relation {
         matches!(self, Objects | Usersets | Links | Nestings | Users | Shares)
     }
 
+    /// The set that is a tuple's home, whose record has that, and the tuple's other end.
+    pub fn home_of(Tuple { user, object, .. }: Tuple<'_>) -> (Self, [Object<'_>; 2]) {
+        if user.relation.is_some() || user.is_wildcard() {
+            (Self::Usersets, [object, user.object])
+        } else {
+            (Self::Objects, [user.object, object])
+        }
+    }
+
     const fn reversed(self) -> Option<Self> {
         match self {
-            Self::Suspended | Self::Links | Self::Nestings | Self::Plan => None,
+            Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
             Self::Users => Some(Self::Objects),

@@ -84,11 +84,13 @@ impl Reader {
     ) -> Result<Position, ReadError> {
         assert_eq!(questions.len(), allowed.len(), "one answer for each question");
         let outcome = self.read(|state| {
+            let mut spent = 0;
             for (question, allowed) in questions.iter().zip(&mut *allowed) {
-                *allowed = decide::allows(state, question).map_err(|stop| match stop {
-                    Stop::Damaged => ReadError::Damaged,
-                    Stop::Unanswerable(why) => ReadError::Unanswerable(state.position, why),
-                })?;
+                *allowed =
+                    decide::allows(state, question, &mut spent).map_err(|stop| match stop {
+                        Stop::Damaged => ReadError::Damaged,
+                        Stop::Unanswerable(why) => ReadError::Unanswerable(state.position, why),
+                    })?;
             }
             Ok(())
         });

@@ -4,20 +4,26 @@
 //!    the model, so that no exclusion can invert it.
 //! 2. The [`machine`] walks down from the object, by the steps of the model's [`plan`].
 //! 3. Plain [`groups`] are collected once, upwards from the user, and intersected.
+//! 4. A tuple that is found counts only if its [`conditions`] hold.
 //!
-//! It allocates nothing and does not recurse. It reads only through a [`Source`], and tells a
+//! It does not recurse, and allocates only for a condition or for contextual tuples. It reads only through a [`Source`], and tells a
 //! [`Recorder`] what it does.
 
+mod conditions;
 mod groups;
 mod machine;
+mod overlay;
 pub mod plan;
 mod source;
+pub mod text;
 mod truth;
 
-use inforce_model::{Malformed, Object, Step, Tuple};
+use inforce_model::{ContextualTuple, Failure, Given, Malformed, Object, Parameter, Step, Tuple};
 
+pub use self::conditions::{Conditions, Terms};
 use self::machine::{Asker, Machine};
 pub use self::machine::{MAX_DEPTH, MAX_VISITS};
+pub use self::overlay::Overlay;
 pub use self::source::Source;
 pub use self::truth::Truth;
 use crate::walk::Reached;
@@ -30,6 +36,20 @@ pub struct Scope<'a> {
     pub store: &'a str,
     /// The id of one of its models. By default, the newest.
     pub model: Option<&'a str>,
+    /// The check's context and its contextual tuples.
+    pub given: Option<&'a Given>,
+}
+
+impl<'a> Scope<'a> {
+    /// The newest model of `store`, with nothing given.
+    pub const fn new(store: &'a str) -> Self {
+        Self { store, model: None, given: None }
+    }
+
+    #[inline]
+    fn contextual_tuples(self) -> &'a [ContextualTuple] {
+        self.given.map_or(&[], |given| &given.contextual_tuples)
+    }
 }
 
 /// Why a check under a model is neither allowed nor denied. Asking again will not help.
@@ -46,30 +66,84 @@ pub enum Unanswerable {
     UnknownRelation,
     #[error("the model does not define the user's type, or the relation of its userset")]
     UnknownUser,
-    #[error("the check goes over {MAX_DEPTH} tuples deep, or makes over {MAX_VISITS} visits")]
+    #[error(
+        "the check goes over {MAX_DEPTH} tuples deep, makes over {MAX_VISITS} visits, or has conditions that take too much work"
+    )]
     TooComplex,
+    #[error("a condition needs `{0}`, which neither the tuple's context nor the check's has")]
+    MissingParameter(Parameter),
+    #[error("the context's `{0}` is not of the type that a condition declares")]
+    MistypedParameter(Parameter),
+    #[error("a condition failed, as on a missing key, an overflow or a malformed argument")]
+    ConditionFailed,
+    #[error("there are over 100 contextual tuples, or the model would not admit one in a write")]
+    InvalidTuple,
+    #[error(
+        "the check meets a condition, and this program was built without the feature `conditions`"
+    )]
+    NoConditions,
 }
 
 impl Unanswerable {
-    const CODES: [(Self, &'static str); 8] = [
-        (Self::Malformed(Malformed::User), "malformed_user"),
-        (Self::Malformed(Malformed::Relation), "malformed_relation"),
-        (Self::Malformed(Malformed::Object), "malformed_object"),
-        (Self::NoStore, "no_store"),
-        (Self::NoModel, "no_model"),
-        (Self::UnknownRelation, "unknown_relation"),
-        (Self::UnknownUser, "unknown_user"),
-        (Self::TooComplex, "too_complex"),
-    ];
-
     /// A stable error code, for metrics and for other languages.
     pub fn code(self) -> &'static str {
-        Self::CODES.iter().find(|it| it.0 == self).expect("all are listed").1
+        match self {
+            Self::Malformed(Malformed::User) => "malformed_user",
+            Self::Malformed(Malformed::Relation) => "malformed_relation",
+            Self::Malformed(Malformed::Object) => "malformed_object",
+            Self::NoStore => "no_store",
+            Self::NoModel => "no_model",
+            Self::UnknownRelation => "unknown_relation",
+            Self::UnknownUser => "unknown_user",
+            Self::TooComplex => "too_complex",
+            Self::MissingParameter(_) => "missing_parameter",
+            Self::MistypedParameter(_) => "mistyped_parameter",
+            Self::ConditionFailed => "condition_failed",
+            Self::InvalidTuple => "invalid_tuple",
+            Self::NoConditions => "no_conditions",
+        }
     }
 
-    /// The error that has this code.
-    pub fn of_code(code: &str) -> Option<Self> {
-        Self::CODES.iter().find(|it| it.1 == code).map(|it| it.0)
+    /// Its code and, after a space, any parameter that it names.
+    pub fn spelled(self) -> String {
+        match self {
+            Self::MissingParameter(it) | Self::MistypedParameter(it) => {
+                format!("{} {it}", self.code())
+            }
+            _ => self.code().to_owned(),
+        }
+    }
+
+    /// The error that has this code, or is [`spelled`](Self::spelled) so.
+    pub fn of_code(spelled: &str) -> Option<Self> {
+        let (code, parameter) = spelled.split_once(' ').unwrap_or((spelled, ""));
+        let all = [
+            Self::Malformed(Malformed::User),
+            Self::Malformed(Malformed::Relation),
+            Self::Malformed(Malformed::Object),
+            Self::NoStore,
+            Self::NoModel,
+            Self::UnknownRelation,
+            Self::UnknownUser,
+            Self::TooComplex,
+            Self::MissingParameter(Parameter::new(parameter)),
+            Self::MistypedParameter(Parameter::new(parameter)),
+            Self::ConditionFailed,
+            Self::InvalidTuple,
+            Self::NoConditions,
+        ];
+        all.into_iter().find(|it| it.code() == code)
+    }
+}
+
+impl From<Failure> for Unanswerable {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Missing(parameter) => Self::MissingParameter(parameter),
+            Failure::Mistyped(parameter) => Self::MistypedParameter(parameter),
+            Failure::Failed => Self::ConditionFailed,
+            Failure::TooCostly => Self::TooComplex,
+        }
     }
 }
 
@@ -105,6 +179,8 @@ pub trait Recorder {
     fn leave(&mut self, truth: Truth) {}
     /// The current step has found this tuple, given at its home.
     fn tuple(&mut self, tuple: Edge) {}
+    /// It has found this one too, but the condition is not admitted, is false, or has failed.
+    fn unmet(&mut self, tuple: Edge, truth: Truth) {}
     /// This tuple puts the user in a plain group, directly or through a group recorded earlier.
     fn membership(&mut self, tuple: Edge) {}
     /// An operand is settled without a step: it is known, or a cycle, or the user's own userset.
@@ -120,10 +196,38 @@ pub fn check<S: Source>(
     question: Tuple<'_>,
     recorder: &mut impl Recorder,
 ) -> Result<bool, Stop> {
+    check_and_count(source, scope, question, recorder, &mut 0)
+}
+
+/// The same, and adds the work of its conditions to `spent`.
+#[inline]
+pub(crate) fn check_and_count<S: Source>(
+    source: &S,
+    scope: Scope<'_>,
+    question: Tuple<'_>,
+    recorder: &mut impl Recorder,
+    spent: &mut usize,
+) -> Result<bool, Stop> {
+    if scope.contextual_tuples().is_empty() {
+        evaluate(source, scope, question, recorder, spent)
+    } else {
+        evaluate(&Overlay::new(source, scope)?, scope, question, recorder, spent)
+    }
+}
+
+/// Apart, so that the stack holds one machine and not one for each kind of source.
+#[inline(never)]
+fn evaluate<S: Source>(
+    source: &S,
+    scope: Scope<'_>,
+    question: Tuple<'_>,
+    recorder: &mut impl Recorder,
+    spent: &mut usize,
+) -> Result<bool, Stop> {
     let Tuple { user, relation, object } = question;
     let names = [user.object, object].map(Object::subject);
     let [holder, target] = source.find_subjects([&names[0], &names[1]])?;
-    let model = plan::model(source, scope)?;
+    let chosen @ plan::Chosen { number: model, .. } = plan::choose(source, scope)?;
     let definition = plan::definition(source, model, object.kind, Some(relation))?;
     let definition = definition.ok_or(Unanswerable::UnknownRelation)?;
     let kind = plan::definition(source, model, user.object.kind, user.relation)?;
@@ -138,11 +242,15 @@ pub fn check<S: Source>(
     let object_id = target.map_or(Id(u32::MAX), |it| it.0);
     let stranger = if user.object == object { object_id } else { Id(u32::MAX - 1) };
     let (id, record) = (holder.map_or(stranger, |it| it.0), holder.map(|it| it.1));
-    let mut machine = Machine::new(source, recorder, Asker { id, record, kind });
-    match machine.run((object_id, target.map(|it| it.1)), definition)? {
+    let mut conditions = Conditions::under(chosen, scope);
+    let truth = Machine::new(source, recorder, &mut conditions, Asker { id, record, kind })
+        .run((object_id, target.map(|it| it.1)), definition)?;
+    *spent += conditions.spent();
+    match truth {
         Truth::Yes => Ok(true),
         Truth::No | Truth::Undecided => Ok(false),
         Truth::TooDeep => Err(Unanswerable::TooComplex.into()),
+        Truth::Failed => Err(conditions.failure().into()),
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each change becomes steps that assign to single edges. The last step on an edge wins, and only
 //! those that differ from the state reach the delta.
 
+mod conditions;
 mod stores;
 
 use std::borrow::Cow;
@@ -35,6 +36,8 @@ pub(crate) struct Batch<'a> {
     /// Names that the state does not have yet.
     fresh: HashMap<(Space, Cow<'a, str>), Id>,
     steps: Vec<Step>,
+    /// The condition and the context of each tuple that was last written with them.
+    terms: HashMap<Edge, (&'a str, &'a str)>,
     /// For each owner of edges, how many steps came before it was last emptied.
     emptied: HashMap<Owner, usize>,
     /// How many changes have been pushed.
@@ -71,7 +74,7 @@ impl<'a> Batch<'a> {
         stores: &'a mut Stores,
     ) -> Self {
         let (reverse_pin, dropped_labels, is_restructuring) = Default::default();
-        let (fresh, steps, emptied, changes) = Default::default();
+        let (fresh, steps, terms, emptied, changes) = Default::default();
         Self {
             view,
             reverse,
@@ -82,6 +85,7 @@ impl<'a> Batch<'a> {
             is_restructuring,
             fresh,
             steps,
+            terms,
             emptied,
             changes,
         }
@@ -150,10 +154,10 @@ impl<'a> Batch<'a> {
             Op::DefineRole { role, ref actions } => self.define_role(role, actions),
             Op::SetParent { resource, parent } => self.parent(resource, parent, Present),
             Op::UnsetParent { resource, parent } => self.parent(resource, parent, Absent),
-            Op::WriteTuple { tuple, expires_unix_ms, .. } => {
-                self.tuple(tuple, until(expires_unix_ms))
+            Op::WriteTuple { tuple, expires_unix_ms, condition, .. } => {
+                self.tuple(tuple, until(expires_unix_ms), condition)
             }
-            Op::DeleteTuple { tuple, .. } => self.tuple(tuple, Absent),
+            Op::DeleteTuple { tuple, .. } => self.tuple(tuple, Absent, None),
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
@@ -178,16 +182,15 @@ impl<'a> Batch<'a> {
                 (step.outcome, step.spelled_by) = (Presence::Absent, None);
             }
         }
-        // The sort is stable, and `dedup` keeps the first of a run.
-        steps.reverse();
-        steps.sort_by_key(|step| step.edge);
-        steps.dedup_by_key(|step| step.edge);
+        keep_the_last(&mut steps);
         let mirrors = steps.iter().filter_map(|step| {
             let outcome =
                 if step.outcome == Presence::Absent { step.outcome } else { Presence::Present };
             Some(Step { edge: self.stores.mirror(step.edge)?, outcome, spelled_by: None })
         });
         steps.append(&mut mirrors.collect());
+        let mut of_terms = self.steps_of_terms(&steps);
+        steps.append(&mut of_terms);
         steps
     }
 
@@ -207,11 +210,15 @@ impl<'a> Batch<'a> {
         self.step(Edge::grant(subject, action, resource), outcome);
     }
 
-    fn tuple(&mut self, key: TupleKey<'a>, outcome: Presence) {
+    fn tuple(&mut self, key: TupleKey<'a>, outcome: Presence, terms: Option<(&'a str, &'a str)>) {
         let home = self.stores.home(self.view, key);
         if let Some(edge) =
             home.and_then(|it| it.edge(|end| Some(self.built_id(Space::Subject, end))))
         {
+            match terms {
+                Some(terms) => self.terms.insert(edge, terms),
+                None => self.terms.remove(&edge),
+            };
             self.step(edge, outcome);
         }
     }
@@ -291,6 +298,14 @@ impl Presence {
     fn expiry(self) -> Option<u64> {
         if let Self::Until(unix_ms) = self { Some(unix_ms) } else { None }
     }
+}
+
+/// Sorts `steps` by edge, and keeps the last on each.
+fn keep_the_last(steps: &mut Vec<Step>) {
+    // The sort is stable, and `dedup` keeps the first of a run.
+    steps.reverse();
+    steps.sort_by_key(|step| step.edge);
+    steps.dedup_by_key(|step| step.edge);
 }
 
 /// Sorts the edges that `changed`, which are in the order of their `steps`, by who asked for them.

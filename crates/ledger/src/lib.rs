@@ -43,7 +43,10 @@ pub use pin::Pin;
 pub use receipt::Baseline;
 pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
 pub use snapshot::Snapshot;
-pub use stores::{MAX_LABELS, MAX_MODELS, MAX_STORES, Model, Store, StoredTuple};
+pub use stores::{
+    MAX_CONDITION_BYTES, MAX_LABELS, MAX_MODELS, MAX_STORES, Model, Store, StoredTuple,
+    condition_bytes, vet,
+};
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;
 

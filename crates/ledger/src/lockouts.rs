@@ -61,6 +61,14 @@ pub enum Hazard {
     TupleExists,
     /// A strict deletion did not find its tuple.
     NoTuple,
+    /// The relation does not admit that kind of user with that condition.
+    ConditionNotAdmitted,
+    /// The tuple's context names something that is no parameter of its condition.
+    UnknownParameter,
+    /// The tuple's context gives a parameter a value of another type.
+    MistypedParameter,
+    /// The request writes too many conditions, or too much context.
+    TooManyConditions,
 }
 
 /// Why a request is refused.

@@ -99,6 +99,9 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         | Relation::Users
         | Relation::Shares => &[Subject, Action, Subject],
         Relation::Plan => &[Action],
+        Relation::Text => &[Action, Action],
     };
-    spaces.iter().copied().zip([edge.from, edge.to, edge.action])
+    // The target of a text's edge is only a number.
+    let second = if edge.relation == Relation::Text { edge.action } else { edge.to };
+    spaces.iter().copied().zip([edge.from, second, edge.action])
 }

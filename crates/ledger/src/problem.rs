@@ -76,6 +76,10 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         (Hazard::NotAlone, _) => {
             (BadRequest, "a change to a store or a model needs a request of its own")
         }
+        (Hazard::TooManyConditions, _) => (
+            BadRequest,
+            "a request may write 4 MiB of context, and a condition counts as 128 bytes; split it",
+        ),
         (Hazard::NoStore, _) => (NotFound, "there is no such store"),
         (Hazard::NoModel, _) => (NotFound, "the store has no model, or none with that id"),
         (Hazard::NewestModel, _) => {
@@ -120,8 +124,15 @@ fn of_tuple(hazard: Hazard, key: TupleKey<'_>) -> (ProblemKind, String) {
         (Hazard::UnknownRelation, _) => {
             (InvalidTuple, "the model does not define this relation for the object's type")
         }
-        (Hazard::NeedsCondition, _) => {
-            (InvalidTuple, "the model demands a condition, and those are not supported")
+        (Hazard::NeedsCondition, _) => (InvalidTuple, "the model demands a condition"),
+        (Hazard::ConditionNotAdmitted, _) => {
+            (InvalidTuple, "the relation does not admit this kind of user with this condition")
+        }
+        (Hazard::UnknownParameter, _) => {
+            (InvalidTuple, "its context names something that is no parameter of its condition")
+        }
+        (Hazard::MistypedParameter, _) => {
+            (InvalidTuple, "a value in its context is not of the type that its condition declares")
         }
         (Hazard::ImplicitTuple, _) => (InvalidTuple, "a userset is in itself without a tuple"),
         _ => (InvalidTuple, "the relation does not admit this kind of user"),

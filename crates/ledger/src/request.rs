@@ -122,6 +122,8 @@ pub enum Op<'a> {
         model: Option<&'a str>,
         expires_unix_ms: Option<u64>,
         strict: bool,
+        /// Its name, and the JSON of its context.
+        condition: Option<(&'a str, &'a str)>,
     },
     DeleteTuple {
         tuple: TupleKey<'a>,
@@ -259,14 +261,22 @@ impl<'a> From<&'a Change> for Op<'a> {
                 Self::WriteModel { store, definition, id: id.as_deref() }
             }
             Change::RetireModel { store, model } => Self::RetireModel { store, model },
-            Change::WriteTuple { store, user, relation, object, model, expires_at, strict } => {
-                Self::WriteTuple {
-                    tuple: TupleKey { store, user, relation, object },
-                    model: model.as_deref(),
-                    expires_unix_ms: expires_at.map(unix_ms),
-                    strict: *strict,
-                }
-            }
+            Change::WriteTuple {
+                store,
+                user,
+                relation,
+                object,
+                model,
+                expires_at,
+                strict,
+                condition,
+            } => Self::WriteTuple {
+                tuple: TupleKey { store, user, relation, object },
+                model: model.as_deref(),
+                expires_unix_ms: expires_at.map(unix_ms),
+                strict: *strict,
+                condition: condition.as_ref().map(|it| (&*it.name, &*it.context)),
+            },
             Change::DeleteTuple { store, user, relation, object, strict } => Self::DeleteTuple {
                 tuple: TupleKey { store, user, relation, object },
                 strict: *strict,

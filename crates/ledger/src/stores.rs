@@ -13,10 +13,11 @@ use imbl::{OrdMap, OrdSet};
 use inforce_api::{StoreInfo, Ulid, time};
 use inforce_index::relate::plan;
 use inforce_index::{Edge, Id, Relation, Space, View};
-use inforce_model::{Plan, SubjectName, Tuple};
+use inforce_model::{Plan, SubjectName};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
+pub use self::judge::vet;
 pub use self::queries::StoredTuple;
 pub(crate) use self::queries::from_user;
 use self::sweep::Sweep;
@@ -27,6 +28,14 @@ pub const MAX_STORES: usize = 100_000;
 
 /// The most models of a store that answer. Writing one more retires the oldest.
 pub const MAX_MODELS: usize = 64;
+
+/// The bytes of context that one request may write, where each condition counts as 128 more.
+pub const MAX_CONDITION_BYTES: usize = 4 << 20;
+
+/// What a tuple's condition counts towards that limit.
+pub const fn condition_bytes(context: &str) -> usize {
+    128 + context.len()
+}
 
 /// The most labels of a store, those of retired models included while they have tuples.
 pub const MAX_LABELS: usize = 20_000;
@@ -66,6 +75,8 @@ pub struct Model {
     pub(crate) record: u32,
     pub(crate) definitions: Vec<u32>,
     pub(crate) labels: Vec<u32>,
+    /// The records of the conditions that it admits, and of its demands for one.
+    pub(crate) conditions: Vec<u32>,
     /// The labels whose tuples need no condition, sorted, so that judging a tuple needs no plan.
     pub(crate) admitted: Vec<u32>,
     /// Compiled when it is first needed, since neither a check nor a valid tuple does.
@@ -79,6 +90,8 @@ pub(crate) struct Label {
     pub(crate) mirror: Mirror,
     /// Set for good by any model under which it can deny, since that model may come back.
     pub(crate) can_deny: bool,
+    /// Set for good by any model that admits a condition on it.
+    pub(crate) has_conditions: bool,
     /// Its store is deleted, and its tuples are waiting to be swept.
     pub(crate) is_dead: bool,
 }
@@ -114,19 +127,20 @@ impl Stores {
 
     /// The home of a tuple, if its store has its label.
     pub(crate) fn home(&self, view: View<'_>, key: TupleKey<'_>) -> Option<Home> {
-        let tuple @ Tuple { user, object, .. } = key.parse().ok()?;
+        let tuple = key.parse().ok()?;
         let label = self.find(key.store)?.label(view, &tuple.label())?;
-        let (relation, ends) = if user.relation.is_some() || user.is_wildcard() {
-            (Relation::Usersets, [object, user.object])
-        } else {
-            (Relation::Objects, [user.object, object])
-        };
+        let (relation, ends) = Relation::home_of(tuple);
         Some(Home { relation, label, ends: ends.map(|end| end.subject()) })
     }
 
     /// The mirror of `edge`, if it is a tuple whose label has one.
     pub(crate) fn mirror(&self, edge: Edge) -> Option<Edge> {
         edge.mirrored().filter(|_| self.labels[&edge.to.0].mirror != Mirror::None)
+    }
+
+    /// Whether `edge` is a tuple at its home that can have a condition.
+    pub(crate) fn may_have_terms(&self, edge: Edge) -> bool {
+        edge.mirrored().is_some() && self.labels[&edge.to.0].has_conditions
     }
 
     /// Whether removing `edge` could give somebody access.
@@ -159,7 +173,7 @@ impl Store {
         self.models.iter().find(|model| id.is_none_or(|id| model.id == id)).map(Arc::as_ref)
     }
 
-    /// The id of a label, which is named as [`Tuple::label`] does.
+    /// The id of a label, which is named as [`Tuple::label`](inforce_model::Tuple::label) does.
     pub(crate) fn label(&self, view: View<'_>, label: &str) -> Option<Id> {
         view.id(Space::Action, &plan::label_name(&self.id, label))
     }

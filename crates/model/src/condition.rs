@@ -84,15 +84,14 @@ impl fmt::Display for Parameter {
 }
 
 /// Why a condition is neither true nor false.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages explain them")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
-    #[error("a condition needs `{0}`, which neither the tuple's context nor the check's has")]
+    /// No context has this parameter.
     Missing(Parameter),
-    #[error("the context's `{0}` is not of the type that a condition declares")]
+    /// Its value is of another type.
     Mistyped(Parameter),
-    #[error("a condition failed, as on a missing key, an overflow or a malformed argument")]
+    /// The expression yields an error.
     Failed,
-    #[error("the conditions of the check take too much work")]
+    /// The check's budget is spent.
     TooCostly,
 }

@@ -14,6 +14,8 @@ mod syntax;
 #[cfg(feature = "compiler")]
 pub use compiler::{BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan};
 pub use condition::{Condition, Failure, Kind, Parameter, Type};
-pub use given::{Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition};
+pub use given::{
+    Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition,
+};
 pub use step::Step;
 pub use syntax::{Malformed, Object, SubjectName, Tuple, User};

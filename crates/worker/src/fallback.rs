@@ -169,7 +169,10 @@ impl Agent {
     fn post(&self, questions: &[Question]) -> Result<Answers, Box<dyn Error>> {
         let check = |it: &Question| {
             let Question { subject, action, resource, scope } = it;
-            let mut check = json!({ "subject": subject, "action": action, "resource": resource });
+            let mut check = json!(scope.and_then(|it| it.given));
+            for (key, name) in [("subject", subject), ("action", action), ("resource", resource)] {
+                check[key] = Value::from(*name);
+            }
             if let Some(scope) = scope {
                 (check["store"], check["model"]) = (scope.store.into(), scope.model.into());
             }

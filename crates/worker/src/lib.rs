@@ -37,6 +37,7 @@ pub use fallback::{BadFallback, Fallback};
 pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::relate::{Scope, Unanswerable};
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
+pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};
 pub use neighbours::{Neighbour, Reply};
 #[cfg(feature = "private")]

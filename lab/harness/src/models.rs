@@ -73,6 +73,7 @@ pub(crate) fn model<const N: usize>(types: [(&str, Vec<(&str, Rule)>); N]) -> Mo
 pub(crate) fn write(store: StoreName, tuple: [String; 3]) -> Change {
     let [user, relation, object] = tuple.map(name);
     Change::WriteTuple {
+        condition: None,
         store,
         user,
         relation,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use inforce_api::{
     Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, StoreName,
-    Timestamp, WriteReply, WriteRequest, client,
+    Timestamp, TupleCondition, WriteReply, WriteRequest, client,
 };
 
 use crate::connection::Connection;
@@ -32,6 +32,12 @@ pub(crate) enum Command {
         /// When the grant ends by itself: after a time such as 12h, or at one in RFC 3339.
         #[arg(long, value_name = "WHEN", value_parser = future)]
         expires: Option<Timestamp>,
+        /// The tuple counts only while this condition of the model holds.
+        #[arg(long, value_name = "NAME", requires = "store")]
+        condition: Option<String>,
+        /// Values for some of that condition's parameters, which override a check's.
+        #[arg(long, value_name = "JSON", requires = "condition")]
+        context: Option<inforce_api::Context>,
         #[command(flatten)]
         write: Previewable,
     },
@@ -158,11 +164,28 @@ pub(crate) struct Guarded {
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
     let (change, write): (_, Guarded) = match command {
-        Command::Grant { grant, store: Some(store), expires: expires_at, write } => {
+        Command::Grant {
+            grant,
+            store: Some(store),
+            expires: expires_at,
+            condition,
+            context,
+            write,
+        } => {
             let Names { subject: user, action: relation, resource: object } = grant;
-            let (model, strict) = (None, false);
+            let (model, strict, context) = (None, false, context.unwrap_or_default());
+            let condition = condition.map(|name| TupleCondition { name, context });
             (
-                Change::WriteTuple { store, user, relation, object, model, expires_at, strict },
+                Change::WriteTuple {
+                    store,
+                    user,
+                    relation,
+                    object,
+                    model,
+                    expires_at,
+                    strict,
+                    condition,
+                },
                 write.into(),
             )
         }

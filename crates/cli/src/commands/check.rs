@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_api::{CheckRequest, Grant, Name, StoreName, Ulid};
+use inforce_api::{CheckRequest, ContextualTuple, Given, Grant, Name, StoreName, Ulid};
 use inforce_protocol::{LeaseLength, NodeAddress};
 use inforce_worker::{
     Cache, CheckError, Decision, Demand, Fallback, Position, PrivateCache, PrivateConfig, Question,
@@ -24,7 +24,7 @@ const NO_ANSWER: u8 = 2;
 
 const PRIVATE: &str = "Where there is no agent";
 
-/// Three names of the greatest length fit, even with every byte escaped.
+/// Three names of the greatest length fit, even with every byte escaped. A context shares the room.
 const MAX_LINE_BYTES: u64 = 32 << 10;
 
 /// Ask a server's cache whether a subject may do an action to a resource
@@ -53,6 +53,13 @@ pub(crate) struct Args {
     /// Pin the check to one of the store's models [default: the newest]
     #[arg(long, value_name = "ID", requires = "store")]
     model: Option<Ulid>,
+    /// Values for the parameters of the model's conditions, as a JSON object.
+    #[arg(long, value_name = "JSON", requires = "store", conflicts_with = "stdin")]
+    context: Option<inforce_api::Context>,
+    /// A tuple that counts for this check alone: 'USER RELATION OBJECT', or JSON. Repeat it for each.
+    #[arg(long = "contextual-tuple", value_name = "TUPLE", value_parser = contextual_tuple)]
+    #[arg(requires = "store", conflicts_with = "stdin")]
+    contextual_tuples: Vec<ContextualTuple>,
     /// The region that this server's agent keeps.
     #[arg(long, value_name = "PATH")]
     cache: Option<PathBuf>,
@@ -152,6 +159,15 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
     }
 }
 
+fn contextual_tuple(text: &str) -> Result<ContextualTuple> {
+    if text.starts_with('{') {
+        return Ok(serde_json::from_str(text)?);
+    }
+    let names = Vec::from_iter(text.split_whitespace().map(str::to_owned)).try_into();
+    let [user, relation, object] = names.ok().context("give a user, a relation and an object")?;
+    Ok(ContextualTuple { user, relation, object, condition: None })
+}
+
 impl Neighbours {
     fn serve(&self, cache: Cache) -> Result<Cache> {
         let token = self.token_file.as_ref().map(connection::read).transpose()?;
@@ -162,13 +178,18 @@ impl Neighbours {
 
 fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     let Args { at_least, wait, .. } = args;
-    let scope = args.store.as_deref().map(|store| Scope { store, model: args.model.as_deref() });
+    let scope = args
+        .store
+        .as_deref()
+        .map(|store| Scope { model: args.model.as_deref(), ..Scope::new(store) });
     let mut worker = Worker { cache, scope, at_least, wait, answered: Position::ZERO };
     let (Some(subject), Some(action), Some(resource)) = (args.subject, args.action, args.resource)
     else {
         return worker.serve(io::stdin().lock()).map(|()| ExitCode::SUCCESS);
     };
-    let answer = worker.answer(&Grant { subject, action, resource }.into());
+    let (context, contextual_tuples) = (args.context.unwrap_or_default(), args.contextual_tuples);
+    let names = Grant { subject, action, resource }.into();
+    let answer = worker.answer(CheckRequest { context, contextual_tuples, ..names });
     let detail = answer.why.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
     output.show(&answer, word(answer.decision) + &detail)?;
     Ok(match answer.decision {
@@ -189,7 +210,7 @@ impl Worker<'_> {
                 self.refuse("bad_request", "the line is too long", false)
             } else {
                 match serde_json::from_slice(&line) {
-                    Ok(request) => self.answer(&request),
+                    Ok(request) => self.answer(request),
                     Err(error) => self.refuse("bad_request", error, false),
                 }
             };
@@ -199,13 +220,26 @@ impl Worker<'_> {
         Ok(())
     }
 
-    fn answer(&mut self, request: &CheckRequest) -> Answer {
-        let CheckRequest { subject, action, resource, store, model, at_least, wait_ms } = request;
-        let scope = store.as_deref().map(|store| Scope { store, model: None }).or(self.scope);
-        if model.is_some() && scope.is_none() {
-            return self.refuse("bad_request", "a `model` needs a `store`", false);
+    fn answer(&mut self, request: CheckRequest) -> Answer {
+        let given =
+            Given { context: request.context, contextual_tuples: request.contextual_tuples };
+        let given = Some(&given).filter(|it| !it.is_empty());
+        let CheckRequest {
+            ref subject,
+            ref action,
+            ref resource,
+            store,
+            model,
+            at_least,
+            wait_ms,
+            ..
+        } = request;
+        let scope = store.as_deref().map(Scope::new).or(self.scope);
+        if (model.is_some() || given.is_some()) && scope.is_none() {
+            let detail = "`model`, `context` and `contextual_tuples` need a `store`";
+            return self.refuse("bad_request", detail, false);
         }
-        let scope = scope.map(|it| Scope { model: model.as_deref().or(it.model), ..it });
+        let scope = scope.map(|it| Scope { model: model.as_deref().or(it.model), given, ..it });
         let wait = wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
         let wait = wait.map_or(Wait::Grace, Wait::For);
         let demand = Demand { at_least: at_least.or(self.at_least), wait };

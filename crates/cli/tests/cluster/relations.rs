@@ -140,7 +140,7 @@ async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
             "`patient#treats`",
         ),
         (tuple, "invalid_tuple", "does not admit this kind of user"),
-        (conditional, "bad_request", "a condition is not supported"),
+        (conditional, "invalid_tuple", "with this condition"),
     ];
     for (change, kind, words) in cases {
         let (status, problem) = post(2, kind, change).await;

@@ -23,12 +23,14 @@ pub(super) struct Groups {
     /// Where each definition's groups are in `ids`, unless they did not fit.
     collected: ArrayVec<(Id, Option<Range<usize>>), MAX_DEFINITIONS>,
     reads: usize,
+    /// Whether another model may have put conditions on memberships, which then do not count.
+    skips_conditional: bool,
 }
 
 impl Groups {
     #[inline]
-    pub(super) fn new() -> Self {
-        Self { ids: ArrayVec::new(), collected: ArrayVec::new(), reads: 0 }
+    pub(super) fn new(skips_conditional: bool) -> Self {
+        Self { ids: ArrayVec::new(), collected: ArrayVec::new(), reads: 0, skips_conditional }
     }
 
     /// The objects on which `user` has `definition`, sorted, unless there are too many.
@@ -91,11 +93,18 @@ impl<S: Source, R: Recorder> Collector<'_, S, R> {
 
     fn add_all(&mut self, record: S::Record, mut from: Edge) -> Result<bool, Damaged> {
         while let Some(edge) = self.source.seek(record, from)?.filter(|it| it.to == from.to) {
-            self.recorder.membership(edge.at_home());
-            if !self.add(edge.action) {
+            from.action = Id(edge.action.0 + 1);
+            let fits =
+                if self.groups.skips_conditional && self.source.terms(edge.at_home())?.is_some() {
+                    self.groups.reads += 1;
+                    self.groups.reads <= MAX_READS
+                } else {
+                    self.recorder.membership(edge.at_home());
+                    self.add(edge.action)
+                };
+            if !fits {
                 return Ok(false);
             }
-            from.action = Id(edge.action.0 + 1);
         }
         Ok(true)
     }

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use inforce_model::Step;
 
 use super::groups::Groups;
-use super::{Recorder, Source, Stop, Truth, Unanswerable, plan};
+use super::{Conditions, Recorder, Source, Stop, Truth, Unanswerable, plan};
 use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
@@ -65,9 +65,10 @@ impl Frame {
 }
 
 /// A method that returns no [`Truth`] has pushed a frame, which will yield one.
-pub(super) struct Machine<'a, S: Source, R> {
+pub(super) struct Machine<'a, 'c, S: Source, R> {
     source: &'a S,
     recorder: &'a mut R,
+    conditions: &'a mut Conditions<'c>,
     user: Asker<S::Record>,
     frames: ArrayVec<Frame, MAX_FRAMES>,
     /// Goals that are `Yes` or `No`. The other values depend on the way by which a goal is reached.
@@ -79,17 +80,23 @@ pub(super) struct Machine<'a, S: Source, R> {
     definition: Option<(Id, S::Record)>,
 }
 
-impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
+impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     #[inline]
-    pub(super) fn new(source: &'a S, recorder: &'a mut R, user: Asker<S::Record>) -> Self {
+    pub(super) fn new(
+        source: &'a S,
+        recorder: &'a mut R,
+        conditions: &'a mut Conditions<'c>,
+        user: Asker<S::Record>,
+    ) -> Self {
         Self {
             source,
             recorder,
+            groups: Groups::new(conditions.are_possible()),
+            conditions,
             user,
             frames: ArrayVec::new(),
             settled: ArrayVec::new(),
             visits: 0,
-            groups: Groups::new(),
             object: (Id(u32::MAX), None),
             definition: None,
         }
@@ -111,10 +118,7 @@ impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
     }
 
     fn visit(&mut self, goal: Goal, depth: u8) -> Result<Option<Truth>, Stop> {
-        self.visits += 1;
-        if self.visits > MAX_VISITS {
-            return Err(Unanswerable::TooComplex.into());
-        }
+        self.count_visit()?;
         if let Some(truth) = self.recall(goal, depth) {
             self.recorder.recall(goal.object, goal.definition, truth);
             return Ok(Some(truth));
@@ -130,6 +134,21 @@ impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
             return Ok(Some(truth));
         }
         self.push(Frame { is_root: true, ..Frame::new(goal, step, 1, depth) })
+    }
+
+    fn count_visit(&mut self) -> Result<(), Stop> {
+        self.visits += 1;
+        if self.visits > MAX_VISITS { Err(Unanswerable::TooComplex.into()) } else { Ok(()) }
+    }
+
+    /// Whether a tuple that has been found counts.
+    fn judge(&mut self, tuple: Edge) -> Result<Truth, Damaged> {
+        let truth = self.conditions.holds(self.source, tuple)?;
+        match truth {
+            Truth::Yes => self.recorder.tuple(tuple),
+            _ => self.recorder.unmet(tuple, truth),
+        }
+        Ok(truth)
     }
 
     fn recall(&self, goal: Goal, depth: u8) -> Option<Truth> {
@@ -162,9 +181,13 @@ impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
         };
         let first = Edge { relation, from: goal.object, to: Id(label), action: Id(next) };
         let Some(tuple) = self.tuple_from(first)? else { return Ok(Some(self.close())) };
-        self.recorder.tuple(tuple.at_home());
         self.frames[top].next = tuple.action.0 + 1;
-        self.visit(Goal { object: tuple.action, definition: Id(target) }, depth + 1)
+        match self.judge(tuple.at_home())? {
+            Truth::Yes => {
+                self.visit(Goal { object: tuple.action, definition: Id(target) }, depth + 1)
+            }
+            unmet => self.count_visit().map(|()| Some(unmet)),
+        }
     }
 
     /// Settles an operand at once, if it needs no frame.
@@ -187,8 +210,13 @@ impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
             Step::Wildcard { label, .. } => self.tuple_from(usersets(label))?,
             Step::Groups { label, target } => {
                 match self.shared_group(usersets(label), Id(target))? {
-                    Some(found) => found,
-                    None => return self.push(Frame { next: 0, ..frame }),
+                    Some(None) => None,
+                    Some(Some(tuple))
+                        if self.conditions.holds(self.source, tuple)? == Truth::Yes =>
+                    {
+                        Some(tuple)
+                    }
+                    _ => return self.push(Frame { next: 0, ..frame }),
                 }
             }
             Step::Userset { .. } | Step::From { .. } => {
@@ -196,8 +224,7 @@ impl<'a, S: Source, R: Recorder> Machine<'a, S, R> {
             }
             _ => return self.push(frame),
         };
-        found.inspect(|&tuple| self.recorder.tuple(tuple));
-        let truth = Truth::of(found.is_some());
+        let truth = found.map_or(Ok(Truth::No), |tuple| self.judge(tuple))?;
         self.recorder.leave(truth);
         Ok(Some(truth))
     }

@@ -10,6 +10,9 @@
 //! | model | its store's record, and its id | its number |
 //! | definition | its model's number, and `type` or `type#relation` | its [`Step`]s |
 //! | label | its store's id, and [`Tuple::label`](inforce_model::Tuple::label) | one, which keeps the record in being |
+//! | condition | its model's number, a label that it may be on, and its name | none, but a [`text`] |
+//! | demand | its model's number, and a label that needs a condition | one, as for a label |
+//! | terms | the ids of a tuple | none, but a [`text`] |
 //!
 //! Unlike an id, a model's number is not reused. So nothing can reach a retired model's definitions,
 //! and they are erased at leisure.
@@ -17,7 +20,7 @@
 use arrayvec::ArrayString;
 use inforce_model::Step;
 
-use super::{Scope, Source, Stop, Unanswerable};
+use super::{Scope, Source, Stop, Unanswerable, text};
 use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 
 /// Starts the name of every record here.
@@ -47,6 +50,16 @@ impl ModelNumber {
     }
 }
 
+/// The model that answers a check.
+#[derive(Clone, Copy)]
+pub(super) struct Chosen {
+    pub(super) number: ModelNumber,
+    /// Its store's record by id.
+    store: Id,
+    /// Whether any tuple of that store can have a condition.
+    pub(super) has_conditions: bool,
+}
+
 /// The entry of a label.
 pub const ANCHOR: Entry = (0, [0, 0]);
 
@@ -56,8 +69,8 @@ pub fn model_entry(model: ModelNumber) -> Entry {
 }
 
 /// The entry of a store, whose record by id is `store`.
-pub fn store_entry(store: Id, newest_model: Option<ModelNumber>) -> Entry {
-    (0, [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
+pub fn store_entry(store: Id, newest_model: Option<ModelNumber>, has_conditions: bool) -> Entry {
+    (has_conditions.into(), [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
 }
 
 /// The edges that give `record` these entries.
@@ -90,10 +103,50 @@ pub fn label_name(store_id: &str, label: &str) -> RecordName {
     name(&["\0", store_id, ":", label])
 }
 
+/// The name of the record of a condition that a model admits on `label`.
+pub fn condition_name(model: ModelNumber, label: Id, condition: &str) -> RecordName {
+    name(&["\0if ", &digits(model.0), &digits(label.0), condition])
+}
+
+/// The name of the record which says that a model admits `label` only with a condition.
+pub fn demand_name(model: ModelNumber, label: Id) -> RecordName {
+    name(&["\0only ", &digits(model.0), &digits(label.0)])
+}
+
+/// The name of the record of a tuple's [`Terms`](super::Terms). The tuple is given at its home.
+pub fn terms_name(Edge { from, to, action, .. }: Edge) -> RecordName {
+    name(&["\0with ", &digits(to.0), &digits(from.0), &digits(action.0)])
+}
+
+/// The text of a [`Condition`](inforce_model::Condition), if `model` admits it on `label`.
+pub fn condition(
+    source: &impl Source,
+    model: ModelNumber,
+    label: Id,
+    name: &str,
+) -> Result<Option<String>, Damaged> {
+    text::read(source, &condition_name(model, label, name))
+}
+
 /// The model that answers in `scope`.
-pub fn model(source: &impl Source, Scope { store, model }: Scope<'_>) -> Result<ModelNumber, Stop> {
+pub fn model(source: &impl Source, scope: Scope<'_>) -> Result<ModelNumber, Stop> {
+    choose(source, scope).map(|it| it.number)
+}
+
+pub(super) fn store_id(source: &impl Source, model: Chosen) -> Result<String, Damaged> {
+    let mut name = Vec::new();
+    source.copy_name(source.record(Space::Action, model.store)?, &mut name);
+    let id = name.strip_prefix(store_name("").as_bytes()).and_then(|id| str::from_utf8(id).ok());
+    id.map(str::to_owned).ok_or(Damaged)
+}
+
+#[inline]
+pub(super) fn choose(
+    source: &impl Source,
+    Scope { store, model, .. }: Scope<'_>,
+) -> Result<Chosen, Stop> {
     let record = source.find(Space::Action, &store_name(store))?.ok_or(Unanswerable::NoStore)?;
-    let (_, [store, newest]) = entry(source, record, 0)?;
+    let (flags, [store, newest]) = entry(source, record, 0)?;
     let number = match model {
         Some(id) => match source.find(Space::Action, &model_name(Id(store), id))? {
             Some(record) => entry(source, record, 0)?.1[0],
@@ -101,7 +154,9 @@ pub fn model(source: &impl Source, Scope { store, model }: Scope<'_>) -> Result<
         },
         None => newest,
     };
-    if number == NO_MODEL { Err(Unanswerable::NoModel.into()) } else { Ok(ModelNumber(number)) }
+    let chosen =
+        Chosen { number: ModelNumber(number), store: Id(store), has_conditions: flags != 0 };
+    if number == NO_MODEL { Err(Unanswerable::NoModel.into()) } else { Ok(chosen) }
 }
 
 /// The record of a type of `model`, or of one of that type's relations.

@@ -1,5 +1,6 @@
 //! Where the evaluator reads records: a region, or anything else that can stand for one.
 
+use super::Terms;
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
@@ -18,6 +19,17 @@ pub trait Source {
 
     /// `first`, or else the next edge of its set. `record` is that of `first.from`.
     fn seek(&self, record: Self::Record, first: Edge) -> Result<Option<Edge>, Damaged>;
+
+    /// Puts the name of a record into `to`, in place of what was there.
+    fn copy_name(&self, record: Self::Record, to: &mut Vec<u8>);
+
+    /// The condition of a tuple that is given at its home, and its context.
+    fn terms(&self, tuple: Edge) -> Result<Option<Terms>, Damaged>
+    where
+        Self: Sized,
+    {
+        Terms::read(self, tuple)
+    }
 
     /// Finds two subjects, which a source may do faster together.
     fn find_subjects(&self, names: [&str; 2]) -> Result<[Found<Self>; 2], Damaged> {
@@ -53,6 +65,10 @@ impl<'a> Source for State<'a> {
         }
     }
 
+    fn copy_name(&self, Stored(record): Stored<'a>, to: &mut Vec<u8>) {
+        record.name.copy_to(to);
+    }
+
     /// The two lookups take each of their cache misses together.
     #[inline]
     fn find_subjects(&self, names: [&str; 2]) -> Result<[Found<Self>; 2], Damaged> {
@@ -84,5 +100,9 @@ impl<'a> Source for crate::View<'a> {
 
     fn seek(&self, record: Stored<'a>, first: Edge) -> Result<Option<Edge>, Damaged> {
         Source::seek(&self.state, record, first)
+    }
+
+    fn copy_name(&self, record: Stored<'a>, to: &mut Vec<u8>) {
+        self.state.copy_name(record, to);
     }
 }

@@ -1,4 +1,4 @@
-//! Kleene's three-valued logic, and a fourth value for an error.
+//! Kleene's three-valued logic, and two more values for errors.
 
 /// What a step comes to. Only `Yes` allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -9,6 +9,8 @@ pub enum Truth {
     Undecided,
     /// It lies too deep to tell. Only an operand that settles the operator alone overrules this.
     TooDeep,
+    /// A condition is neither true nor false. That too only a decisive operand overrules.
+    Failed,
     /// It holds.
     Yes,
 }

@@ -97,11 +97,12 @@ impl Batch<'_> {
             let steps = definition.steps.iter();
             self.fill(Id(id), steps.map(|step| step.renumbered(&labels, &definitions).encode()));
         }
+        let conditions = self.admit_conditions(number, &plan, &labels);
         let bare = plan.labels.iter().zip(&labels).filter(|(label, _)| label.is_unconditional);
         let mut admitted = Vec::from_iter(bare.map(|(_, &id)| id));
         admitted.sort_unstable();
         let (id, json, plan) = (id.to_owned(), json.to_owned(), OnceLock::new());
-        Model { id, json, nth, record: record.0, definitions, labels, admitted, plan }
+        Model { id, json, nth, record: record.0, definitions, labels, conditions, admitted, plan }
     }
 
     /// Gives the store this label, with all that the new model asks of it.
@@ -113,6 +114,7 @@ impl Batch<'_> {
         let new = || Label { store: store.id.clone(), ..Label::default() };
         let label = self.stores.labels.entry(id.0).or_insert_with(new);
         label.can_deny |= wanted.can_deny;
+        label.has_conditions |= !wanted.conditions.is_empty();
         if wanted.is_mirrored {
             // The model was refused until the label had no tuple left to copy.
             label.mirror = Mirror::Complete;
@@ -122,8 +124,9 @@ impl Batch<'_> {
 
     fn save(&mut self, store: Store) {
         let records = self.records_of(&store);
-        let entry =
-            plan::store_entry(records[0], store.models.first().map(|it| ModelNumber::of(it.nth)));
+        let newest = store.models.first().map(|it| ModelNumber::of(it.nth));
+        let has_conditions = store.labels.iter().any(|id| self.stores.labels[id].has_conditions);
+        let entry = plan::store_entry(records[0], newest, has_conditions);
         for record in records {
             self.erase(record);
             self.fill(record, [entry]);
@@ -148,15 +151,19 @@ impl Batch<'_> {
     /// The model stops answering at once. Its definitions are left to the sweep.
     fn erase_model(&mut self, model: &Model) {
         self.erase(Id(model.record));
-        self.stores.sweep.retired.push_back(model.definitions.clone());
+        self.stores.sweep.retired.push_back([&model.definitions[..], &model.conditions].concat());
     }
 
     /// Returns how many edges the record had.
     pub(crate) fn erase(&mut self, record: Id) -> usize {
-        self.view.edges(Relation::Plan, record).map(|edge| self.remove(edge)).count()
+        let view = self.view;
+        view.edges(Relation::Plan, record)
+            .chain(view.edges(Relation::Text, record))
+            .map(|edge| self.remove(edge))
+            .count()
     }
 
-    fn fill(&mut self, record: Id, entries: impl IntoIterator<Item = Entry>) {
+    pub(super) fn fill(&mut self, record: Id, entries: impl IntoIterator<Item = Entry>) {
         plan::edges(record, entries).for_each(|edge| self.add(edge));
     }
 }

@@ -3,20 +3,36 @@
 //! A change to a store or a model stands alone in its request. So every tuple is judged by the state
 //! before its request, and no entry compiles more than one model.
 
-use inforce_api::Ulid;
-use inforce_index::relate::plan;
+use inforce_api::{Change, Problem, ProblemKind, Ulid};
+use inforce_condition::Misfit;
+use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::{Id, Space};
-use inforce_model::{Plan, Tuple};
+use inforce_model::{Condition, Plan, Tuple};
 
-use super::{MAX_LABELS, MAX_STORES, Mirror, Store};
+use super::{MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror, Model, Store, condition_bytes};
 use crate::{Hazard, Ledger, Op, TupleKey};
+
+/// Checks the CEL of a model's conditions. That is too slow for the log, and depends on libraries
+/// that differ between releases, so whoever proposes a model calls this first.
+pub fn vet(changes: &[Change]) -> Result<(), Problem> {
+    // All else that can be wrong with the request is judged at its position.
+    let [Change::WriteModel { definition, .. }] = changes else { return Ok(()) };
+    let Ok(Plan { conditions, .. }) = Plan::compile(definition) else { return Ok(()) };
+    let conditions =
+        Vec::from_iter(conditions.iter().map(|(name, text)| (&**name, Condition(text))));
+    let invalid = |why| Problem::new(ProblemKind::InvalidModel, format!("change 0: {why}"));
+    inforce_condition::check(&conditions).map_err(invalid)
+}
 
 impl Ledger {
     /// The first of `changes` that its store cannot take, and why.
     pub(crate) fn first_unfit(&self, changes: &[Op<'_>]) -> Option<(Hazard, usize)> {
-        let judge = |op: &Op<'_>| match *op {
-            Op::WriteTuple { tuple, model, strict, .. } => {
-                self.admits(tuple, model)?;
+        let mut bytes = 0;
+        let mut judge = |op: &Op<'_>| match *op {
+            Op::WriteTuple { tuple, model, strict, condition, .. } => {
+                bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
+                unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
+                self.admits(tuple, model, condition)?;
                 unless(strict && self.has(tuple), Hazard::TupleExists)
             }
             Op::DeleteTuple { tuple, strict } => {
@@ -68,20 +84,47 @@ impl Ledger {
         edge.is_some_and(|edge| view.contains(edge))
     }
 
-    fn admits(&self, key: TupleKey<'_>, model: Option<&str>) -> Result<(), Hazard> {
+    fn admits(
+        &self,
+        key: TupleKey<'_>,
+        model: Option<&str>,
+        condition: Option<(&str, &str)>,
+    ) -> Result<(), Hazard> {
         let store = self.store(key.store)?;
         let model = store.model(model).ok_or(Hazard::NoModel)?;
         let tuple @ Tuple { user, relation, object } =
             key.parse().map_err(|_| Hazard::MalformedTuple)?;
         let label = store.label(self.index.view(), &tuple.label());
-        if label.is_some_and(|Id(id)| model.admitted.binary_search(&id).is_ok()) {
+        let is_admitted = match (label, condition) {
+            (Some(label), Some(condition)) => self.admits_condition(model, label, condition)?,
+            (Some(Id(id)), None) => model.admitted.binary_search(&id).is_ok(),
+            (None, _) => false,
+        };
+        if is_admitted {
             unless(user.object == object && user.relation == Some(relation), Hazard::ImplicitTuple)
         } else if model.plan().label(&tuple.label()).is_some() {
-            Err(Hazard::NeedsCondition)
+            Err(condition.map_or(Hazard::NeedsCondition, |_| Hazard::ConditionNotAdmitted))
         } else if model.plan().definition(&format!("{}#{relation}", object.kind)).is_some() {
             Err(Hazard::UserNotAdmitted)
         } else {
             Err(Hazard::UnknownRelation)
+        }
+    }
+
+    /// Whether `model` admits a condition on `label`. It is an error if the context does not fit it.
+    fn admits_condition(
+        &self,
+        model: &Model,
+        label: Id,
+        (name, context): (&str, &str),
+    ) -> Result<bool, Hazard> {
+        let condition =
+            plan::condition(&self.index.view(), ModelNumber::of(model.nth), label, name);
+        let Some(condition) = condition.expect("the index is intact") else { return Ok(false) };
+        match inforce_condition::fits(Condition(&condition), context) {
+            Ok(()) => Ok(true),
+            Err(Misfit::Unknown) => Err(Hazard::UnknownParameter),
+            Err(Misfit::Mistyped) => Err(Hazard::MistypedParameter),
         }
     }
 

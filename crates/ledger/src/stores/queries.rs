@@ -3,9 +3,11 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use inforce_api::{StoresPage, StoresQuery};
-use inforce_index::relate::{self, Recorder, Scope, Stop, Unanswerable, plan};
+use inforce_index::relate::{
+    self, Conditions, Overlay, Recorder, Scope, Source, Stop, Terms, Truth, Unanswerable, plan,
+};
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::Tuple;
+use inforce_model::{Tuple, TupleCondition};
 
 use super::Store;
 use crate::Pin;
@@ -20,6 +22,7 @@ pub struct StoredTuple {
     pub relation: String,
     pub object: String,
     pub expires_unix_ms: Option<u64>,
+    pub condition: Option<TupleCondition>,
 }
 
 impl Pin {
@@ -48,10 +51,40 @@ impl Pin {
         question: Tuple<'_>,
         recorder: &mut impl Recorder,
     ) -> Result<bool, Unanswerable> {
-        relate::check(&self.index.view(), scope, question, recorder).map_err(|stop| match stop {
-            Stop::Unanswerable(why) => why,
-            Stop::Damaged => panic!("the index in this process's memory is damaged"),
-        })
+        relate::check(&self.index.view(), scope, question, recorder).map_err(unanswerable)
+    }
+
+    /// Whether exactly this tuple is stored or contextual, and has no condition or one that holds.
+    /// For a tuple of a kind that the model does not have, that is all it asks.
+    pub fn counts(&self, scope: Scope<'_>, tuple: Tuple<'_>) -> Result<bool, Unanswerable> {
+        self.try_counts(scope, tuple).map_err(unanswerable)
+    }
+
+    fn try_counts(&self, scope: Scope<'_>, tuple: Tuple<'_>) -> Result<bool, Stop> {
+        let view = self.index.view();
+        let source = Overlay::new(&view, scope)?;
+        let label = self.store(scope.store).and_then(|store| store.label(view, &tuple.label()));
+        let (relation, ends) = Relation::home_of(tuple);
+        let [from, to] = ends.map(|end| source.find(Space::Subject, &end.subject()));
+        let (Some(label), Some(from), Some(to)) = (label, from?, to?) else { return Ok(false) };
+        let edge = Edge::tuple(relation, from.0, label, to.0);
+        if source.seek(from.1, edge)? != Some(edge) {
+            return Ok(false);
+        }
+        let mut conditions = Conditions::new(&source, scope)?;
+        match conditions.holds(&source, edge)? {
+            Truth::Failed => Err(conditions.failure().into()),
+            truth => Ok(truth == Truth::Yes),
+        }
+    }
+
+    /// The condition of a tuple that is given at its home.
+    pub(crate) fn condition_of(&self, tuple: Edge) -> Option<TupleCondition> {
+        let read = || Terms::read(&self.index.view(), tuple).expect("the index is intact");
+        let terms = self.stores.may_have_terms(tuple).then(read)??;
+        let (name, context) = terms.parts();
+        let context = context.parse().expect("contexts are validated before the log");
+        Some(TupleCondition { name: name.to_owned(), context })
     }
 
     /// The tuples of every store whose user is `subject`, or one of its usersets.
@@ -82,6 +115,7 @@ impl Pin {
             relation: relation.to_owned(),
             object: object.to_string(),
             expires_unix_ms: self.expiries.get(&home).copied(),
+            condition: self.condition_of(home),
         })
     }
 
@@ -107,6 +141,13 @@ impl Pin {
         !self.stores.is_empty()
             && (name.contains(&b'/') || name == b"*")
             && !of_subjects.into_iter().any(has)
+    }
+}
+
+fn unanswerable(stop: Stop) -> Unanswerable {
+    match stop {
+        Stop::Unanswerable(why) => why,
+        Stop::Damaged => panic!("the index in this process's memory is damaged"),
     }
 }
 

@@ -1,10 +1,11 @@
 //! Stores, models and tuples: against a naive evaluator on random models, and case by case.
 
 mod cases;
+mod conditions;
 mod naive;
 mod random;
 
-use inforce_api::{Change, Ulid, WriteRequest};
+use inforce_api::{Change, Given, Ulid, WriteRequest};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::{Hazard, Ledger, Outcome, Request};
 use inforce_model::Tuple;
@@ -70,7 +71,17 @@ impl Node {
     }
 
     fn check_pinned(&self, model: Option<&str>, question: &str) -> Result<bool, Unanswerable> {
-        self.ledger.pin().relates(Scope { store: "s", model }, tuple(question), &mut ())
+        self.ledger.pin().relates(Scope { model, ..Scope::new("s") }, tuple(question), &mut ())
+    }
+
+    fn check_given(
+        &self,
+        model: Option<&str>,
+        question: &str,
+        given: &Given,
+    ) -> Result<bool, Unanswerable> {
+        let scope = Scope { store: "s", model, given: Some(given) };
+        self.ledger.pin().relates(scope, tuple(question), &mut ())
     }
 
     /// Goes on from a snapshot, as a node does after a restart.
@@ -90,7 +101,25 @@ fn tuple(text: &str) -> Tuple<'_> {
     Tuple::parse(user, relation, object).unwrap()
 }
 
+/// A tuple, which may end in a condition and its context, as in `user:ana reads doc:1+low+{"x":1}`.
+fn spelled(text: &str) -> Value {
+    let mut pieces = text.split('+');
+    let [user, relation, object] = parts(pieces.next().unwrap());
+    let mut tuple = json!({"user": user, "relation": relation, "object": object});
+    if let Some(name) = pieces.next() {
+        let context: Value = pieces.next().unwrap_or("{}").parse().unwrap();
+        tuple["condition"] = json!({"name": name, "context": context});
+    }
+    tuple
+}
+
 fn change(op: &str, tuple: &str) -> Value {
-    let [user, relation, object] = parts(tuple);
-    json!({"op": op, "store": "s", "user": user, "relation": relation, "object": object})
+    let mut change = spelled(tuple);
+    (change["op"], change["store"]) = (op.into(), "s".into());
+    change
+}
+
+fn given(context: &Value, tuples: impl IntoIterator<Item: AsRef<str>>) -> Given {
+    let tuples = Value::from_iter(tuples.into_iter().map(|it| spelled(it.as_ref())));
+    serde_json::from_value(json!({"context": context, "contextual_tuples": tuples})).unwrap()
 }

@@ -25,11 +25,16 @@ pub(super) fn spell(model: &Model) -> Result<BTreeMap<String, String>, BadModel>
     spelled.collect()
 }
 
-fn text(key: &str, Condition { name, expression, parameters }: &Condition) -> Result<String, String> {
+fn text(
+    key: &str,
+    Condition { name, expression, parameters }: &Condition,
+) -> Result<String, String> {
     if key != name || !is_relation(key) || expression.is_empty() {
         return Err("needs that `name`, and an `expression`".into());
     } else if expression.len() > MAX_EXPRESSION_BYTES || parameters.len() > MAX_PARAMETERS {
-        return Err(format!("may have {MAX_EXPRESSION_BYTES} bytes and {MAX_PARAMETERS} parameters"));
+        return Err(format!(
+            "may have {MAX_EXPRESSION_BYTES} bytes and {MAX_PARAMETERS} parameters"
+        ));
     }
     let parameters = parameters.iter().map(|(name, kind)| {
         let kind = type_text(kind, MAX_NESTING).filter(|_| is_relation(name));
@@ -43,7 +48,9 @@ fn type_text(kind: &ParameterType, nesting: usize) -> Option<String> {
     let name = kind.type_name.strip_prefix("TYPE_NAME_").filter(|it| !it.contains('<'))?;
     let text = match &kind.generic_types[..] {
         [] => name.to_lowercase(),
-        [inner] => format!("{}<{}", name.to_lowercase(), type_text(inner, nesting.checked_sub(1)?)?),
+        [inner] => {
+            format!("{}<{}", name.to_lowercase(), type_text(inner, nesting.checked_sub(1)?)?)
+        }
         _ => return None,
     };
     Type(&text).kind().is_some().then_some(text)

@@ -64,6 +64,7 @@ impl Api {
             if !has_stores && request.changes.iter().any(Change::concerns_store) {
                 return Err(unavailable("stores need every node and server to be upgraded first"));
             }
+            inforce_ledger::vet(&request.changes)?;
             let proposal = Proposal::write(&writer, (&actor, &rights), &request);
             Ok((proposal, request.dry_run.then_some(request.changes)))
         };

@@ -185,7 +185,8 @@ impl Asker<'_> {
         let spelled: Vec<_> =
             first.onwards().take(self.length).map(|it| names::question(ward, it)).collect();
         let (store, model) = names::scope(ward);
-        let scope = store.as_deref().map(|store| Scope { store, model: model.as_deref() });
+        let scope =
+            store.as_deref().map(|store| Scope { store, model: model.as_deref(), given: None });
         let questions: Vec<_> = (spelled.iter())
             .map(|[subject, action, resource]| Question {
                 scope,

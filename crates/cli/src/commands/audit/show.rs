@@ -121,9 +121,12 @@ pub(crate) fn change(change: &Change) -> String {
             format!("model write {}{}", harmless(store), with_id(id))
         }
         Change::RetireModel { store, model } => format!("model retire {} {model}", harmless(store)),
-        Change::WriteTuple { store, user, relation, object, expires_at, .. } => {
+        Change::WriteTuple { store, user, relation, object, expires_at, condition, .. } => {
             let grant = phrase("grant", [user, relation, object]);
-            format!("{grant} --store {}{}", harmless(store), until(expires_at))
+            let condition = condition.as_ref().map_or_else(String::new, |it| {
+                format!(" --condition {} --context {}", harmless(&it.name), harmless(&it.context))
+            });
+            format!("{grant} --store {}{}{condition}", harmless(store), until(expires_at))
         }
         Change::DeleteTuple { store, user, relation, object, .. } => {
             format!("{} --store {}", phrase("revoke", [user, relation, object]), harmless(store))

@@ -205,8 +205,7 @@ fn thousands_of_groups_take_no_allocation_and_little_stack() {
     node.ledger.pin().write_cache_snapshot(&mut snapshot).unwrap();
     cache.load(&snapshot[..], Position(1)).unwrap();
     let checks = move || {
-        let check =
-            |it| relate::check(&cache.view(), Scope { store: "s", model: None }, it, &mut ());
+        let check = |it| relate::check(&cache.view(), Scope::new("s"), it, &mut ());
         let questions =
             ["user:ana reader chart:1", "user:bo reader chart:1", "user:busy reader patient:2"]
                 .map(tuple);

@@ -17,14 +17,41 @@ pub(super) enum Rule {
     But(Box<[Rule; 2]>),
 }
 
-/// For each `type#relation`, its rule and the kinds of user that it admits.
+/// For each `type#relation`, its rule and the kinds of user that it admits. A kind may end in one of
+/// the [`CONDITIONS`], as in `user:*+low`.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Model(pub(super) BTreeMap<String, (Rule, Vec<String>)>);
 
 /// Kleene's logic, in which union is the maximum and intersection the minimum.
-const NO: i8 = -1;
-const UNDECIDED: i8 = 0;
-const YES: i8 = 1;
+pub(super) const NO: i8 = -1;
+pub(super) const UNDECIDED: i8 = 0;
+pub(super) const YES: i8 = 1;
+
+/// Each condition's name, its integer parameters and its expression.
+const CONDITIONS: [(&str, &[&str], &str); 2] =
+    [("low", &["x"], "x < 2"), ("divides", &["x", "y"], "x % y == 0")];
+
+/// What those come to. An error is `UNDECIDED`.
+pub(super) fn condition(name: &str, own: &Value, asked: &Value) -> i8 {
+    let [x, y] = ["x", "y"].map(|key| own.get(key).or(asked.get(key)).and_then(Value::as_i64));
+    match (name, x, y) {
+        ("low", Some(x), _) => {
+            if x < 2 {
+                YES
+            } else {
+                NO
+            }
+        }
+        ("divides", Some(x), Some(y @ 1..)) => {
+            if x % y == 0 {
+                YES
+            } else {
+                NO
+            }
+        }
+        _ => UNDECIDED,
+    }
+}
 
 impl Model {
     /// Reads lines such as `doc#viewer: [user,group#member] or viewer/parent but blocked`, where
@@ -55,11 +82,20 @@ impl Model {
     }
 
     pub(super) fn json(&self) -> Value {
-        let restriction = |text: &String| match text.split_once(['#', ':']) {
-            Some((kind, "*")) => json!({"type": kind, "wildcard": {}}),
-            Some((kind, relation)) => json!({"type": kind, "relation": relation}),
-            None => json!({"type": text}),
+        let restriction = |text: &String| {
+            let (text, condition) = text.split_once('+').unwrap_or((text, ""));
+            match text.split_once(['#', ':']) {
+                Some((kind, "*")) => json!({"type": kind, "wildcard": {}, "condition": condition}),
+                Some((kind, relation)) => {
+                    json!({"type": kind, "relation": relation, "condition": condition})
+                }
+                None => json!({"type": text, "condition": condition}),
+            }
         };
+        let conditions = CONDITIONS.map(|(name, parameters, expression)| {
+            let typed = parameters.iter().map(|&it| (it, json!({"type_name": "TYPE_NAME_INT"})));
+            (name, json!({"name": name, "expression": expression, "parameters": Value::from_iter(typed)}))
+        });
         let mut types = BTreeMap::from([("user", json!({"type": "user"}))]);
         for (name, (rule, kinds)) in &self.0 {
             let (kind, relation) = name.split_once('#').unwrap();
@@ -68,16 +104,19 @@ impl Model {
             definition["metadata"]["relations"][relation]["directly_related_user_types"] =
                 kinds.iter().map(restriction).collect();
         }
-        json!({"schema_version": "1.1", "type_definitions": Vec::from_iter(types.values())})
+        let (types, conditions) = (Vec::from_iter(types.values()), Value::from_iter(conditions));
+        json!({"schema_version": "1.1", "type_definitions": types, "conditions": conditions})
     }
 
     pub(super) fn admits(&self, tuple: &str) -> bool {
-        let [user, relation, object] = parts(tuple);
-        let kind = match user.split_once('#') {
+        let mut pieces = tuple.split('+');
+        let [user, relation, object] = parts(pieces.next().unwrap());
+        let mut kind = match user.split_once('#') {
             Some((object, relation)) => definition(object, relation),
             None if user.ends_with(":*") => user.to_owned(),
             None => type_of(user).to_owned(),
         };
+        kind.extend(pieces.next().map(|condition| format!("+{condition}")));
         self.0.get(&definition(object, relation)).is_some_and(|(_, kinds)| kinds.contains(&kind))
     }
 
@@ -88,7 +127,18 @@ impl Model {
         objects: &[String],
         user: &str,
     ) -> BTreeSet<String> {
-        let tuples = Vec::from_iter(tuples.iter().filter(|it| self.admits(it)).map(|it| parts(it)));
+        let tuples = tuples.iter().filter(|it| self.admits(it)).map(|it| (parts(it), YES));
+        let values = self.values(&Vec::from_iter(tuples), objects, user);
+        values.into_iter().filter(|&(_, value)| value == YES).map(|(goal, _)| goal).collect()
+    }
+
+    /// The value of every `object#relation` for `user`, from tuples and those of their conditions.
+    pub(super) fn values(
+        &self,
+        tuples: &[([&str; 3], i8)],
+        objects: &[String],
+        user: &str,
+    ) -> BTreeMap<String, i8> {
         let mut values = BTreeMap::new();
         for (name, object) in
             self.0.keys().flat_map(|name| objects.iter().map(move |it| (name, it)))
@@ -102,7 +152,7 @@ impl Model {
         // Sets first: they depend on nothing else, and rise from `NO` while the rest must not fall.
         for only_sets in [true, false] {
             loop {
-                let round = Round { tuples: &tuples, values: &values, user };
+                let round = Round { tuples, values: &values, user };
                 let next = BTreeMap::from_iter(values.iter().map(|(goal, &value)| {
                     let (object, relation) = goal.split_once('#').unwrap();
                     let name = definition(object, relation);
@@ -116,12 +166,14 @@ impl Model {
                 }
             }
         }
-        values.into_iter().filter(|&(_, value)| value == YES).map(|(goal, _)| goal).collect()
+        values
     }
 
     fn is_plain(&self, name: &str, rule: &Rule) -> bool {
         match rule {
-            Rule::This => self.0[name].1.iter().all(|it| it == name || !it.contains(['#', ':'])),
+            Rule::This => {
+                self.0[name].1.iter().all(|it| it == name || !it.contains(['#', ':', '+']))
+            }
             Rule::Any(rules) => rules.iter().all(|rule| self.is_plain(name, rule)),
             _ => false,
         }
@@ -129,7 +181,7 @@ impl Model {
 }
 
 struct Round<'a> {
-    tuples: &'a [[&'a str; 3]],
+    tuples: &'a [([&'a str; 3], i8)],
     values: &'a BTreeMap<String, i8>,
     user: &'a str,
 }
@@ -138,8 +190,16 @@ impl Round<'_> {
     fn value(&self, rule: &Rule, object: &str, relation: &str) -> i8 {
         let of = |goal: &str| self.values.get(goal).copied().unwrap_or(NO);
         let best = |relation: &str, value: &dyn Fn(&str) -> i8| {
-            let tuples = self.tuples.iter().filter(|it| it[1..] == [relation, object]);
-            tuples.map(|it| value(it[0])).max().unwrap_or(NO)
+            let tuples = self.tuples.iter().filter(|it| it.0[1..] == [relation, object]);
+            // A failed condition on a userset or a link is an error, whatever lies behind it.
+            let is_read = |user: &str| match rule {
+                Rule::From(other, _) => self.values.contains_key(&format!("{user}#{other}")),
+                _ => user.contains('#') || value(user) == YES,
+            };
+            let read = tuples.filter(|it| is_read(it.0[0]));
+            read.map(|&([user, ..], holds)| if holds == YES { value(user) } else { holds })
+                .max()
+                .unwrap_or(NO)
         };
         let each = |rules: &[Rule]| {
             Vec::from_iter(rules.iter().map(|it| self.value(it, object, relation)))

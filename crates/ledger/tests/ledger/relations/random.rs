@@ -1,6 +1,6 @@
 //! Random histories of models and tuples. Every answer, under every model, must be the naive one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_api::Ulid;
 use inforce_index::relate::Unanswerable;
@@ -8,10 +8,10 @@ use inforce_ledger::Hazard;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::naive::{Model, Rule};
-use super::{Node, change, parts};
+use super::naive::{Model, NO, Rule, UNDECIDED, YES, condition};
+use super::{Node, change, given, parts};
 
 const TYPES: [&str; 2] = ["a", "b"];
 const RELATIONS: [&str; 4] = ["p", "q", "r", "s"];
@@ -22,9 +22,15 @@ struct History {
     node: Node,
     models: Vec<(Ulid, Model)>,
     tuples: BTreeSet<String>,
+    has_conditions: bool,
 }
 
 impl History {
+    fn new(seed: u64, has_conditions: bool) -> Self {
+        let (random, node) = (StdRng::seed_from_u64(seed), Node::new());
+        Self { random, node, models: Vec::new(), tuples: BTreeSet::new(), has_conditions }
+    }
+
     fn pick(&mut self, among: &[&'static str]) -> &'static str {
         among.choose(&mut self.random).unwrap()
     }
@@ -55,6 +61,9 @@ impl History {
                 let is_assignable = format!("{rule:?}").contains("This");
                 model.0.insert(name, (rule, kinds.filter(|_| is_assignable).collect()));
             }
+        }
+        if self.has_conditions {
+            model.0.values_mut().for_each(|(_, kinds)| self.add_conditions(kinds));
         }
         match self.node.model(&model.json()) {
             Ok(id) => self.models.push((id, model)),
@@ -119,12 +128,141 @@ impl History {
     }
 }
 
+/// The same with conditions. A tuple's text then ends in its condition and its context.
+impl History {
+    fn add_conditions(&mut self, kinds: &mut Vec<String>) {
+        let choices: [&[&str]; 6] =
+            [&[""], &[""], &[""], &["+low"], &["", "+low"], &["+low", "+divides"]];
+        for kind in std::mem::take(kinds) {
+            kinds.extend(
+                choices.choose(&mut self.random).unwrap().iter().map(|it| format!("{kind}{it}")),
+            );
+        }
+    }
+
+    fn context(&mut self, keys: &[&'static str], chance: f64) -> Value {
+        let mut value = || self.random.random_bool(chance).then(|| self.random.random_range(0..4));
+        Value::from_iter(keys.iter().filter_map(|&key| Some((key, value()?))))
+    }
+
+    fn conditional_tuple(&mut self) -> String {
+        let tuple = format!("{} {} {}", self.user(), self.pick(&RELATIONS), self.object());
+        match self.random.random_range(0..4) {
+            0 => format!("{tuple}+low+{}", self.context(&["x"], 0.4)),
+            1 => format!("{tuple}+divides+{}", self.context(&["x", "y"], 0.4)),
+            _ => tuple,
+        }
+    }
+
+    /// Writes and deletes a few tuples in one request, in which the last change to each wins.
+    fn change_conditional(&mut self) {
+        let mut changes = Vec::new();
+        for _ in 0..8 {
+            let mut tuple = self.conditional_tuple();
+            if self.random.random_ratio(1, 3)
+                && let Some(old) = self.tuples.iter().choose(&mut self.random)
+            {
+                tuple = tuple.replacen(key(&tuple), key(old), 1);
+            }
+            let [user, relation, object] = parts(key(&tuple));
+            if self.random.random_ratio(1, 10) {
+                changes.push(change("delete_tuple", key(&tuple)));
+                self.tuples.retain(|it| key(it) != key(&tuple));
+            } else if self.models.last().unwrap().1.admits(&tuple)
+                && user != format!("{object}#{relation}")
+            {
+                changes.push(change("write_tuple", &tuple));
+                self.tuples.retain(|it| key(it) != key(&tuple));
+                self.tuples.insert(tuple);
+            } else {
+                assert!(self.node.write([&tuple]).is_err(), "{tuple}");
+            }
+        }
+        self.node.send(changes.into()).unwrap();
+    }
+
+    /// Counts the allows, the denials, the failed conditions and the checks that were too complex.
+    fn compare_given(&mut self, (id, model): &(Ulid, Model), counts: &mut [usize; 4]) {
+        let objects =
+            TYPES.map(|kind| ["1", "2", "3", "new"].map(|id| format!("{kind}:{id}"))).concat();
+        // Only contextual tuples mention the names `new`.
+        let (from, to) = *[(":3", ":3"), (":3", ":new")].choose(&mut self.random).unwrap();
+        let (user, context) = (self.user().replace(from, to), self.context(&["x", "y"], 0.35));
+        let extra = Vec::from_iter((0..self.random.random_range(0..3) * 10).map(|_| {
+            self.conditional_tuple()
+                .replace(&format!("a{from}"), &format!("a{to}"))
+                .replace(&format!("user{from}"), &format!("user{to}"))
+        }));
+        let extra =
+            BTreeMap::from_iter(extra.iter().filter(|it| model.admits(it)).map(|it| (key(it), it)));
+        let stored = self.tuples.iter().filter(|it| !extra.contains_key(key(it)));
+        let tuples =
+            Vec::from_iter(stored.filter(|it| model.admits(it)).chain(extra.values().copied()));
+        let [exact, if_true, if_false] = [UNDECIDED, YES, NO].map(|failed| {
+            let judged = tuples.iter().map(|tuple| {
+                let holds = match tuple.split('+').collect::<Vec<_>>()[..] {
+                    [_, name, own] => condition(name, &own.parse().unwrap(), &context),
+                    _ => YES,
+                };
+                (parts(key(tuple)), if holds == UNDECIDED { failed } else { holds })
+            });
+            model.values(&Vec::from_iter(judged), &objects, &user)
+        });
+        let given = given(&context, extra.values());
+        for (goal, &value) in &exact {
+            let (object, relation) = goal.split_once('#').unwrap();
+            let answer =
+                self.node.check_given(Some(id), &format!("{user} {relation} {object}"), &given);
+            let (is_right, count) = match answer {
+                Ok(true) => (value == YES, 0),
+                // Nor may a denial hide an error that could have gone either way.
+                Ok(false) => (![value, if_true[goal], if_false[goal]].contains(&YES), 1),
+                Err(Unanswerable::MissingParameter(_) | Unanswerable::ConditionFailed) => {
+                    (value == UNDECIDED, 2)
+                }
+                Err(why) => (why == Unanswerable::TooComplex, 3),
+            };
+            assert!(
+                is_right,
+                "{user} {goal}: {answer:?} for {value}\n{context}\n{model:?}\n{tuples:?}"
+            );
+            counts[count] += 1;
+        }
+    }
+}
+
+fn key(tuple: &str) -> &str {
+    tuple.split('+').next().unwrap()
+}
+
+#[test]
+fn random_conditions_and_contextual_tuples_agree_with_a_naive_evaluator() {
+    let mut counts = [0; 4];
+    for seed in 0..150 {
+        let mut history = History::new(seed, true);
+        for round in 0..3 {
+            // The first model of every third history has no condition, and must ignore later ones.
+            history.has_conditions = round > 0 || seed % 3 > 0;
+            history.write_model();
+            (0..60).for_each(|_| history.change_conditional());
+            if round == seed % 3 {
+                history.node.restart();
+            }
+            for model in history.models.clone() {
+                (0..4).for_each(|_| history.compare_given(&model, &mut counts));
+            }
+        }
+    }
+    let [allowed, denied, failed, too_complex] = counts;
+    println!("{allowed} allowed, {denied} denied, {failed} failed, {too_complex} too complex");
+    assert!(allowed.min(failed) > denied / 30 && too_complex < denied / 100, "too narrow a test");
+}
+
 #[test]
 fn random_models_agree_with_a_naive_evaluator() {
     let (mut counts, mut sweeps) = ([0; 3], 0);
     for seed in 0..150 {
-        let (random, node) = (StdRng::seed_from_u64(seed), Node::new());
-        let mut history = History { random, node, models: Vec::new(), tuples: BTreeSet::new() };
+        let mut history = History::new(seed, false);
         for round in 0..3 {
             history.write_model();
             (0..50).for_each(|_| history.write_or_delete());

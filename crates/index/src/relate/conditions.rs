@@ -1,0 +1,156 @@
+//! Whether a tuple counts in a check: the model must admit its condition, and that must hold.
+//!
+//! A tuple is the same edge with a condition as without. Its [`Terms`] lie in a record apart, which
+//! a check looks for only in a store whose models have admitted a condition.
+
+use inforce_model::{Condition, Context};
+
+use super::plan::{self, Chosen};
+use super::{Scope, Source, Stop, Truth, Unanswerable, text};
+use crate::{Damaged, Edge, Id, Space};
+
+/// The name of a tuple's condition, and its context.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Terms(String);
+
+impl Terms {
+    /// A condition's name has no space.
+    pub fn new(name: &str, context: &str) -> Self {
+        Self([name, " ", context].concat())
+    }
+
+    /// The terms of a tuple that is given at its home.
+    pub fn read(source: &impl Source, tuple: Edge) -> Result<Option<Self>, Damaged> {
+        Ok(text::read(source, &plan::terms_name(tuple))?.map(Self))
+    }
+
+    /// The name and the context.
+    pub fn parts(&self) -> (&str, &str) {
+        self.0.split_once(' ').unwrap_or_default()
+    }
+
+    /// As the index holds them.
+    pub fn text(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Judges the tuples that one check finds, within one budget.
+pub struct Conditions<'a> {
+    model: Chosen,
+    evaluator: engine::Evaluator<'a>,
+    failure: Option<Unanswerable>,
+}
+
+impl<'a> Conditions<'a> {
+    /// For a check in `scope`.
+    pub fn new(source: &impl Source, scope: Scope<'a>) -> Result<Self, Stop> {
+        Ok(Self::under(plan::choose(source, scope)?, scope))
+    }
+
+    #[inline]
+    pub(super) fn under(model: Chosen, scope: Scope<'a>) -> Self {
+        let context = scope.given.map_or(Context::EMPTY, |given| &given.context);
+        Self { model, evaluator: engine::Evaluator::new(context), failure: None }
+    }
+
+    /// Whether a tuple that exists counts. It is given at its home.
+    #[inline]
+    pub fn holds(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
+        if self.model.has_conditions { self.judge(source, tuple) } else { Ok(Truth::Yes) }
+    }
+
+    /// Why a condition was last [`Truth::Failed`].
+    pub fn failure(&self) -> Unanswerable {
+        self.failure.unwrap_or(Unanswerable::TooComplex)
+    }
+
+    /// The units of work that conditions have taken.
+    #[inline]
+    pub(super) fn spent(&self) -> usize {
+        self.evaluator.spent()
+    }
+
+    /// Whether any tuple of the store can have a condition.
+    #[inline]
+    pub(super) fn are_possible(&self) -> bool {
+        self.model.has_conditions
+    }
+
+    #[inline(never)]
+    fn judge(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
+        let Some(terms) = source.terms(tuple)? else {
+            return admits_bare(source, self.model, tuple.to).map(Truth::of);
+        };
+        let (name, context) = terms.parts();
+        let Some(condition) = plan::condition(source, self.model.number, tuple.to, name)? else {
+            return Ok(Truth::No);
+        };
+        let outcome = engine::holds(&mut self.evaluator, Condition(&condition), context);
+        self.failure = outcome.err().or(self.failure);
+        Ok(outcome.map_or(Truth::Failed, Truth::of))
+    }
+}
+
+/// Whether `model` admits a contextual tuple with these terms, given that it has the label.
+pub(super) fn admits(
+    source: &impl Source,
+    model: Chosen,
+    label: Id,
+    terms: Option<&Terms>,
+) -> Result<bool, Damaged> {
+    let Some((name, context)) = terms.map(Terms::parts) else {
+        return admits_bare(source, model, label);
+    };
+    let condition = plan::condition(source, model.number, label, name)?;
+    Ok(condition.is_some_and(|it| engine::fits(Condition(&it), context)))
+}
+
+fn admits_bare(source: &impl Source, model: Chosen, label: Id) -> Result<bool, Damaged> {
+    Ok(source.find(Space::Action, &plan::demand_name(model.number, label))?.is_none())
+}
+
+#[cfg(feature = "conditions")]
+mod engine {
+    pub(super) use inforce_condition::Evaluator;
+
+    use super::{Condition, Unanswerable};
+
+    pub(super) fn holds(
+        evaluator: &mut Evaluator<'_>,
+        condition: Condition<'_>,
+        context: &str,
+    ) -> Result<bool, Unanswerable> {
+        Ok(evaluator.holds(condition, context)?)
+    }
+
+    pub(super) fn fits(condition: Condition<'_>, context: &str) -> bool {
+        inforce_condition::fits(condition, context).is_ok()
+    }
+}
+
+/// Without CEL, every condition that a check meets is an error.
+#[cfg(not(feature = "conditions"))]
+mod engine {
+    use super::{Condition, Unanswerable};
+
+    pub(super) struct Evaluator<'a>(std::marker::PhantomData<&'a str>);
+
+    impl<'a> Evaluator<'a> {
+        pub(super) const fn new(_: &'a str) -> Self {
+            Self(std::marker::PhantomData)
+        }
+
+        pub(super) const fn spent(&self) -> usize {
+            0
+        }
+    }
+
+    pub(super) fn holds(_: &mut Evaluator, _: Condition, _: &str) -> Result<bool, Unanswerable> {
+        Err(Unanswerable::NoConditions)
+    }
+
+    pub(super) fn fits(_: Condition<'_>, _: &str) -> bool {
+        true
+    }
+}

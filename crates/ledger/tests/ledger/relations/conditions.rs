@@ -1,0 +1,177 @@
+//! Conditions and contextual tuples, case by case.
+
+use inforce_api::{Change, time};
+use inforce_index::relate::Unanswerable;
+use inforce_index::{Space, Writer};
+use inforce_ledger::{Hazard, MAX_CONDITION_BYTES, vet};
+use inforce_model::Parameter;
+use serde_json::{Value, json};
+
+use super::naive::Model;
+use super::{Node, change, given};
+
+const NONE: [&str; 0] = [];
+
+fn model() -> Value {
+    let model = Model::parse(&[
+        "team#member: [user,team#member]",
+        "doc#reads: [user,user+low,user+divides,user:*+low,team#member+low]",
+        "doc#blocked: [user,user+low]",
+        "doc#sees: reads but blocked",
+        "doc#edits: [user+low]",
+    ]);
+    model.json()
+}
+
+fn node(tuples: &[&str]) -> Node {
+    let mut node = Node::new();
+    node.model(&model()).unwrap();
+    node.write(tuples).unwrap();
+    node
+}
+
+/// The same model, in which `low` takes one string and is true if that ends in `!`.
+fn node_with_texts() -> Node {
+    let (mut node, mut model) = (Node::new(), model());
+    let parameters = json!({"x": {"type_name": "TYPE_NAME_STRING"}});
+    model["conditions"]["low"] =
+        json!({"name": "low", "expression": "x.endsWith('!')", "parameters": parameters});
+    node.model(&model).unwrap();
+    node
+}
+
+fn ask(node: &Node, question: &str, context: Value) -> Result<bool, Unanswerable> {
+    node.check_given(None, question, &given(&context, NONE))
+}
+
+fn missing(name: &str) -> Result<bool, Unanswerable> {
+    Err(Unanswerable::MissingParameter(Parameter::new(name)))
+}
+
+#[test]
+fn a_tuples_context_overrides_the_checks_and_every_parameter_is_needed() {
+    let node = node(&[r#"user:ana reads doc:1+divides+{"y":2}"#]);
+    let reads = |context| ask(&node, "user:ana reads doc:1", context);
+    assert_eq!(reads(json!({"x": 4, "other": [1]})), Ok(true));
+    assert_eq!(reads(json!({"x": 3, "y": 3})), Ok(false));
+    assert_eq!(reads(json!({"y": 1})), missing("x"));
+    assert_eq!(reads(json!({"x": 0.5})), Err(Unanswerable::MistypedParameter(Parameter::new("x"))));
+    assert_eq!(node.check("user:bo reads doc:1"), Ok(false));
+}
+
+#[test]
+fn a_block_whose_condition_fails_is_never_lifted() {
+    let node =
+        node(&["user:ana reads doc:1", "user:ana blocked doc:1+low", "user:bo blocked doc:1+low"]);
+    assert_eq!(ask(&node, "user:ana sees doc:1", json!({"x": 1})), Ok(false));
+    assert_eq!(ask(&node, "user:ana sees doc:1", json!({"x": 2})), Ok(true));
+    assert_eq!(node.check("user:ana sees doc:1"), missing("x"));
+    assert_eq!(node.check("user:bo sees doc:1"), Ok(false));
+}
+
+#[test]
+fn a_tuple_whose_condition_does_not_fit_changes_nothing() {
+    let mut node = node(&[]);
+    for (tuple, hazard) in [
+        ("user:ana edits doc:1", Hazard::NeedsCondition),
+        ("user:ana edits doc:1+divides", Hazard::ConditionNotAdmitted),
+        ("user:ana edits doc:1+", Hazard::ConditionNotAdmitted),
+        ("user:ana member team:1+low", Hazard::ConditionNotAdmitted),
+        (r#"user:ana edits doc:1+low+{"y":1}"#, Hazard::UnknownParameter),
+        (r#"user:ana edits doc:1+low+{"x":"one"}"#, Hazard::MistypedParameter),
+        ("team:1 edits doc:1+low", Hazard::UserNotAdmitted),
+    ] {
+        assert_eq!(node.write(["user:bo reads doc:1", tuple]), Err(hazard), "{tuple}");
+        let answer = node.check_given(None, "user:bo reads doc:1", &given(&json!({}), [tuple]));
+        assert_eq!(answer, Err(Unanswerable::InvalidTuple), "{tuple}");
+    }
+    assert_eq!(node.check("user:bo reads doc:1"), Ok(false));
+}
+
+#[test]
+fn contextual_tuples_count_once_and_lift_no_suspension() {
+    let mut node = node(&[r#"team:1#member reads doc:1+low+{"x":0}"#, "user:ana member team:9"]);
+    let joins = given(&json!({}), ["user:ana member team:2", "team:2#member member team:1"]);
+    assert_eq!(node.check_given(None, "user:ana sees doc:1", &joins), Ok(true));
+    assert_eq!(node.check("user:ana sees doc:1"), Ok(false));
+    node.send(json!([{"op": "suspend", "subject": "ana"}])).unwrap();
+    assert_eq!(node.check_given(None, "user:ana sees doc:1", &joins), Ok(false));
+
+    let many = given(&json!({}), (0..101).map(|n| format!("user:{n} reads doc:1")));
+    let twice = given(&json!({}), ["user:bo reads doc:1", "user:bo reads doc:1+low"]);
+    for given in [many, twice] {
+        assert_eq!(
+            node.check_given(None, "user:bo sees doc:1", &given),
+            Err(Unanswerable::InvalidTuple)
+        );
+    }
+}
+
+#[test]
+fn a_long_context_survives_a_restart_and_is_read_back() {
+    let (mut node, text) = (node_with_texts(), "é☃".repeat(6_000) + "!");
+    node.write([format!("user:ana reads doc:1+low+{}", json!({"x": text}))]).unwrap();
+    node.restart();
+    assert_eq!(node.check("user:ana reads doc:1"), Ok(true));
+    let condition = node.ledger.pin().tuples_of("ana").next().unwrap().condition.unwrap();
+    assert_eq!((&*condition.name, &*condition.context), ("low", &*json!({"x": text}).to_string()));
+
+    let context = json!({"x": "x".repeat(32_000)});
+    let tuples =
+        (0..=MAX_CONDITION_BYTES / 32_000).map(|n| format!("user:{n} reads doc:1+low+{context}"));
+    assert_eq!(node.write(tuples), Err(Hazard::TooManyConditions));
+}
+
+#[test]
+fn whatever_removes_a_tuple_removes_its_context() {
+    let mut node = node_with_texts();
+    let empty = names(&node);
+    let tuple = format!("user:ana reads doc:1+low+{}", json!({"x": "x".repeat(3_000)}));
+    let mut expiring = change("write_tuple", &tuple);
+    expiring["expires_at"] = json!(time(5));
+    let removals = [
+        change("delete_tuple", "user:ana reads doc:1"),
+        json!({"op": "revoke_all", "subject": "ana"}),
+        expiring,
+    ];
+    for removal in removals {
+        node.write([&tuple]).unwrap();
+        node.send(json!([removal])).unwrap();
+        node.ledger
+            .expire(node.ledger.position().next(), 5, inforce_ledger::Edition::CURRENT)
+            .unwrap();
+        assert_eq!(names(&node), empty, "{removal}");
+    }
+    node.write([&tuple]).unwrap();
+    node.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
+    while node.ledger.needs_sweep() {
+        node.sweep();
+    }
+    assert_eq!(names(&node), 0);
+}
+
+/// How many names a cache would hold among the actions.
+fn names(node: &Node) -> usize {
+    let (mut bytes, pin) = (Vec::new(), node.ledger.pin());
+    pin.write_cache_snapshot(&mut bytes).unwrap();
+    let mut cache = Writer::in_process(inforce_protocol::Origin(1)).unwrap();
+    cache.load(&bytes[..], pin.position()).unwrap();
+    let view = cache.view();
+    (0..view.id_limit(Space::Action))
+        .filter_map(|id| view.name(Space::Action, inforce_index::Id(id)))
+        .count()
+}
+
+#[test]
+fn a_model_is_vetted_for_the_types_of_its_conditions() {
+    let mut model = model();
+    let vetted = |model: &Value| {
+        let change = json!({"op": "write_model", "store": "s", "definition": model});
+        vet(&[serde_json::from_value::<Change>(change).unwrap()]).map_err(|it| it.detail)
+    };
+    assert_eq!(vetted(&model), Ok(()));
+    model["conditions"]["low"]["expression"] = "x < 'two'".into();
+    assert!(vetted(&model).unwrap_err().contains("`low`"));
+    model["conditions"]["low"]["parameters"]["x"]["type_name"] = "TYPE_NAME_LIST".into();
+    assert_eq!(Node::new().try_model(&model), Err(Hazard::InvalidModel));
+}
