@@ -51,6 +51,7 @@ and trials that preceded the project, and is not in this repository.
 | [Enrolment](enrolment.md) | How do 1,200 servers get certificates without anybody copying a key? |
 | [Versions](versions.md) | How do 2 releases run side by side, and what notices a change of format? |
 | [Packages](packages.md) | How does inforce get onto a machine without Rust, and how do the tests leave a machine as they found it? |
+| [The fake](the-fake.md) | How does a unit test get the real evaluator, with no cluster and on any system? |
 | [Operating](operating.md) | How do you test deployment files that you cannot deploy? |
 
 | testing and measuring | asks |

@@ -12,11 +12,17 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
+    fake grant|revoke S A R              done
+    fake refuse REASON, fake recover, fake advance MS       done
 
+The path `fake` stands for the cache of the driver's fake, and the URL `fake` for its administrator.
 A failure is its kind and its reason. An empty TOKEN is none. In any word `^` stands for NUL, and
-`~` for what is not Unicode: a lone surrogate, or the byte 0xFF. The OP `every` stands for one
-change of each kind, with a reason. Every write asks for both safeguards. A runtime that cannot fork
-without exec starts a copy of its driver.
+`~` for what is not Unicode: a lone surrogate, or the byte 0xFF. Every write has a reason, and asks
+for both safeguards. A runtime that cannot fork without exec starts a copy of its driver.
+
+An OP is grant, revoke, one of the following, or `every` for all of these in order: until (a grant
+that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, define_role S [A, R],
+set_parent S R, unset_parent S R.
 """
 
 import itertools
@@ -42,6 +48,10 @@ DRIVERS = {
     "java": [*JAVA, *STRICT_AND_QUICK_TO_START, "Driver"],
     "c99": [BUILT / "c-driver"],
 }
+
+# elsewhere.sh sets this.
+if WINE := os.environ.get("INFORCE_WINE"):
+    DRIVERS = {"windows": [WINE, BUILT / "go-driver.exe"]}
 
 
 class Driver:
@@ -75,6 +85,9 @@ class Driver:
             return reply[0] != "not_current" and reply
 
         return eventually(attempt)
+
+    def fake(self, *words):
+        return self.ask("fake", *words)
 
     def write(self, urls, bearer, id, *changes, timeout_ms=30_000):
         words = itertools.chain(*(change.values() for change in changes))

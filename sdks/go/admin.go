@@ -1,3 +1,5 @@
+//go:build cgo
+
 package inforce
 
 import (
@@ -57,6 +59,8 @@ type Admin struct {
 	timeout   time.Duration
 	transport *http.Transport
 	preferred atomic.Int64
+	// deliver takes a request to the nodes, or to a fake.
+	deliver func(context.Context, []byte) (Receipt, *Error)
 }
 
 // Request holds changes that apply in order, all at one position or not at all.
@@ -90,6 +94,7 @@ func NewAdmin(config AdminConfig) (*Admin, error) {
 		timeout:   cmp.Or(config.Timeout, 30*time.Second),
 		transport: &http.Transport{TLSClientConfig: config.TLS, IdleConnTimeout: 5 * time.Second},
 	}
+	admin.deliver = admin.retry
 	for _, text := range config.URLs {
 		node, err := url.Parse(text)
 		if err != nil || !isSecure(node) {
@@ -119,7 +124,7 @@ func (a *Admin) Write(ctx context.Context, request Request) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, &Error{Kind: ErrNotApplied, Reason: "bad_request", Message: err.Error(), ID: id}
 	}
-	receipt, failure := a.retry(ctx, body)
+	receipt, failure := a.deliver(ctx, body)
 	if failure != nil {
 		failure.ID = id
 		return Receipt{}, failure

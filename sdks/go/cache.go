@@ -1,7 +1,9 @@
 package inforce
 
 /*
-#cgo LDFLAGS: -ldl -lm -lpthread
+#cgo linux LDFLAGS: -ldl -lm -lpthread
+#cgo darwin LDFLAGS: -framework Security -framework CoreFoundation
+#cgo windows LDFLAGS: -ladvapi32 -lbcrypt -lcrypt32 -ldbghelp -lntdll -luserenv -lws2_32
 #cgo noescape check
 #cgo nocallback check
 #include "inforce.h"
@@ -104,7 +106,7 @@ func OpenWith(path string, options Options) (*Cache, error) {
 	if handle := C.inforce_open_with(&settings, &failure); handle != nil {
 		return own(handle), nil
 	}
-	return nil, checkError(C.INFORCE_BAD_ARGUMENT, failure)
+	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
 }
 
 // Flush writes out every handle's decision log. Go runs no hook when a program ends, so call it
@@ -171,7 +173,7 @@ func (c *Cache) call(atLeast Token, questions []Question, wait C.uint32_t) ([]De
 		unsafe.SliceData(allowed), &position, &failure)
 	runtime.KeepAlive(c)
 	if status != C.INFORCE_OK {
-		return nil, checkError(status, failure)
+		return nil, failed(status, failure)
 	}
 	decisions := make([]Decision, len(questions))
 	for i := range decisions {
@@ -223,13 +225,17 @@ func pin(pinner *runtime.Pinner, text string) C.inforce_text {
 	return C.inforce_text{bytes: (*C.char)(unsafe.Pointer(bytes)), length: C.size_t(len(text))}
 }
 
-func checkError(status C.inforce_status, failure C.inforce_error) error {
+func failed(status C.inforce_status, failure C.inforce_error) *Error {
 	kind := ErrInternal
 	switch status {
 	case C.INFORCE_NOT_CURRENT:
 		kind = ErrNotCurrent
 	case C.INFORCE_BAD_ARGUMENT:
 		kind = ErrBadArgument
+	case C.INFORCE_NOT_APPLIED:
+		kind = ErrNotApplied
+	case C.INFORCE_UNKNOWN:
+		kind = ErrUnknown
 	}
 	reason, message := C.GoString(&failure.reason[0]), C.GoString(&failure.message[0])
 	return &Error{Kind: kind, Reason: reason, Message: message}

@@ -24,7 +24,11 @@
     <resources>
       <resource>
         <directory>${cargo.target}/release</directory>
-        <includes><include>libinforce_java.so</include></includes>
+        <includes>
+          <include>libinforce_java.so</include>
+          <include>libinforce_java.dylib</include>
+          <include>inforce_java.dll</include>
+        </includes>
         <targetPath>inforce</targetPath>
       </resource>
     </resources>

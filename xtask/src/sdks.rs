@@ -16,6 +16,10 @@ const CC: &str = "cc -std=c99 -O2 -Wall -Wextra -Werror -I sdks/c/include";
 /// The suite itself is written in Python.
 pub(crate) const SUITE: Need =
     Need::PyPi { venv: VENV, packages: "-r sdks/conformance/requirements.txt" };
+const NAMESPACES: Need = Need::Machine {
+    what: "user namespaces, to hide /proc from the fake",
+    probe: "unshare --map-root-user --mount true",
+};
 const FLASK: Need =
     Need::PyPi { venv: VENV, packages: "-r examples/ward-records/requirements.txt" };
 const MATURIN: Need = Need::Announced("PyPI: maturin, into target/tools");
@@ -25,7 +29,7 @@ pub(crate) const MAVEN: Need =
     Need::Announced("Maven: sdks/java/pom.xml and its plugins, into target/tools");
 
 pub(crate) const PYTHON: Stage = Stage {
-    needs: &[OPENSSL, SUITE, FLASK, MATURIN],
+    needs: &[NAMESPACES, OPENSSL, SUITE, FLASK, MATURIN],
     build: || {
         in_turn(|| build_python().and_then(|()| lint_python())).and_then(|()| build_binaries())
     },
@@ -36,26 +40,26 @@ pub(crate) const PYTHON: Stage = Stage {
 };
 
 pub(crate) const NODE: Stage = Stage {
-    needs: &[needs::NODE, OPENSSL, SUITE, TYPESCRIPT],
+    needs: &[needs::NODE, NAMESPACES, OPENSSL, SUITE, TYPESCRIPT],
     build: || in_turn(|| build_node().and_then(|()| lint_node())).and_then(|()| build_binaries()),
     ..Stage::new("node", || conform("nodejs"))
 };
 
 pub(crate) const GO: Stage = Stage {
-    needs: &[needs::GO, OPENSSL, SUITE],
+    needs: &[needs::GO, NAMESPACES, OPENSSL, SUITE],
     build: || in_turn(|| build_go().and_then(|()| lint_go())).and_then(|()| build_binaries()),
     ..Stage::new("go", || conform("golang"))
 };
 
 pub(crate) const JAVA: Stage = Stage {
-    needs: &[needs::JAVA, OPENSSL, SUITE, MAVEN],
+    needs: &[needs::JAVA, NAMESPACES, OPENSSL, SUITE, MAVEN],
     build: || in_turn(build_java).and_then(|()| build_binaries()),
     ..Stage::new("java", || conform("java"))
 };
 
 /// Built with the server, the administrator's client costs no second build of TLS and the runtime.
 pub(crate) const C: Stage = Stage {
-    needs: &[OPENSSL, SUITE],
+    needs: &[NAMESPACES, OPENSSL, SUITE],
     build: || build_c("--package inforce", "debug").and_then(|()| build_binaries()),
     ..Stage::new("c", || conform("c99"))
 };

@@ -5,9 +5,11 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
-use inforce_api::{ProblemKind, Timestamp};
-use inforce_fake::{ChangesReply, Fake, Problem, Reason};
-use inforce_worker::{Cache, CheckError, Demand, Fallback, OpenError, Refusal, Via, Wait};
+use inforce_api::{Grant, ProblemKind, Timestamp};
+use inforce_fake::{ChangesReply, Fake, Problem, Reason, WriteRequest};
+use inforce_worker::{
+    Cache, CheckError, Demand, Fallback, OpenError, Question, Refusal, Scope, Via, Wait,
+};
 use serde_json::{Value, json};
 
 const HOUR: Duration = Duration::from_secs(3_600);
@@ -85,11 +87,39 @@ fn ids_dry_runs_and_safeguards_work_as_on_a_node() {
 }
 
 #[test]
+fn it_takes_stores_models_and_tuples() {
+    let fake = Fake::new().unwrap();
+    let change = |id, change| write(&fake, json!({"id": id, "changes": [change]})).unwrap();
+    let doc = json!({
+        "type": "doc",
+        "relations": {"viewer": {"this": {}}},
+        "metadata": {"relations": {"viewer": {"directly_related_user_types": [{"type": "user"}]}}},
+    });
+    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc]});
+    change("1", json!({"op": "create_store", "name": "docs"}));
+    change("2", json!({"op": "write_model", "store": "docs", "definition": model}));
+    let (op, user, object) = ("write_tuple", "user:ana", "doc:1");
+    change(
+        "3",
+        json!({"op": op, "store": "docs", "user": user, "relation": "viewer", "object": object}),
+    );
+    let views = |user| {
+        let scope = Some(Scope { store: "docs", model: None });
+        let question = Question { scope, ..Question::new(user, "viewer", object) };
+        fake.cache().ask(question, Demand::default()).unwrap().allowed
+    };
+    assert_eq!([user, "user:bo"].map(views), [true, false]);
+}
+
+#[test]
 fn a_full_fake_says_so_and_keeps_its_last_state() {
     let (fake, padding) = (Fake::new().unwrap(), "x".repeat(1_000));
     fake.grant("ana", "read", "ward/4").unwrap();
-    let changes = Vec::from_iter((0..70_000).map(|nth| grant(&format!("{nth}{padding}"))));
-    let problem = write(&fake, json!({"id": "1", "changes": changes})).unwrap_err();
+    let changes = Vec::from_iter((0..23_000).map(|nth| {
+        let name = format!("{nth}{padding}");
+        Grant::new(&name, &name, &name).unwrap().grant()
+    }));
+    let problem = fake.write(&WriteRequest::new(changes)).unwrap_err();
     assert!(problem.detail.contains("64 MiB"), "{problem}");
     assert_eq!(fake.revoke("nobody", "read", "ward/4"), Err(problem));
     assert_eq!(allows(&fake.cache(), "ana"), Ok(true));

@@ -4,6 +4,8 @@ use inforce_index::relate::Unanswerable;
 use inforce_index::{MAX_NAME_BYTES, OpenError, Question, ReadError, Reason};
 use inforce_protocol::Position;
 
+use crate::neighbours::MAX_QUESTIONS;
+
 /// Why a check was neither allowed nor denied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CheckError {
@@ -58,6 +60,9 @@ pub enum Refusal {
     /// The handle has no local cache, and no neighbour answered.
     #[error("no neighbour answered")]
     NoNeighbour,
+    /// The handle has no local cache, and the call is too large for a neighbour.
+    #[error("with no local cache, a call may have {MAX_QUESTIONS} questions at most")]
+    TooManyQuestions,
     /// The cache has not reached the token, or a position that this handle answered from (K2).
     #[error("the cache is at position {position}, and this check needs {needed}")]
     Behind {
@@ -94,6 +99,7 @@ impl Refusal {
             Self::Lapsed(Reason::Held) => "held",
             Self::AgentDead => "agent_dead",
             Self::NoNeighbour => "no_neighbour",
+            Self::TooManyQuestions => "too_many_questions",
             Self::Behind { .. } => "behind",
             Self::OtherOrigin => "other_origin",
             Self::ForeignClock => "foreign_clock",

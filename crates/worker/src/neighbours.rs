@@ -13,7 +13,7 @@ use crate::demand::{Answered, Via};
 use crate::error::{CheckError, Refusal};
 
 /// An agent answers no more questions than this in one request.
-const MAX_QUESTIONS: usize = 1_000;
+pub(crate) const MAX_QUESTIONS: usize = 1_000;
 
 /// A neighbour that refuses is backed off too, or an outage would multiply the fleet's traffic.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
@@ -72,8 +72,8 @@ impl Neighbours {
         Self { all, ..Self::default() }
     }
 
-    pub(crate) fn can_answer(&self, questions: &[Question]) -> bool {
-        !self.all.is_empty() && questions.len() <= MAX_QUESTIONS
+    pub(crate) fn exist(&self) -> bool {
+        !self.all.is_empty()
     }
 
     /// Asks each in turn, until `admit` accepts an answer. It cannot see whether that is a denial.
@@ -83,6 +83,9 @@ impl Neighbours {
         allowed: &mut [bool],
         admit: impl Fn(Token) -> Result<(), Refusal>,
     ) -> Result<Reply, Refusal> {
+        if questions.len() > MAX_QUESTIONS {
+            return Err(Refusal::TooManyQuestions);
+        }
         let (first, mut refusal) = (self.preferred.load(Relaxed), Refusal::NoNeighbour);
         for nth in (first..self.all.len()).chain(0..first) {
             let Some(reply) = self.ask_one(nth, questions, allowed) else { continue };

@@ -116,16 +116,6 @@ INFORCE_MUST_USE static inline inforce_status inforce_check(const inforce_cache 
                               error);
 }
 
-/* The rest is for administrators, and is only in a library built with the feature `admin`. */
-
-typedef struct {
-    const char *const *urls; /* The nodes: https, except on loopback. */
-    size_t url_count;
-    const char *token;
-    const char *authority_pem; /* The authorities to trust. NULL: the system's. */
-    uint32_t timeout_ms;       /* How long to keep trying. 0: 30 s. */
-} inforce_admin;
-
 /* The changes are in force: every check that starts from now on reflects them, or is refused. */
 typedef struct {
     uint64_t position;
@@ -145,6 +135,50 @@ typedef struct {
     char *json;            /* The whole reply, with indices and paths. See inforce_free_findings. */
 } inforce_findings;
 
+/* Frees `findings->json`, and sets it to NULL. */
+void inforce_free_findings(inforce_findings *findings);
+
+/* A cluster in memory, with the real evaluator, for unit tests. Threads can share it. */
+typedef struct inforce_fake inforce_fake;
+
+/* An empty fake, or NULL if there is no memory for one. */
+inforce_fake *inforce_fake_new(void);
+
+/* Frees a fake that no thread is using any more. Its handles go on answering. NULL is harmless. */
+void inforce_fake_free(inforce_fake *fake);
+
+/* An ordinary handle, for the code under test. Free it with `inforce_close`. */
+inforce_cache *inforce_fake_cache(const inforce_fake *fake);
+
+/* Takes `request`, the JSON body of POST /v1/changes. The last 3 pointers may be NULL. */
+INFORCE_MUST_USE inforce_status inforce_fake_write(inforce_fake *fake, inforce_text request,
+                                                   inforce_receipt *receipt,
+                                                   inforce_findings *findings, inforce_error *error);
+
+/* Writes one grant if `held`, and otherwise its revocation. */
+INFORCE_MUST_USE inforce_status inforce_fake_set(inforce_fake *fake, inforce_question grant,
+                                                 bool held, inforce_error *error);
+
+/* Makes every check refuse for a reason such as "no_majority", until `inforce_fake_recover`. */
+INFORCE_MUST_USE inforce_status inforce_fake_refuse(inforce_fake *fake, const char *reason,
+                                                    inforce_error *error);
+
+void inforce_fake_recover(inforce_fake *fake);
+
+/* Puts the fake's clock ahead, so that grants expire. */
+INFORCE_MUST_USE inforce_status inforce_fake_advance(inforce_fake *fake, int64_t ms,
+                                                     inforce_error *error);
+
+/* The rest is for administrators, and is only in a library built with the feature `admin`. */
+
+typedef struct {
+    const char *const *urls; /* The nodes: https, except on loopback. */
+    size_t url_count;
+    const char *token;
+    const char *authority_pem; /* The authorities to trust. NULL: the system's. */
+    uint32_t timeout_ms;       /* How long to keep trying. 0: 30 s. */
+} inforce_admin;
+
 /* Sends `request`, the JSON body of POST /v1/changes, to node after node under one id, and
  * blocks until it is in force. With "dry_run": true it applies nothing. Each call makes its own
  * connections. `findings` may be NULL, and is set only on success. */
@@ -157,9 +191,6 @@ INFORCE_MUST_USE inforce_status inforce_write_with_findings(const inforce_admin 
 /* The same, without findings. */
 INFORCE_MUST_USE inforce_status inforce_write(const inforce_admin *admin, inforce_text request,
                                               inforce_receipt *receipt, inforce_error *error);
-
-/* Frees `findings->json`, and sets it to NULL. */
-void inforce_free_findings(inforce_findings *findings);
 
 #ifdef __cplusplus
 }

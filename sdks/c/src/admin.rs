@@ -1,17 +1,15 @@
 //! `inforce_write`. C has no HTTP client of its own, so it borrows the Rust one for a call.
 
-use std::ffi::{CStr, CString, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
 use std::time::Duration;
 
 use inforce_api::client::{self, Client};
-use inforce_api::{ChangesReply, Outcome, WriteReply, WriteRequest};
-use inforce_edge::{Kind, catch_panic};
+use inforce_api::{ChangesReply, WriteRequest};
+use inforce_edge::Kind;
 
-use crate::{Error, OK, Text, items, put, string, terminated};
-
-const NOT_APPLIED: c_int = 5;
-const UNKNOWN: c_int = 6;
+use crate::receipt::{Failed, Findings, NOT_APPLIED, Receipt, report};
+use crate::{Error, Text, items, string};
 
 #[repr(C)]
 struct Admin {
@@ -20,32 +18,6 @@ struct Admin {
     token: *const c_char,
     authority_pem: *const c_char,
     timeout_ms: u32,
-}
-
-#[repr(C)]
-struct Receipt {
-    position: u64,
-    waited_ms: u64,
-    token: [u8; 64],
-}
-
-#[repr(C)]
-struct Findings {
-    unavailable: bool,
-    changed: usize,
-    unchanged: usize,
-    still_allowed: usize,
-    still_denied: usize,
-    people_reached: usize,
-    reached_nobody: usize,
-    unchecked: usize,
-    json: *mut c_char,
-}
-
-struct Failed {
-    status: c_int,
-    reason: String,
-    message: String,
 }
 
 #[unsafe(no_mangle)]
@@ -60,15 +32,6 @@ unsafe extern "C" fn inforce_write(
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn inforce_free_findings(findings: &mut Findings) {
-    let json = std::mem::replace(&mut findings.json, null_mut());
-    if !json.is_null() {
-        // SAFETY: `Findings::of` made it with `into_raw`, and the caller's copy is now null.
-        drop(unsafe { CString::from_raw(json) });
-    }
-}
-
-#[unsafe(no_mangle)]
 unsafe extern "C" fn inforce_write_with_findings(
     admin: &Admin,
     request: Text,
@@ -76,26 +39,8 @@ unsafe extern "C" fn inforce_write_with_findings(
     findings: *mut Findings,
     error: *mut Error,
 ) -> c_int {
-    let outcome = catch_panic(|| Ok(write(admin, &request)))
-        .unwrap_or_else(|bug| Err(Failed::new(UNKNOWN, bug.reason, bug.message)));
-    match outcome {
-        Ok(reply) => {
-            let WriteReply { position, token, waited_ms, .. } = reply.write;
-            if !findings.is_null() {
-                // SAFETY: the caller gives room for it.
-                unsafe { put(findings, Findings::of(reply)) };
-            }
-            let token = terminated(&token.to_string());
-            // SAFETY: the caller gives room for it, or null.
-            unsafe { put(receipt, Receipt { position: position.0, waited_ms, token }) };
-            OK
-        }
-        Err(Failed { status, reason, message }) => {
-            // SAFETY: the caller gives room for it, or null.
-            unsafe { put(error, Error::new(&reason, &message)) };
-            status
-        }
-    }
+    // SAFETY: the caller gives room for each, or null.
+    unsafe { report(|| write(admin, &request), receipt, findings, error) }
 }
 
 /// The runtime lives on the caller's thread and ends with the call, so a fork has nothing to break.
@@ -127,35 +72,8 @@ impl Admin {
     }
 }
 
-impl Findings {
-    fn of(reply: ChangesReply) -> Self {
-        // JSON escapes every NUL.
-        let json = CString::new(serde_json::json!(reply).to_string()).unwrap_or_default();
-        let receipt = reply.receipt.unwrap_or_default();
-        Self {
-            unavailable: reply.receipt_unavailable,
-            changed: receipt.changed as usize,
-            unchanged: receipt.unchanged.len(),
-            still_allowed: receipt.still_allowed.len(),
-            still_denied: receipt.still_denied.len(),
-            people_reached: receipt.people_reached.unwrap_or(0) as usize,
-            reached_nobody: receipt.reached_nobody.len(),
-            unchecked: receipt.unchecked.len(),
-            json: json.into_raw(),
-        }
-    }
-}
-
-impl Failed {
-    fn new(status: c_int, reason: &str, message: impl ToString) -> Self {
-        Self { status, reason: reason.to_owned(), message: message.to_string() }
-    }
-}
-
 impl From<client::Error> for Failed {
     fn from(error: client::Error) -> Self {
-        let status = if error.outcome() == Outcome::Unknown { UNKNOWN } else { NOT_APPLIED };
-        let kind = serde_json::json!(error.kind());
-        Self::new(status, kind.as_str().unwrap_or("no_reply"), error)
+        Self::of(error.outcome(), error.kind(), error)
     }
 }

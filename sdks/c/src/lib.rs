@@ -4,9 +4,10 @@
 
 #[cfg(feature = "admin")]
 mod admin;
+mod fake;
+mod receipt;
 
-use std::ffi::{CStr, OsStr, c_char, c_int};
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::{CStr, c_char, c_int};
 use std::{ptr, slice};
 
 use inforce_edge::{Cache, Failure, GRACE, Options, Question, catch_panic};
@@ -58,7 +59,7 @@ impl Settings {
         let string = |text: &Text| {
             text.get().map(str::to_owned).ok_or_else(|| Failure::bad_setting("that is not UTF-8"))
         };
-        let path = |text: &Text| text.given().map(|it| OsStr::from_bytes(it.as_bytes()).into());
+        let path = |text: &Text| text.given().map(|it| inforce_edge::path(it.as_bytes()));
         // SAFETY: only C makes these, and it promises that many for the length of the call.
         let urls = unsafe { items(self.fallback, self.fallback_count) };
         Ok(Options {
@@ -90,7 +91,7 @@ unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
     // SAFETY: the caller gives a C string or null.
     let Some(path) = (unsafe { string(path) }) else { return ptr::null_mut() };
     inforce_edge::flush_at_exit();
-    let opened = catch_panic(|| Ok(Cache::open(OsStr::from_bytes(path.to_bytes()))));
+    let opened = catch_panic(|| Ok(Cache::open(inforce_edge::path(path.to_bytes()))));
     opened.map_or(ptr::null_mut(), |cache| Box::into_raw(Box::new(cache)))
 }
 

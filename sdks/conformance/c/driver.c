@@ -10,12 +10,13 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MAX_QUESTIONS = 1000, MAX_WORDS = 3 * MAX_QUESTIONS + 3, THREADS = 4 };
+enum { MAX_QUESTIONS = 1001, MAX_WORDS = 3 * MAX_QUESTIONS + 3, THREADS = 4 };
 
 static const char *const KINDS[] = {"",         "not_current", "bad_argument", "",
                                     "internal", "not_applied", "unknown"};
 
 static inforce_cache *cache;
+static inforce_fake *fake;
 static inforce_text words[MAX_WORDS];
 static const inforce_text *end;
 
@@ -47,25 +48,34 @@ static void check(const inforce_text *command) {
     funlockfile(stdout);
 }
 
-/* No name that the suite writes needs an escape. */
-static void print_changes(FILE *json, const char *op, const char *s, const char *a, const char *r) {
-    if (!strcmp(op, "revoke_all")) {
-        fprintf(json, "{\"op\":\"revoke_all\",\"subject\":\"%s\"}", s);
-        return;
+/* What follows "op" in each change. `every` is all but the first two. No name needs an escape. */
+static const char *const CHANGES[][2] = {
+    {"grant", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
+    {"revoke", "\"revoke\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
+    {"until", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\","
+              "\"expires_at\":\"2100-01-01T00:00:00Z\""},
+    {"revoke_all", "\"revoke_all\",\"subject\":\"$S\""},
+    {"suspend", "\"suspend\",\"subject\":\"$S\""},
+    {"resume", "\"resume\",\"subject\":\"$S\""},
+    {"join", "\"join\",\"subject\":\"$S\",\"group\":\"$R\""},
+    {"leave", "\"leave\",\"subject\":\"$S\",\"group\":\"$R\""},
+    {"define_role", "\"define_role\",\"role\":\"$S\",\"actions\":[\"$A\",\"$R\"]"},
+    {"set_parent", "\"set_parent\",\"resource\":\"$S\",\"parent\":\"$R\""},
+    {"unset_parent", "\"unset_parent\",\"resource\":\"$S\",\"parent\":\"$R\""},
+};
+
+static void print_changes(FILE *json, inforce_text op, const char *s, const char *a, const char *r) {
+    for (size_t i = 0, printed = 0; i < sizeof CHANGES / sizeof *CHANGES; i++) {
+        if (is(op, "every") ? i < 2 : !is(op, CHANGES[i][0]))
+            continue;
+        fputs(printed++ ? ",{\"op\":" : "{\"op\":", json);
+        for (const char *it = CHANGES[i][1]; *it; it++)
+            if (*it == '$')
+                fputs(*++it == 'S' ? s : *it == 'A' ? a : r, json);
+            else
+                fputc(*it, json);
+        fputc('}', json);
     }
-    bool every = strcmp(op, "every") == 0;
-    fprintf(json, "{\"op\":\"%s\",\"subject\":\"%s\",\"action\":\"%s\",\"resource\":\"%s\"%s}",
-            every ? "grant" : op, s, a, r, every ? ",\"expires_at\":\"2100-01-01T00:00:00Z\"" : "");
-    if (every)
-        fprintf(json,
-                ",{\"op\":\"revoke_all\",\"subject\":\"%1$s\"},{\"op\":\"suspend\",\"subject\":\"%1$s\"}"
-                ",{\"op\":\"resume\",\"subject\":\"%1$s\"}"
-                ",{\"op\":\"join\",\"subject\":\"%1$s\",\"group\":\"%3$s\"}"
-                ",{\"op\":\"leave\",\"subject\":\"%1$s\",\"group\":\"%3$s\"}"
-                ",{\"op\":\"define_role\",\"role\":\"%1$s\",\"actions\":[\"%2$s\",\"%3$s\"]}"
-                ",{\"op\":\"set_parent\",\"resource\":\"%1$s\",\"parent\":\"%3$s\"}"
-                ",{\"op\":\"unset_parent\",\"resource\":\"%1$s\",\"parent\":\"%3$s\"}",
-                s, a, r);
 }
 
 static void write_changes(void) {
@@ -79,14 +89,16 @@ static void write_changes(void) {
     fprintf(json, "{\"id\":\"%s\",\"reason\":\"conformance\",", words[4].bytes);
     fputs("\"refuse\":[\"unknown_subject\",\"lifts_lockout\"],\"changes\":[", json);
     for (const inforce_text *it = words + 5; it < end; it += 4) {
-        print_changes(json, it[0].bytes, it[1].bytes, it[2].bytes, it[3].bytes);
+        print_changes(json, it[0], it[1].bytes, it[2].bytes, it[3].bytes);
         fputs(it + 4 < end ? "," : "", json);
     }
     fputs("]}", json);
     fclose(json);
     inforce_receipt receipt;
     inforce_error error;
-    inforce_status status = inforce_write(&admin, (inforce_text){body, length}, &receipt, &error);
+    inforce_text request = {body, length};
+    inforce_status status = is(words[3], "fake") ? inforce_fake_write(fake, request, &receipt, NULL, &error)
+                                                 : inforce_write(&admin, request, &receipt, &error);
     if (status == INFORCE_OK)
         printf("in_force %" PRIu64 " %s", receipt.position, receipt.token);
     else
@@ -105,12 +117,32 @@ static void receipt(void) {
              "{\"op\":\"suspend\",\"subject\":\"%1$s/nobody\"}]}",
              words[4].bytes, is(words[1], "dry") ? "true" : "false");
     inforce_findings it;
-    if (inforce_write_with_findings(&admin, inforce_text_of(body), NULL, &it, NULL) != INFORCE_OK)
+    inforce_text request = inforce_text_of(body);
+    if (INFORCE_OK != (is(words[3], "fake") ? inforce_fake_write(fake, request, NULL, &it, NULL)
+                                            : inforce_write_with_findings(&admin, request, NULL, &it, NULL)))
         return;
     bool counted = !it.unavailable && it.changed == 3 && it.unchanged == 1 && it.still_allowed == 1 &&
                    it.still_denied == 1 && it.people_reached == 2 && it.reached_nobody == 1 && !it.unchecked;
     fputs(counted ? it.json : "the counts are wrong", stdout);
     inforce_free_findings(&it);
+}
+
+static void control(void) {
+    inforce_status status = INFORCE_OK;
+    inforce_error error;
+    inforce_question grant = {words[2], words[3], words[4]};
+    if (is(words[1], "refuse"))
+        status = inforce_fake_refuse(fake, words[2].bytes, &error);
+    else if (is(words[1], "recover"))
+        inforce_fake_recover(fake);
+    else if (is(words[1], "advance"))
+        status = inforce_fake_advance(fake, atoll(words[2].bytes), &error);
+    else
+        status = inforce_fake_set(fake, grant, is(words[1], "grant"), &error);
+    if (status == INFORCE_OK)
+        printf("done");
+    else
+        printf("%s %s", KINDS[status], error.reason);
 }
 
 static void *repeat(void *unused) {
@@ -177,13 +209,16 @@ static inforce_cache *open_cache(const char *path) {
 int main(int argc, char **argv) {
     char *line = NULL;
     size_t room = 0;
-    cache = open_cache(argv[argc - 1]);
+    fake = inforce_fake_new();
+    cache = strcmp(argv[argc - 1], "fake") ? open_cache(argv[argc - 1]) : inforce_fake_cache(fake);
     while (getline(&line, &room, stdin) > 0 && strcmp(line, "exit\n") != 0) {
         split(line);
         if (is(words[0], "write"))
             write_changes();
         else if (is(words[0], "receipt"))
             receipt();
+        else if (is(words[0], "fake"))
+            control();
         else if (is(words[0], "threads"))
             threads();
         else if (is(words[0], "fork"))
@@ -196,5 +231,6 @@ int main(int argc, char **argv) {
         fflush(stdout);
     }
     inforce_close(cache);
+    inforce_fake_free(fake);
     free(line);
 }

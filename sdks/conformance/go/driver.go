@@ -19,7 +19,12 @@ import (
 	"inforce"
 )
 
+var fake = inforce.NewFake()
+
 var cache = func() *inforce.Cache {
+	if os.Args[1] == "fake" {
+		return fake.Cache
+	}
 	cache, err := inforce.OpenWith(os.Args[1], inforce.Options{
 		Grace:    milliseconds(cmp.Or(os.Getenv("GRACE_MS"), "0")),
 		Fallback: strings.Fields(strings.ReplaceAll(os.Getenv("FALLBACK"), ",", " ")),
@@ -62,6 +67,8 @@ func run(words []string) string {
 		return write(config, words[4], words[5:])
 	case "receipt":
 		return receipt(words[1] == "dry", inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4])
+	case "fake":
+		return control(words[1], words[2:])
 	case "threads":
 		return threads(number(words[1]), words[2:])
 	case "fork":
@@ -95,7 +102,7 @@ func check(many bool, token inforce.Token, wait time.Duration, questions []infor
 }
 
 func write(config inforce.AdminConfig, id string, words []string) string {
-	admin, err := inforce.NewAdmin(config)
+	admin, err := newAdmin(config)
 	if err != nil {
 		return failure(err)
 	}
@@ -112,7 +119,7 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 }
 
 func receipt(dryRun bool, config inforce.AdminConfig, s string) string {
-	admin, _ := inforce.NewAdmin(config)
+	admin, _ := newAdmin(config)
 	receipt, err := admin.Write(context.Background(), inforce.Request{DryRun: dryRun, Changes: []inforce.Change{
 		inforce.Revoke(s, "read", "ward/4"),
 		inforce.Suspend(s + "/firm"),
@@ -126,23 +133,54 @@ func receipt(dryRun bool, config inforce.AdminConfig, s string) string {
 	return string(text)
 }
 
-func changes(op, s, a, r string) []inforce.Change {
-	return map[string][]inforce.Change{
-		"grant":      {inforce.Grant(s, a, r)},
-		"revoke":     {inforce.Revoke(s, a, r)},
-		"revoke_all": {inforce.RevokeAll(s)},
-		"every": {
-			inforce.GrantUntil(s, a, r, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
-			inforce.RevokeAll(s),
-			inforce.Suspend(s),
-			inforce.Resume(s),
-			inforce.Join(s, r),
-			inforce.Leave(s, r),
-			inforce.DefineRole(s, a, r),
-			inforce.SetParent(s, r),
-			inforce.UnsetParent(s, r),
-		},
-	}[op]
+func newAdmin(config inforce.AdminConfig) (*inforce.Admin, error) {
+	if config.URLs[0] == "fake" {
+		return fake.Admin, nil
+	}
+	return inforce.NewAdmin(config)
+}
+
+func changes(op, s, a, r string) (made []inforce.Change) {
+	named := map[string]inforce.Change{
+		"grant":        inforce.Grant(s, a, r),
+		"revoke":       inforce.Revoke(s, a, r),
+		"until":        inforce.GrantUntil(s, a, r, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
+		"revoke_all":   inforce.RevokeAll(s),
+		"suspend":      inforce.Suspend(s),
+		"resume":       inforce.Resume(s),
+		"join":         inforce.Join(s, r),
+		"leave":        inforce.Leave(s, r),
+		"define_role":  inforce.DefineRole(s, a, r),
+		"set_parent":   inforce.SetParent(s, r),
+		"unset_parent": inforce.UnsetParent(s, r),
+	}
+	if op == "every" {
+		op = "until revoke_all suspend resume join leave define_role set_parent unset_parent"
+	}
+	for _, name := range strings.Fields(op) {
+		made = append(made, named[name])
+	}
+	return made
+}
+
+func control(method string, words []string) string {
+	var err error
+	switch method {
+	case "grant":
+		_, err = fake.Grant(words[0], words[1], words[2])
+	case "revoke":
+		_, err = fake.Revoke(words[0], words[1], words[2])
+	case "refuse":
+		err = fake.Refuse(words[0])
+	case "recover":
+		fake.Recover()
+	default:
+		err = fake.Advance(milliseconds(words[0]))
+	}
+	if err != nil {
+		return failure(err)
+	}
+	return "done"
 }
 
 func threads(rounds int, command []string) string {

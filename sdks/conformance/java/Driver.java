@@ -7,6 +7,7 @@ import inforce.BadArgumentException;
 import inforce.Cache;
 import inforce.Change;
 import inforce.Decision;
+import inforce.Fake;
 import inforce.NotCurrentException;
 import inforce.Options;
 import inforce.Question;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 
 /** The Java driver. ../drivers.py describes its commands. */
 record Driver(Cache cache, String path) {
+  static final Fake FAKE = new Fake();
+
   public static void main(String[] args) throws Exception {
     var options =
         Options.DEFAULT
@@ -42,7 +45,8 @@ record Driver(Cache cache, String path) {
             .withCredentials(
                 System.getenv("FALLBACK_TOKEN"), env("FALLBACK_CA").map(Path::of).orElse(null));
     Path path = args[0].isEmpty() ? null : Path.of(args[0]);
-    var driver = new Driver(Cache.open(path, options), args[0]);
+    Cache cache = args[0].equals("fake") ? FAKE.cache() : Cache.open(path, options);
+    var driver = new Driver(cache, args[0]);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     if (args.length > 1) {
       System.out.println("child");
@@ -63,6 +67,7 @@ record Driver(Cache cache, String path) {
         case "check", "many" -> check(words);
         case "write" -> write(words);
         case "receipt" -> receipt(words);
+        case "fake" -> control(words);
         case "threads" -> threads(Integer.parseInt(words.get(1)), from(words, 2));
         case "fork" -> fork();
         default -> time(Integer.parseInt(words.get(1)), triples(from(words, 2)));
@@ -92,8 +97,7 @@ record Driver(Cache cache, String path) {
   }
 
   static String write(List<String> words) throws InterruptedException {
-    List<URI> urls = Stream.of(words.get(3).split(",")).map(URI::create).toList();
-    var admin = new Admin(urls, words.get(2), Duration.ofMillis(Long.parseLong(words.get(1))), null);
+    var admin = admin(words.get(3), words.get(2), Duration.ofMillis(Long.parseLong(words.get(1))));
     var made = new ArrayList<Change>();
     for (int at = 5; at < words.size(); at += 4) {
       made.addAll(changes(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3)));
@@ -103,7 +107,7 @@ record Driver(Cache cache, String path) {
   }
 
   static String receipt(List<String> words) throws InterruptedException {
-    var admin = new Admin(List.of(URI.create(words.get(3))), words.get(2));
+    var admin = admin(words.get(3), words.get(2), Duration.ofSeconds(30));
     String s = words.get(4);
     Change[] made = {
       Change.revoke(s, "read", "ward/4"),
@@ -115,23 +119,42 @@ record Driver(Cache cache, String path) {
     return new Gson().toJson(dry ? admin.dryRun(List.of(made)) : admin.write(made));
   }
 
+  static Admin admin(String urls, String bearer, Duration timeout) {
+    List<URI> nodes = Stream.of(urls.split(",")).map(URI::create).toList();
+    return urls.equals("fake") ? FAKE.admin() : new Admin(nodes, bearer, timeout, null);
+  }
+
   static List<Change> changes(String op, String s, String a, String r) {
-    if (op.equals("revoke_all")) {
-      return List.of(Change.revokeAll(s));
+    var every = "until revoke_all suspend resume join leave define_role set_parent unset_parent";
+    var ops = Stream.of((op.equals("every") ? every : op).split(" "));
+    return ops.map(it -> change(it, s, a, r)).toList();
+  }
+
+  static Change change(String op, String s, String a, String r) {
+    return switch (op) {
+      case "grant" -> Change.grant(s, a, r);
+      case "revoke" -> Change.revoke(s, a, r);
+      case "until" -> Change.grant(s, a, r, Instant.parse("2100-01-01T00:00:00Z"));
+      case "revoke_all" -> Change.revokeAll(s);
+      case "suspend" -> Change.suspend(s);
+      case "resume" -> Change.resume(s);
+      case "join" -> Change.join(s, r);
+      case "leave" -> Change.leave(s, r);
+      case "define_role" -> Change.defineRole(s, List.of(a, r));
+      case "set_parent" -> Change.setParent(s, r);
+      default -> Change.unsetParent(s, r);
+    };
+  }
+
+  static String control(List<String> words) throws InterruptedException {
+    switch (words.get(1)) {
+      case "grant" -> FAKE.grant(words.get(2), words.get(3), words.get(4));
+      case "revoke" -> FAKE.revoke(words.get(2), words.get(3), words.get(4));
+      case "refuse" -> FAKE.refuse(words.get(2));
+      case "recover" -> FAKE.recover();
+      default -> FAKE.advance(Duration.ofMillis(Long.parseLong(words.get(2))));
     }
-    if (!op.equals("every")) {
-      return List.of(op.equals("grant") ? Change.grant(s, a, r) : Change.revoke(s, a, r));
-    }
-    return List.of(
-        Change.grant(s, a, r, Instant.parse("2100-01-01T00:00:00Z")),
-        Change.revokeAll(s),
-        Change.suspend(s),
-        Change.resume(s),
-        Change.join(s, r),
-        Change.leave(s, r),
-        Change.defineRole(s, List.of(a, r)),
-        Change.setParent(s, r),
-        Change.unsetParent(s, r));
+    return "done";
   }
 
   String threads(int rounds, List<String> command) throws Exception {

@@ -4,11 +4,12 @@ import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
-import { Admin, BadArgument, Cache, NotCurrent, WriteError, change } from "inforce";
+import { Admin, BadArgument, Cache, Fake, NotCurrent, WriteError, change } from "inforce";
 
 const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile, DECISION_LOG: decisionLog } = process.env;
 const settings = { graceMs: Number(GRACE_MS) || undefined, fallback: FALLBACK?.split(","), token, caFile };
-const cache = Cache.open(process.argv[2] || null, { ...settings, decisionLog });
+const fake = new Fake();
+const cache = process.argv[2] === "fake" ? fake.cache : Cache.open(process.argv[2] || null, { ...settings, decisionLog });
 
 /** @type {Record<string, (...words: string[]) => string | Promise<string>>} */
 const commands = {
@@ -24,7 +25,7 @@ const commands = {
   },
 
   async write(timeout, bearer, urls, id, ...words) {
-    const admin = new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
+    const admin = urls === "fake" ? fake.admin : new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
     const made = words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
     const receipt = await admin.write(made, { id, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
     return `in_force ${receipt.position} ${receipt.token}`;
@@ -37,7 +38,16 @@ const commands = {
       change.join(`${s}/new`, `${s}/firm`),
       change.suspend(`${s}/nobody`),
     ];
-    return JSON.stringify(await new Admin([url], bearer).write(made, { dryRun: mode === "dry" }));
+    const admin = url === "fake" ? fake.admin : new Admin([url], bearer);
+    return JSON.stringify(await admin.write(made, { dryRun: mode === "dry" }));
+  },
+
+  fake(method, s, a, r) {
+    if (method === "grant" || method === "revoke") fake[method](s, a, r);
+    if (method === "refuse") fake.refuse(s);
+    if (method === "recover") fake.recover();
+    if (method === "advance") fake.advance(Number(s));
+    return "done";
   },
 
   async threads(...workerData) {
@@ -75,19 +85,19 @@ async function run([command, ...words]) {
 
 /** @param {string[]} words */
 function changes([op, s, a, r]) {
-  if (op === "revoke_all") return [change.revokeAll(s)];
-  if (op !== "every") return [op === "grant" ? change.grant(s, a, r) : change.revoke(s, a, r)];
-  return [
-    change.grant(s, a, r, new Date("2100-01-01")),
-    change.revokeAll(s),
-    change.suspend(s),
-    change.resume(s),
-    change.join(s, r),
-    change.leave(s, r),
-    change.defineRole(s, [a, r]),
-    change.setParent(s, r),
-    change.unsetParent(s, r),
-  ];
+  if (op === "grant" || op === "revoke") return [change[op](s, a, r)];
+  const every = {
+    until: change.grant(s, a, r, new Date("2100-01-01")),
+    revoke_all: change.revokeAll(s),
+    suspend: change.suspend(s),
+    resume: change.resume(s),
+    join: change.join(s, r),
+    leave: change.leave(s, r),
+    define_role: change.defineRole(s, [a, r]),
+    set_parent: change.setParent(s, r),
+    unset_parent: change.unsetParent(s, r),
+  };
+  return Object.entries(every).flatMap(([name, it]) => (op === "every" || op === name ? [it] : []));
 }
 
 /** @param {string[]} names @returns {import("inforce").Question[]} */

@@ -8,7 +8,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 
 import inforce
 from inforce import change
@@ -18,6 +18,7 @@ KINDS = {
     inforce.BadArgument: "bad_argument",
 }
 
+fake = inforce.Fake()
 cache = inforce.Cache.open(
     sys.argv[1] or None,
     grace=int(os.getenv("GRACE_MS", "0")) / 1000 or None,
@@ -26,6 +27,8 @@ cache = inforce.Cache.open(
     ca_file=os.getenv("FALLBACK_CA"),
     decision_log=os.getenv("DECISION_LOG"),
 )
+if sys.argv[1] == "fake":
+    cache = fake.cache
 
 
 def run(command: str, *words: str) -> str:
@@ -53,9 +56,8 @@ def many(token: str, wait_ms: str, *names: str) -> str:
 
 
 def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
-    admin = inforce.Admin(urls.split(","), bearer, timeout=int(timeout_ms) / 1000)
     made = [it for at in range(0, len(words), 4) for it in changes(*words[at : at + 4])]
-    writing = admin.write_async(
+    writing = admin(urls, bearer, int(timeout_ms) / 1000).write_async(
         made, id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]
     )
     receipt = asyncio.run(writing)
@@ -69,26 +71,36 @@ def receipt(mode: str, bearer: str, url: str, s: str) -> str:
         change.join(f"{s}/new", f"{s}/firm"),
         change.suspend(f"{s}/nobody"),
     ]
-    writing = inforce.Admin([url], bearer).write_async(made, dry_run=mode == "dry")
+    writing = admin(url, bearer, 30).write_async(made, dry_run=mode == "dry")
     return json.dumps(dataclasses.asdict(asyncio.run(writing)))
 
 
+def admin(urls: str, bearer: str, timeout: float) -> inforce.Admin:
+    return fake.admin if urls == "fake" else inforce.Admin(urls.split(","), bearer, timeout=timeout)
+
+
 def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
-    if op == "revoke_all":
-        return [change.revoke_all(s)]
-    if op != "every":
-        return [change.grant(s, a, r) if op == "grant" else change.revoke(s, a, r)]
-    return [
-        change.grant(s, a, r, datetime(2100, 1, 1, tzinfo=timezone.utc)),
-        change.revoke_all(s),
-        change.suspend(s),
-        change.resume(s),
-        change.join(s, r),
-        change.leave(s, r),
-        change.define_role(s, [a, r]),
-        change.set_parent(s, r),
-        change.unset_parent(s, r),
-    ]
+    plain = {"grant": change.grant(s, a, r), "revoke": change.revoke(s, a, r)}
+    every = {
+        "until": change.grant(s, a, r, datetime(2100, 1, 1, tzinfo=timezone.utc)),
+        "revoke_all": change.revoke_all(s),
+        "suspend": change.suspend(s),
+        "resume": change.resume(s),
+        "join": change.join(s, r),
+        "leave": change.leave(s, r),
+        "define_role": change.define_role(s, [a, r]),
+        "set_parent": change.set_parent(s, r),
+        "unset_parent": change.unset_parent(s, r),
+    }
+    return list(every.values()) if op == "every" else [(plain | every)[op]]
+
+
+def control(method: str, *words: str) -> str:
+    if method == "advance":
+        fake.advance(timedelta(milliseconds=int(words[0])))
+    else:
+        getattr(fake, method)(*words)
+    return "done"
 
 
 def threads(rounds: str, *command: str) -> str:
@@ -127,6 +139,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "write": write,
     "receipt": receipt,
     "threads": threads,
+    "fake": control,
     "fork": fork,
     "time": timed,
 }

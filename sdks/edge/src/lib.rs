@@ -7,6 +7,7 @@
 compile_error!("a panic must unwind to the edge, or it would take the host process with it");
 
 mod failure;
+pub mod fake;
 mod name;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -68,6 +69,14 @@ pub fn open(options: Options) -> Result<Cache, Failure> {
     }
     flush_at_exit();
     cache.with_fallback(&Fallback { urls, token, ca_file, timeout }).map_err(Failure::bad_setting)
+}
+
+/// The path that a host spelt in bytes: any bytes on Unix, and UTF-8 elsewhere.
+pub fn path(bytes: &[u8]) -> PathBuf {
+    #[cfg(unix)]
+    return <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(bytes).into();
+    #[cfg(not(unix))]
+    return String::from_utf8_lossy(bytes).into_owned().into();
 }
 
 /// Writes out the decision log of every handle in this process.

@@ -32,9 +32,8 @@ class Admin {
     this.#timeoutMs = timeoutMs;
   }
 
-  async write(changes, { id = randomUUID(), reason, refuse, dryRun, signal } = {}) {
-    // A lone surrogate is sent as an escape, which the node refuses.
-    const body = JSON.stringify({ id, reason, refuse, dry_run: dryRun, changes });
+  async write(changes, { signal, ...options } = {}) {
+    const { id, body } = request(changes, options);
     const deadline = performance.now() + this.#timeoutMs;
     const [first, count] = [this.#preferred, this.#nodes.length];
     for (let attempt = 0, inDoubt = false; ; attempt++) {
@@ -66,9 +65,9 @@ class Admin {
     };
     const probe = hedges ? setTimeout(hedge, PROBE_AFTER_MS) : undefined;
     const signal = cancelled ? AbortSignal.any([attempt.signal, cancelled]) : attempt.signal;
-    const request = { method: "POST", headers: this.#headers, body, redirect: "error", signal };
+    const post = { method: "POST", headers: this.#headers, body, redirect: "error", signal };
     try {
-      const response = await fetch(this.#nodes[node], request);
+      const response = await fetch(this.#nodes[node], post);
       return receipt(response.status, await response.json());
     } catch (cause) {
       if (cause instanceof WriteError) throw cause;
@@ -88,8 +87,13 @@ class Admin {
   }
 }
 
+function request(changes, { id = randomUUID(), reason, refuse, dryRun } = {}) {
+  // A lone surrogate is sent as an escape, which the node refuses.
+  return { id, body: JSON.stringify({ id, reason, refuse, dry_run: dryRun, changes }) };
+}
+
 function receipt(status, reply) {
-  if (status === 200 && reply.position && reply.token) {
+  if (status === 200 && reply.position >= 0 && reply.token) {
     const { caches, fenced, ...fields } = camelCased(reply);
     return { dryRun: false, receiptUnavailable: false, ...fields };
   }
@@ -114,4 +118,4 @@ function secure(text) {
   throw new BadArgument(`${text} must be an https URL, or http on loopback`, "bad_config");
 }
 
-module.exports = { Admin };
+module.exports = { Admin, receipt, request };

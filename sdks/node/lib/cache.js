@@ -14,14 +14,13 @@ const [GRACE, NO_WAIT, NON_BLOCKING, POLLING] = [0, 2 ** 32 - 1, 2 ** 32 - 2, 2 
 class Cache {
   #handle;
 
-  constructor(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0, decisionLog } = {}) {
-    const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs, decisionLog };
-    this.#handle = native.open(settings);
-    if (this.#handle.class) throw error(this.#handle);
+  constructor(handle) {
+    this.#handle = handle;
   }
 
-  static open(path, options) {
-    return new Cache(path, options);
+  static open(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0, decisionLog } = {}) {
+    const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs, decisionLog };
+    return new Cache(orThrow(native.open(settings)));
   }
 
   check(subject, action, resource, options) {
@@ -74,4 +73,9 @@ function error(thrown) {
   return new errors[thrown.class](thrown.message, thrown.reason);
 }
 
-module.exports = { Cache };
+function orThrow(result) {
+  if (result?.class) throw error(result);
+  return result;
+}
+
+module.exports = { Cache, orThrow };

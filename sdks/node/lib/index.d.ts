@@ -43,7 +43,10 @@ export interface CacheOptions {
  */
 export class Cache {
   private constructor();
-  /** Checks are refused until an agent keeps a cache at `path`, and follow its restarts. */
+  /**
+   * Checks are refused until an agent keeps a cache at `path`, and follow its restarts. With no
+   * `path`, the `fallback` agents answer every check over HTTP.
+   */
   static open(path: string | null, options?: CacheOptions): Cache;
   /** May `subject` do `action` on `resource`? */
   check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
@@ -182,4 +185,22 @@ export class Admin {
   constructor(urls: readonly string[], token: string, options?: { timeoutMs?: number });
   /** Makes the changes at one position, and resolves once they are in force everywhere. */
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;
+}
+
+/** For unit tests: an empty cluster of its own, with the real evaluator. It needs no agent. */
+export class Fake {
+  /** For the code under test. */
+  readonly cache: Cache;
+  /** For the code under test, and for any other change. */
+  readonly admin: Admin;
+  /** Writes one grant. */
+  grant(subject: string, action: string, resource: string): Receipt;
+  /** Writes one revocation. */
+  revoke(subject: string, action: string, resource: string): Receipt;
+  /** Makes every check throw {@link NotCurrent}, by default for "no_majority". Writes go on. */
+  refuse(reason?: string): void;
+  /** Lets checks answer again. */
+  recover(): void;
+  /** Puts the fake's clock ahead, so that grants expire. */
+  advance(ms: number): void;
 }

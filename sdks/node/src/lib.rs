@@ -2,6 +2,8 @@
 
 #![expect(unsafe_code, reason = "the edge where Node calls in")]
 
+pub mod fake;
+
 use std::mem::MaybeUninit;
 use std::slice;
 use std::sync::Arc;

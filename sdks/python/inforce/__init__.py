@@ -9,6 +9,7 @@ from inforce import change
 from inforce._admin import Admin
 from inforce._cache import Cache
 from inforce._errors import BadArgument, InforceError, NotCurrent, WriteError
+from inforce._fake import Fake
 from inforce._native import Decision, flush
 from inforce._receipt import Finding, Receipt
 
@@ -17,6 +18,7 @@ __all__ = [
     "BadArgument",
     "Cache",
     "Decision",
+    "Fake",
     "Finding",
     "InforceError",
     "NotCurrent",

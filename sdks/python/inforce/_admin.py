@@ -81,7 +81,7 @@ class Admin:
         id = uuid.uuid4().hex if id is None else id
         request = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
         try:
-            return self._retry(_encode(request | {"dry_run": True} if dry_run else request))
+            return self._deliver(_encode(request | {"dry_run": True} if dry_run else request))
         except WriteError as error:
             error.id = id
             raise
@@ -100,7 +100,7 @@ class Admin:
             self.write, changes, id=id, reason=reason, refuse=refuse, dry_run=dry_run
         )
 
-    def _retry(self, body: bytes) -> Receipt:
+    def _deliver(self, body: bytes) -> Receipt:
         deadline, in_doubt = time.monotonic() + self._timeout, False
         first, count = self._preferred, len(self._nodes)
         attempts = itertools.count()

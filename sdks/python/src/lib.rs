@@ -3,6 +3,7 @@
 
 use std::path::PathBuf;
 
+use inforce_edge::fake::{self, Fake};
 use inforce_edge::{
     Cache, Failure, Kind, NON_BLOCKING, Options, Question, catch_panic, check, open,
 };
@@ -105,6 +106,37 @@ impl Handle {
     }
 }
 
+#[pyclass(frozen, module = "inforce._native")]
+struct FakeHandle(Fake);
+
+#[pymethods]
+impl FakeHandle {
+    #[new]
+    fn new(py: Python) -> PyResult<Self> {
+        raising(py, fake::new).map(Self)
+    }
+
+    fn cache(&self) -> Handle {
+        Handle(self.0.cache())
+    }
+
+    fn post(&self, py: Python, request: &[u8]) -> PyResult<String> {
+        raising(py, || Ok(fake::post(&self.0, request)))
+    }
+
+    fn refuse(&self, py: Python, reason: &str) -> PyResult<()> {
+        raising(py, || fake::refuse(&self.0, reason))
+    }
+
+    fn recover(&self) {
+        self.0.recover();
+    }
+
+    fn advance(&self, py: Python, ms: i64) -> PyResult<()> {
+        raising(py, || fake::advance(&self.0, ms))
+    }
+}
+
 fn question<'a>(
     subject: &'a Text,
     action: &'a Text,
@@ -134,5 +166,5 @@ fn flush(py: Python) {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Decision, Handle, flush};
+    use super::{Decision, FakeHandle, Handle, flush};
 }

@@ -68,7 +68,9 @@ impl Cache {
             };
             if left.is_zero() {
                 let has_no_cache = self.path.is_none() && local == Refusal::NoCache;
-                let is_telling = |it: &Refusal| has_no_cache || *it != Refusal::NoNeighbour;
+                let is_telling = |it: &Refusal| {
+                    has_no_cache || !matches!(it, Refusal::NoNeighbour | Refusal::TooManyQuestions)
+                };
                 return Err(remote.filter(is_telling).unwrap_or(local).into());
             }
         }
@@ -80,7 +82,7 @@ impl Cache {
         allowed: &mut [bool],
         at_least: Option<Token>,
     ) -> Option<Result<Reply, Refusal>> {
-        self.neighbours.can_answer(questions).then(|| {
+        self.neighbours.exist().then(|| {
             let before = self.floors.latest();
             self.neighbours.ask(questions, allowed, |it| self.floors.admit(it, before, at_least))
         })

@@ -9,8 +9,8 @@ use std::slice;
 
 use inforce_edge::{Failure, MAX_UNITS, Name, catch_panic};
 use jni_sys::{
-    JNIEnv, JNINativeInterface__1_2, jarray, jbooleanArray, jbyteArray, jint, jlong, jobjectArray,
-    jsize, jstring, jvalue,
+    JNIEnv, JNINativeInterface__1_2, jarray, jbooleanArray, jbyteArray, jint, jobjectArray, jsize,
+    jstring, jvalue,
 };
 
 /// The JVM's first argument to every native method. Only the JVM makes one.
@@ -61,15 +61,28 @@ impl Env {
         bytes
     }
 
+    /// A new array, or null if the JVM is about to throw for lack of memory.
+    pub(crate) fn array(self, bytes: &[u8]) -> jbyteArray {
+        let length = bytes.len() as jsize;
+        // SAFETY: the array is made to fit the bytes, and is filled only if it was made.
+        unsafe {
+            let array = (self.jni().NewByteArray)(self.0, length);
+            if !array.is_null() {
+                (self.jni().SetByteArrayRegion)(self.0, array, 0, length, bytes.as_ptr().cast());
+            }
+            array
+        }
+    }
+
     pub(crate) fn fill(self, array: jbooleanArray, values: &[bool]) {
         let length = values.len() as jsize;
         // SAFETY: the array is ours, and the JVM checks that the values fit.
         unsafe { (self.jni().SetBooleanArrayRegion)(self.0, array, 0, length, values.as_ptr()) };
     }
 
-    /// Runs a native method. After a failure Java sees an exception, and never the number.
-    pub(crate) fn throwing(self, call: impl FnOnce() -> Result<jlong, Failure>) -> jlong {
-        catch_panic(call).map_err(|failure| self.throw(&failure)).unwrap_or(0)
+    /// Runs a native method. After a failure Java sees an exception, and never the value.
+    pub(crate) fn throwing<T: Default>(self, call: impl FnOnce() -> Result<T, Failure>) -> T {
+        catch_panic(call).map_err(|failure| self.throw(&failure)).unwrap_or_default()
     }
 
     /// Has `Native.fail` throw. If a step fails, the JVM's own error is thrown instead.

@@ -3,9 +3,7 @@
 #![expect(unsafe_code, reason = "the edge where Java calls in")]
 
 mod env;
-
-use std::ffi::OsString;
-use std::os::unix::ffi::OsStringExt;
+mod fake;
 
 use inforce_edge::{Cache, Failure, Name, Options, check, open, pack, question};
 use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jobjectArray, jstring};
@@ -27,7 +25,7 @@ extern "system" fn Java_inforce_Native_open(
 ) -> jlong {
     env.throwing(|| {
         let given = |array| Some(env.bytes(array)).filter(|bytes| !bytes.is_empty());
-        let file = |array| given(array).map(|bytes| OsString::from_vec(bytes).into());
+        let file = |array| given(array).map(|bytes| inforce_edge::path(&bytes));
         let cache = open(Options {
             path: file(path),
             grace_ms: grace_ms.cast_unsigned(),

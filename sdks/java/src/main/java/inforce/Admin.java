@@ -61,7 +61,17 @@ public final class Admin {
   private final String bearer;
   private final long timeoutMs;
   private final HttpClient http;
+  private final Fake fake;
   private volatile int preferred;
+
+  /** A client that sends nothing, and writes to {@code fake}. */
+  Admin(Fake fake) {
+    this.fake = fake;
+    nodes = List.of();
+    bearer = null;
+    timeoutMs = 0;
+    http = null;
+  }
 
   /** A client of the nodes at {@code urls}, which are https except on loopback. */
   public Admin(List<URI> urls, String token) {
@@ -76,6 +86,7 @@ public final class Admin {
     if (!token.strip().matches("[!-~]+")) {
       throw new BadArgumentException("bad_config", "that is not a token");
     }
+    fake = null;
     nodes = urls.stream().map(Admin::secure).toList();
     bearer = "Bearer " + token.strip();
     timeoutMs = timeout.toMillis();
@@ -116,7 +127,16 @@ public final class Admin {
     if (!UTF_8.newEncoder().canEncode(body)) {
       throw new WriteException("bad_request", "a string is not Unicode", NOT_APPLIED, id);
     }
-    return retry(id, body);
+    return fake == null ? retry(id, body) : fromFake(id, fake.post(body));
+  }
+
+  private static Receipt fromFake(String id, String body) {
+    Reply reply = JSON.fromJson(body, Reply.class);
+    if (reply.outcome() == null) {
+      return JSON.fromJson(body, Receipt.class);
+    }
+    var outcome = reply.outcome().equals("unknown") ? UNKNOWN : NOT_APPLIED;
+    throw new WriteException(reply.type(), reply.detail(), outcome, id);
   }
 
   private Receipt retry(String id, String body) throws InterruptedException {

@@ -2,7 +2,6 @@ package inforce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,16 +21,14 @@ import java.util.stream.Stream;
  * {@code close}, which could race with a check: the garbage collector frees the handle.
  */
 public final class Cache {
-  private static final Cleaner CLEANER = Cleaner.create();
-
   /** A wait of the caller's choice polls from Java, so that an interrupt can end it. */
   private static final long POLL_INTERVAL_MS = 2;
 
   private final long handle;
 
-  private Cache(long handle) {
+  Cache(long handle) {
     this.handle = handle;
-    CLEANER.register(this, () -> Native.close(handle));
+    Native.CLEANER.register(this, () -> Native.close(handle));
   }
 
   /** Checks are refused until an agent keeps a cache at {@code path}, and follow its restarts. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -26,6 +27,8 @@ final class Native {
     }
   }
 
+  static final Cleaner CLEANER = Cleaner.create();
+
   private Native() {}
 
   static native long open(
@@ -47,6 +50,22 @@ final class Native {
   static native long checkMany(
       long cache, String[] names, String atLeast, int waitMs, boolean[] answers);
 
+  static native long fakeNew();
+
+  static native void fakeFree(long fake);
+
+  /** Returns a handle, as {@link #open} does. */
+  static native long fakeCache(long fake);
+
+  /** Takes the body of a write, and returns that of its reply. */
+  static native byte[] fakePost(long fake, byte[] request);
+
+  static native void fakeRefuse(long fake, String reason);
+
+  static native void fakeRecover(long fake);
+
+  static native void fakeAdvance(long fake, long ms);
+
   /** Called by the native methods, with a kind that is numbered as in inforce.h. */
   private static void fail(int kind, String reason, String message) {
     throw switch (kind) {
@@ -57,16 +76,21 @@ final class Native {
   }
 
   private static void loadFromJar() {
-    try (InputStream library = Native.class.getResourceAsStream("lib" + LIBRARY + ".so")) {
+    String name = System.mapLibraryName(LIBRARY);
+    try (InputStream library = Native.class.getResourceAsStream(name)) {
+      if (library == null) {
+        throw new UnsatisfiedLinkError("this jar was built for another system: it has no " + name);
+      }
       // Written in place, the file stays ours alone.
-      Path copy = Files.createTempFile(LIBRARY, ".so");
+      Path copy = Files.createTempFile(null, name);
       try {
         try (OutputStream file = Files.newOutputStream(copy)) {
           library.transferTo(file);
         }
         System.load(copy.toAbsolutePath().toString());
       } finally {
-        Files.delete(copy);
+        // Windows keeps a file that is loaded.
+        copy.toFile().delete();
       }
     } catch (IOException error) {
       throw new UncheckedIOException("cannot unpack inforce's native library", error);
