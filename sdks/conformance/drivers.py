@@ -40,6 +40,8 @@ JAVA = ["java", "-cp", f"{BUILT}/java:{BUILT}/java/*"]
 
 # Right for a test, which starts a JVM of its own, and wrong for a benchmark.
 STRICT_AND_QUICK_TO_START = ["-Xcheck:jni", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
+# The reader chains a handler for SIGBUS before the JVM's, of which -Xcheck:jni would print a warning.
+STRICT_AND_QUICK_TO_START += ["-XX:+AllowUserSignalHandlers"]
 
 DRIVERS = {
     "python": [sys.executable, ROOT / "sdks/conformance/python/driver.py"],
