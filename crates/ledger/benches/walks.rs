@@ -14,6 +14,7 @@ const TIMED_FOR: Duration = Duration::from_millis(500);
 fn main() {
     roles();
     parents();
+    crowding();
     judging();
 }
 
@@ -42,6 +43,28 @@ fn parents() {
         let links = parents.iter().map(|parent| Op::SetParent { resource: "chart", parent });
         let ledger = ledger_of(&Vec::from_iter(links.chain([grant("ana", "read")])));
         check(&format!("{count} parents"), &ledger, "ana");
+    }
+}
+
+/// The most actions that scoped administrators can give one subject, on a chart and above it.
+fn crowding() {
+    let (roles, junk) = (names("role", 10_000), names("junk", 64));
+    let mut chain = names("bay", 64);
+    chain.insert(0, "chart".to_owned());
+    for resources in [&chain[..1], &chain] {
+        let roles = roles.iter().map(|role| Op::DefineRole { role, actions: vec!["read"] });
+        let links =
+            resources.windows(2).map(|it| Op::SetParent { resource: &it[0], parent: &it[1] });
+        let grants = resources.iter().flat_map(|resource| {
+            let grants = junk.iter().map(move |action| Triple { subject: "ana", action, resource });
+            grants.map(|grant| Op::Grant { grant, expires_unix_ms: None })
+        });
+        let ledger = ledger_of(&Vec::from_iter(roles.chain(links).chain(grants)));
+        check(
+            &format!("64 other actions on each of {} resources", resources.len()),
+            &ledger,
+            "ana",
+        );
     }
 }
 
