@@ -3,12 +3,12 @@
 //! These tests need `unshare`, and either root or unprivileged user namespaces.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
 
-use inforce_index::{Delta, Id, Pinned, Space, WriteError, Writer};
+use inforce_index::{Delta, Edge, Id, Space, WriteError, Writer};
 use inforce_protocol::{Incarnation, Origin, Position};
 use inforce_worker::{Cache, Refusal};
 
@@ -34,14 +34,26 @@ fn mount_tmpfs(cache: &Path, options: &str) {
     assert!(mount.status().unwrap().success());
 }
 
-/// A region of many pages, and a pin that reads them without a look at the deadline, as a check does
-/// that was paused after its own look.
-fn paused_reader(path: &Path) -> (Writer, Pinned) {
-    let (mut writer, mut names) = (agent(path, 1, 5, true), Delta::default());
-    (1..20_000).for_each(|id| names.set_name(Space::Subject, Id(id), Some(&id.to_string())));
-    writer.apply(&names.encode(), Position(6)).unwrap();
-    let pinned = writer.pin();
-    (writer, pinned)
+/// A region in which one subject's grants fill many pages.
+fn large_region(path: &Path) -> Writer {
+    let (mut writer, mut grants) = (agent(path, 1, 5, true), Delta::default());
+    (1..200_000).for_each(|id| grants.set_edge(Edge::grant(Id(0), Id(0), Id(id * 997)), true));
+    writer.apply(&grants.encode(), Position(6)).unwrap();
+    writer
+}
+
+/// Pauses whoever writes a snapshot to it, in the midst of a record, as a worker may be in a check.
+struct PauseFor<F>(Option<F>);
+
+impl<F: FnOnce()> Write for PauseFor<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.take_if(|_| bytes.len() > 1_000).into_iter().for_each(|meanwhile| meanwhile());
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[test]
@@ -89,15 +101,17 @@ fn a_reader_outlives_its_region_being_freed_on_a_full_file_system() {
         let (path, _directory) = temp_path();
         return run_in(&["--mount"], &path);
     };
-    mount_tmpfs(&path, "size=4m");
-    let (writer, pinned) = paused_reader(&path);
-    let cache = Cache::open(&path);
+    mount_tmpfs(&path, "size=16m");
+    let writer = large_region(&path);
+    let (pinned, cache) = (writer.pin(), Cache::open(&path));
     assert!(cache.check("ana", "read", "chart").unwrap().allowed);
-    writer.gate().close();
-    drop(writer);
-    fs::write(path.with_file_name("filler"), vec![1; 4 << 20]).unwrap_err();
-
-    assert!(matches!(pinned.write_snapshot(Vec::new()), Err(WriteError::Freed)));
+    let free_and_fill = || {
+        writer.gate().close();
+        drop(writer);
+        fs::write(path.with_file_name("filler"), vec![1; 16 << 20]).unwrap_err();
+    };
+    let read = pinned.write_snapshot(PauseFor(Some(free_and_fill)));
+    assert!(matches!(read, Err(WriteError::Freed)), "{read:?}");
     assert!(cache.check("ana", "read", "chart").is_err());
 }
 
@@ -110,7 +124,7 @@ fn any_other_sigbus_is_left_to_the_host() {
         let ended = this_test(&["prlimit", "--core=0"], "inside", &path).output().unwrap();
         return assert_eq!(ended.status.signal(), Some(SIGBUS), "{ended:?}");
     };
-    let (_writer, pinned) = paused_reader(&path);
+    let writer = large_region(&path);
     fs::File::options().write(true).open(&path).unwrap().set_len(4_096).unwrap();
-    pinned.write_snapshot(Vec::new()).ok();
+    writer.pin().write_snapshot(Vec::new()).ok();
 }
