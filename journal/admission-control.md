@@ -58,3 +58,23 @@ Each node kept 64 feed links and 64 lease links of the hoarder, and answered 207
 [its server's absences](fencing.md) keep it out. No limit on numbers prevents that, since one incarnation is enough.
 
 `hostile` reported its first 10 s apart when these figures were taken. That hid the miss, so the scenario now counts from its first second.
+
+## A budget for each name
+
+The penalties for faults judge one incarnation, partly on its own word, so a stolen certificate could spread its harm over many. Three rules close that:
+
+- **A first lease is earned**, by keeping up for 20% of its length. A fixed 50 ms came first (`ff104d6`), and lost: on a busy machine an
+  invented incarnation lasted that long by accident, and left a lease of 2 s behind.
+- **A long lease is given on credit.** Delay spends a name's credit, and a name without any gets twice the fleet's length.
+- **A name's caches share one limit on delay**, and the fleet's health is counted in servers, so that 64 lagging incarnations are not a majority.
+
+`inforce-lab bench steady hostile impostor --servers 20 --workers 2 --checks 4000 --grants 100000 --seconds 10`, debug builds, a load average of 60 to 100
+on 32 cores, 2 runs each. No healthy server refused a check in any run.
+
+| wait p99, ms | steady | hostile | impostor |
+| --- | --- | --- | --- |
+| a probation of 50 ms | 59, 36 | **1,284**, 60 | 828, 844 |
+| a probation of 20% of the lease | 65, 86 | 44, 19 | 867, 860 |
+
+**The impostor is not stopped, only bounded.** It behaves until it has leases, and then fails exactly as an honest server with a 700 ms stall does. Suppressing
+it sooner would suppress honest servers too, and few refusals matter more than short waits. `status` names it, and revoking its certificate ends it.

@@ -246,3 +246,7 @@ Each test fails without its fix.
 | **Breaking the glass was refused while 100 of the person's accesses waited for a review.** | [The limit is a rate.](break-glass.md#a-full-list) | `slow_reviewers_never_refuse_an_emergency_but_a_flood_is_refused` in `crates/rights/src/review_list.rs` |
 | **Revoking a role on a ward said nothing, though the person kept one of its actions, or a chart in the ward.** | [The receipt walks down from both.](receipts.md#roles-and-wards) | `a_revoked_role_on_a_ward_is_followed_to_its_actions_and_charts_within_a_bound` in `crates/ledger/tests/ledger/receipts.rs` |
 | On a crowded machine a cache left its feeder in the middle of the largest range, for a node that had caught up and ranked higher, and began again. | A range that has begun is finished, unless its feeder fails. [The test that showed it still fails](bursts.md#the-largest-request-on-a-starved-machine) when the machine is starved. | `a_better_ranked_node_that_catches_up_waits_for_the_end_of_a_long_range` in `crates/protocol/src/policy/feeder.rs` |
+| One certificate could abandon a lease of 2 s every 7 s, or outvote a small fleet with 64 lagging incarnations. | [A budget for each name.](admission-control.md#a-budget-for-each-name) | `crates/protocol/tests/protocol/hostile.rs` |
+| Relayed lease requests passed no rate limit, and a server could download snapshots and the log without end. | One allowance for each server. | `relayed_and_direct_requests_share_one_rate_limit` in `crates/cli/tests/cluster/certificates.rs` |
+| A node with a wiped disk, which knew of no revocation yet, spoke to a revoked cache. | A node that has not caught up tells a cache nothing. | `a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing` in `crates/cli/tests/cluster/certificates.rs` |
+| A check that was paused while its region was freed died of SIGBUS if the tmpfs was full. | The fault maps zeroes over a freed region, and the check refuses. | `a_reader_outlives_its_region_being_freed_on_a_full_file_system` in `crates/worker/tests/worker/namespaces.rs` |

@@ -22,7 +22,7 @@ use self::spells::Spells;
 use super::fleet::{Fleet, Leaseholder};
 use super::progress::FleetProgress;
 use super::tuning::{
-    FLEET_LEASES_FREE, NODE_STALL, OUTAGE, PROBATION, SHORTEST_ADAPTIVE, STUCK, Scale,
+    FLEET_LEASES_FREE, NODE_STALL, OUTAGE, PROBATION_ONE_IN, SHORTEST_ADAPTIVE, STUCK, Scale,
     TOLERATED_LAG,
 };
 use super::{Cache, Decision, FleetLag, Policy};
@@ -50,7 +50,8 @@ pub struct Suppression {
 /// What is held against one incarnation.
 #[derive(Debug, Default)]
 pub struct Account {
-    first_heard: Option<Moment>,
+    /// Since when it has asked for its first lease without falling behind.
+    kept_up_since: Option<Moment>,
     /// Boxed to keep the lease table small, since a vouch scans it.
     watched: Option<Box<Watched>>,
 }
@@ -82,12 +83,12 @@ impl Policy for Suppression {
         let allowed = self.allowed_length(now, server);
         let scale = Scale::of_request(request, self.fleet.adaptive_lease, allowed);
         self.charge_past_faults(now, server, request, scale, account);
+        let is_behind = !record.may_answer(now) && self.would_only_delay(now, scale, record);
+        account.kept_up_since = account.kept_up_since.or(Some(now)).filter(|_| !is_behind);
         let length = if self.is_suppressed(now, account) || self.budgets.is_suppressed(now, server)
         {
             Err(Withheld::Suppressed)
-        } else if self.fleet.adapts && account.is_on_probation(now)
-            || !record.may_answer(now) && self.would_only_delay(now, scale, record)
-        {
+        } else if is_behind || self.fleet.adapts && account.is_on_probation(now, request.length) {
             Err(Withheld::Behind)
         } else {
             let watched = account.watch(now, server, scale);
@@ -106,7 +107,6 @@ impl Policy for Suppression {
     }
 
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
-        cache.account.first_heard.get_or_insert(now);
         let Some(watched) = &mut cache.account.watched else { return };
         match report {
             Report::Applied(..) => {
@@ -281,9 +281,10 @@ fn leaseholders<'a>(
 
 impl Account {
     /// An incarnation that is gone as soon as it has come would only leave its lease behind.
-    fn is_on_probation(&self, now: Moment) -> bool {
+    fn is_on_probation(&self, now: Moment, asked: LeaseLength) -> bool {
         let has_had_lease = self.watched.as_ref().is_some_and(|it| !it.asked.is_zero());
-        !has_had_lease && self.first_heard.is_none_or(|at| now.since(at) < PROBATION)
+        let probation = asked.get() / PROBATION_ONE_IN;
+        !has_had_lease && self.kept_up_since.is_none_or(|at| now.since(at) < probation)
     }
 
     fn watch(&mut self, now: Moment, server: CacheName, scale: Scale) -> &mut Watched {

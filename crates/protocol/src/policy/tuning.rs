@@ -94,8 +94,9 @@ pub(super) const FLEET_LEASES_FREE: u32 = 2;
 pub(super) const DELAY_ONE_IN: u32 = 8;
 pub(super) const DELAY_AT_ONCE: Threshold = Threshold::micros(3_000_000);
 
-/// Where leases adapt, an incarnation gets none until it has lasted this long.
-pub(super) const PROBATION: Duration = Duration::from_millis(50);
+/// Where leases adapt, an incarnation earns its first by keeping up for one part in this many of the
+/// length that it asks for. That is less than a round, so a cache's second request succeeds.
+pub(super) const PROBATION_ONE_IN: u32 = 5;
 
 /// A node that has made no survey for this long was paused itself, and blames no cache.
 pub(super) const NODE_STALL: Duration = Duration::from_millis(100);

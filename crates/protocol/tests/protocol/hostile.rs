@@ -89,6 +89,14 @@ fn incarnations_that_take_a_lease_and_vanish_delay_nothing_and_do_not_pile_up() 
 }
 
 #[test]
+fn a_first_lease_takes_keeping_up_for_a_fifth_of_its_length() {
+    let mut scene = Scene::new(Suppression::default());
+    scene.run(ms(1_000), |it| _ = it.ask(0, Mark::default()));
+    assert_eq!(scene.behave(0, ms(390)), None);
+    assert_eq!(scene.behave(0, ms(30)), Some(MAX_LEASE));
+}
+
+#[test]
 fn a_server_that_abandons_a_long_lease_gets_twice_the_fleets_until_it_has_earned_more() {
     let mut scene = Scene::new(Suppression::default());
     for incarnation in 0..10 {
@@ -130,7 +138,7 @@ fn siblings_that_take_turns_to_be_late_delay_writes_for_a_quarter_of_the_time_at
 #[test]
 fn one_servers_many_lagging_caches_are_not_a_congested_fleet() {
     let mut scene = Scene::new(Suppression::default());
-    scene.run(ms(200), |it| (0..64).for_each(|cache| _ = it.ask(cache, it.history.mark())));
+    scene.run(ms(500), |it| (0..64).for_each(|cache| _ = it.ask(cache, it.history.mark())));
     let stuck = scene.history.mark();
     scene.run(ms(200), |it| (0..64).for_each(|cache| _ = it.ask(cache, stuck)));
     assert_eq!(scene.node.leaseholders(), 64 + u32::from(HONEST_SERVERS));
