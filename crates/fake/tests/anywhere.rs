@@ -104,7 +104,7 @@ fn it_takes_stores_models_and_tuples() {
         json!({"op": op, "store": "docs", "user": user, "relation": "viewer", "object": object}),
     );
     let views = |user| {
-        let scope = Some(Scope { store: "docs", model: None });
+        let scope = Some(Scope::new("docs"));
         let question = Question { scope, ..Question::new(user, "viewer", object) };
         fake.cache().ask(question, Demand::default()).unwrap().allowed
     };
