@@ -90,12 +90,13 @@ fn try_out(mutant: &Mutant, tree: &Tree, tests: &str) -> Result<String> {
 
 /// Runs tests in the copy, and returns the first failure. Code that does not build is an error.
 fn test(tests: &str) -> Result<Option<String>> {
-    let cargo_test =
-        format!("cd {COPY} && RUST_BACKTRACE=0 cargo test --target-dir target {tests}");
-    read(&format!("{cargo_test} --quiet --no-run")).context("it does not compile")?;
-    let output = read(&format!("{cargo_test} 2>&1 || true"))?;
-    if output.contains("test result: ok.") {
-        ensure!(!output.contains("ok. 0 passed"), "`{tests}` names no test");
+    let cargo_test = format!("cd {COPY} && RUST_BACKTRACE=0 cargo test --target-dir target");
+    read(&format!("{cargo_test} --quiet --no-run {tests}")).context("it does not compile")?;
+    let output = read(&format!("{cargo_test} {tests} 2>&1 || true"))?;
+    // Each test program reports by itself, even one that has none of the tests.
+    let passed = output.matches("test result: ok.").count();
+    if passed > 0 && passed == output.matches("     Running ").count() {
+        ensure!(output.matches("ok. 0 passed").count() < passed, "`{tests}` names no test");
         return Ok(None);
     }
     let mut from_panic = output.lines().skip_while(|line| !line.contains("panicked at"));

@@ -16,11 +16,13 @@ mod hostile;
 mod index;
 mod load;
 mod local;
+mod models;
 mod news;
 mod openfga;
 mod probe;
 mod remote;
 mod report;
+mod rows;
 mod scale;
 mod scenario;
 mod servers;
@@ -38,6 +40,7 @@ use anyhow::Result;
 use tokio::runtime::{Builder, Runtime};
 
 pub(crate) use crate::bench::report::Format;
+use crate::bench::rows::Row;
 use crate::bench::scenario::Scenario;
 use crate::bench::size::SizeFlags;
 use crate::binaries::Build;
@@ -62,6 +65,7 @@ pub(crate) struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Part {
     Index(index::Args),
+    Models(models::Args),
     Scale(scale::Args),
     PowerCut(scale::power_cut::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
@@ -114,7 +118,8 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         None => return local::run(&args.local, format),
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
         Some(Part::Openfga(args)) => return openfga::run(args, format),
-        Some(Part::Index(args)) => measure_index(args, format)?,
+        Some(Part::Index(args)) => print_rows(format, |show| index::run(args, show))?,
+        Some(Part::Models(args)) => print_rows(format, |show| models::run(args, show))?,
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
         Some(Part::PowerCut(args)) => runtime()?.block_on(scale::power_cut::run(args, format))?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
@@ -125,11 +130,15 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn measure_index(args: &index::Args, format: Format) -> Result<()> {
+/// Prints rows as `measure` shows them, or else all of them at the end, as JSON.
+fn print_rows(
+    format: Format,
+    measure: impl FnOnce(&mut dyn FnMut(&Row)) -> Result<Vec<Row>>,
+) -> Result<()> {
     match format {
-        Format::Text => drop(index::run(args, |row| println!("{row}"))?),
+        Format::Text => drop(measure(&mut |row| println!("{row}"))?),
         Format::Json => {
-            let rows = index::run(args, |_| {})?;
+            let rows = measure(&mut |_| {})?;
             println!("{}", serde_json::to_string_pretty(&rows)?);
         }
     }

@@ -1,71 +1,86 @@
-//! Builds models in OpenFGA's JSON from calls that read like its language, and changes to tuples.
+//! Models as calls that read like OpenFGA's language, their JSON, and changes to tuples.
 
 use inforce_api::{Change, ModelJson, Name, StoreName};
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 /// The right side of a `define`.
-pub(crate) struct Rule {
-    rewrite: Value,
-    /// The kinds of user that a tuple may have.
-    admits: Vec<Value>,
+pub(crate) enum Rule {
+    /// `[user, user:*, team#member]`
+    Direct(&'static [&'static str]),
+    /// Another relation of the same object.
+    Computed(&'static str),
+    /// `relation from link`
+    From(&'static str, &'static str),
+    Or(Vec<Self>),
+    And(Box<[Self; 2]>),
+    ButNot(Box<[Self; 2]>),
 }
 
-/// `[user, user:*, team#member]`
-pub(crate) fn direct(kinds: &[&str]) -> Rule {
-    let admit = |kind: &&str| match (kind.split_once('#'), kind.strip_suffix(":*")) {
-        (Some((kind, relation)), _) => json!({ "type": kind, "relation": relation }),
-        (_, Some(kind)) => json!({ "type": kind, "wildcard": {} }),
-        _ => json!({ "type": kind }),
-    };
-    Rule { rewrite: json!({ "this": {} }), admits: kinds.iter().map(admit).collect() }
-}
-
-/// Another relation of the same object.
-pub(crate) fn computed(relation: &str) -> Rule {
-    Rule { rewrite: json!({ "computedUserset": { "relation": relation } }), admits: vec![] }
-}
-
-/// `relation from link`
-pub(crate) fn from(relation: &str, link: &str) -> Rule {
-    let both =
-        json!({ "tupleset": { "relation": link }, "computedUserset": { "relation": relation } });
-    Rule { rewrite: json!({ "tupleToUserset": both }), admits: vec![] }
-}
+/// A type, one of its relations, and what that means.
+pub(crate) type Definition = (&'static str, &'static str, Rule);
 
 impl Rule {
+    /// `a or b or c` is one union of three, as OpenFGA's own tools would write it.
     pub(crate) fn or(self, other: Self) -> Self {
-        self.chain("union", other)
+        match self {
+            Self::Or(earlier) => Self::Or(earlier.into_iter().chain([other]).collect()),
+            _ => Self::Or(vec![self, other]),
+        }
     }
 
     pub(crate) fn and(self, other: Self) -> Self {
-        self.chain("intersection", other)
+        Self::And(Box::new([self, other]))
     }
 
     pub(crate) fn but_not(self, other: Self) -> Self {
-        let rewrite = json!({ "difference": { "base": self.rewrite, "subtract": other.rewrite } });
-        Self { rewrite, admits: [self.admits, other.admits].concat() }
+        Self::ButNot(Box::new([self, other]))
     }
 
-    /// `a or b or c` is one union of three, as OpenFGA's own tools would write it.
-    fn chain(self, operator: &str, other: Self) -> Self {
-        let earlier = self.rewrite[operator]["child"].as_array().cloned();
-        let children = [earlier.unwrap_or(vec![self.rewrite]), vec![other.rewrite]].concat();
-        let admits = [self.admits, other.admits].concat();
-        Self { rewrite: json!({ operator: { "child": children } }), admits }
+    /// Adds to `admitted` the kinds of user that a tuple may have.
+    fn json(&self, admitted: &mut Vec<Value>) -> Value {
+        let mut each = |rules: &[Self]| Vec::from_iter(rules.iter().map(|it| it.json(admitted)));
+        let named = |relation| json!({ "relation": relation });
+        match self {
+            Self::Or(rules) => json!({ "union": { "child": each(rules) } }),
+            Self::And(both) => json!({ "intersection": { "child": each(&both[..]) } }),
+            Self::ButNot(pair) => {
+                let pair = each(&pair[..]);
+                json!({ "difference": { "base": pair[0], "subtract": pair[1] } })
+            }
+            Self::Computed(relation) => json!({ "computedUserset": named(relation) }),
+            Self::From(relation, link) => json!({
+                "tupleToUserset": { "tupleset": named(link), "computedUserset": named(relation) },
+            }),
+            Self::Direct(kinds) => {
+                admitted.extend(kinds.iter().copied().map(kind_of_user));
+                json!({ "this": {} })
+            }
+        }
     }
 }
 
-/// A model of these types, each with its relations.
-pub(crate) fn model<const N: usize>(types: [(&str, Vec<(&str, Rule)>); N]) -> ModelJson {
-    let types = types.map(|(name, rules)| {
-        let (mut relations, mut metadata) = (Map::new(), Map::new());
-        for (relation, Rule { rewrite, admits }) in rules {
-            relations.insert(relation.into(), rewrite);
-            metadata.insert(relation.into(), json!({ "directly_related_user_types": admits }));
+fn kind_of_user(kind: &str) -> Value {
+    match (kind.split_once('#'), kind.strip_suffix(":*")) {
+        (Some((kind, relation)), _) => json!({ "type": kind, "relation": relation }),
+        (_, Some(kind)) => json!({ "type": kind, "wildcard": {} }),
+        _ => json!({ "type": kind }),
+    }
+}
+
+/// The model that has the type `user` and these definitions, which come a type at a time.
+pub(crate) fn model(definitions: &[Definition]) -> ModelJson {
+    let mut types = vec![json!({ "type": "user" })];
+    for of_one_type in definitions.chunk_by(|one, next| one.0 == next.0) {
+        let mut defined = json!({ "type": of_one_type[0].0 });
+        for (_, relation, rule) in of_one_type {
+            let mut admitted = Vec::new();
+            defined["relations"][relation] = rule.json(&mut admitted);
+            defined["metadata"]["relations"][relation] =
+                json!({ "directly_related_user_types": admitted });
         }
-        json!({ "type": name, "relations": relations, "metadata": { "relations": metadata } })
-    });
-    let model = json!({ "schema_version": "1.1", "type_definitions": types.as_slice() });
+        types.push(defined);
+    }
+    let model = json!({ "schema_version": "1.1", "type_definitions": types });
     model.to_string().parse().expect("a model is an object")
 }
 

@@ -1,9 +1,11 @@
 //! Generates a benchmark's grants from a seed, so that no process has to hold them.
 //!
 //! [`Data`] gives each subject 20 direct grants, for clusters. [`hospital`] is skewed and nested,
-//! for the index alone.
+//! for the index alone. A [`world`] fills a model with tuples, and [`samples`] has three.
 
 pub(super) mod hospital;
+pub(super) mod samples;
+pub(super) mod world;
 
 use std::fmt::Write;
 

@@ -8,9 +8,8 @@ mod baseline;
 mod changes;
 mod checks;
 mod memory;
-mod report;
 mod server;
-mod traffic;
+pub(super) mod traffic;
 
 use std::path::PathBuf;
 
@@ -18,8 +17,8 @@ use anyhow::Result;
 
 use crate::bench::data::hospital::Hospital;
 use crate::bench::index::baseline::Baseline;
-use crate::bench::index::report::{Report, Row};
 use crate::bench::index::server::Server;
+use crate::bench::rows::{Report, Row};
 
 /// Measure one server's index at full size: memory, checks, changes and restarts.
 ///

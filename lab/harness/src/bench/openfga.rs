@@ -1,6 +1,6 @@
 //! `inforce-lab bench openfga`: the same data and load, on a running OpenFGA, for comparison.
 
-mod api;
+pub(super) mod api;
 mod peer;
 
 use std::path::Path;
@@ -52,7 +52,8 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     );
     inforce_files::raise_open_file_limit()?;
     let (runtime, memory) = (crate::bench::runtime()?, Scratch::new(Path::new("/dev/shm"))?);
-    let peer = Arc::new(Peer::new(runtime.block_on(Store::create(&args.url))?));
+    let peer =
+        Arc::new(Peer::new(runtime.block_on(Store::create(&args.url, api::model_of_grants()))?));
     let board = Arc::new(Board::create(memory.path(), &size, 1)?);
     let (noticeboard, cues) = Noticeboard::new(board.clone());
     let (handle, audience) = (runtime.handle().clone(), Arc::new(noticeboard));

@@ -102,3 +102,17 @@ async fn it_takes_a_cluster_through_every_heavy_moment() {
     assert_eq!(last["phase"], "a node with an empty disk serves again");
     assert!(last["node_peak_mb"].as_u64() > Some(0), "{last}");
 }
+
+#[tokio::test]
+async fn every_dataset_of_models_agrees_with_the_naive_evaluator() {
+    let lab = Lab::new().await;
+    let size = "--tuples 20000 --checks 2000 --rounds 1 --nodes 1 --servers 1 --scratch .";
+    let line = format!("bench models grants direct hospital github gdrive {size} --json");
+    let rows = lab.run(&line).await.json();
+    let figures = rows.as_array().unwrap().iter().flat_map(|it| it["figures"].as_array().unwrap());
+    let allowed: Vec<_> = figures.filter(|it| it["name"] == "percent allowed").collect();
+    assert_eq!(allowed.len(), 5);
+    for share in allowed {
+        assert!((20.0..95.0).contains(&share["value"].as_f64().unwrap()), "{share}");
+    }
+}

@@ -5,6 +5,7 @@
 //! which is in a department, which holds a role on wards, which are the parents of records.
 
 use inforce_index::{Delta, Edge, Id, Relation, Space};
+use rand::{Rng, RngExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::SHUFFLE;
@@ -83,6 +84,15 @@ impl Hospital {
 
     pub(crate) fn grants(self, person: u32) -> impl Iterator<Item = [u32; 3]> {
         (0..self.grant_count(person)).map(move |nth| self.grant(person, nth))
+    }
+
+    /// A question about a subject's own grants that has this answer.
+    pub(crate) fn question(self, subject: u32, allowed: bool, random: &mut impl Rng) -> [u32; 3] {
+        if allowed {
+            return self.grant(subject, random.random_range(0..self.grant_count(subject)));
+        }
+        let resource = random.random_range(0..self.resources);
+        [subject, (self.action_on(subject, resource) + 1) % ACTIONS, resource]
     }
 
     /// The only action that a person could hold directly on a resource.

@@ -8,9 +8,9 @@ use inforce_protocol::Position;
 use crate::bench::data::hospital::{GIANT, Hospital, edge};
 use crate::bench::index::baseline::{self, Baseline};
 use crate::bench::index::checks;
-use crate::bench::index::report::{Figure, Report, Times};
 use crate::bench::index::server::{Server, timed};
 use crate::bench::index::traffic::Case;
+use crate::bench::rows::{Figure, Report, Times};
 
 type Grant = [u32; 3];
 

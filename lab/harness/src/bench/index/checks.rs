@@ -10,9 +10,9 @@ use inforce_protocol::Position;
 use inforce_worker::Cache;
 
 use crate::bench::index::baseline::Baseline;
-use crate::bench::index::report::{Figure, Report};
 use crate::bench::index::server::Server;
 use crate::bench::index::traffic::{Case, Mix, PAGE, Traffic, as_imported};
+use crate::bench::rows::{Figure, Report};
 
 const PAGES: usize = 1_000_000 / PAGE;
 /// The index and the baseline take turns, so that a neighbour's noise falls on both alike.

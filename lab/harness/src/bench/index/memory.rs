@@ -10,9 +10,9 @@ use inforce_worker::Cache;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 use crate::bench::data::hospital::Hospital;
-use crate::bench::index::report::{Figure, Report};
 use crate::bench::index::server::Server;
 use crate::bench::index::traffic::{Mix, Traffic, as_imported};
+use crate::bench::rows::{Figure, Report};
 
 const CHANGES: usize = 10_000_000;
 const SEATS_A_BATCH: u32 = 25;

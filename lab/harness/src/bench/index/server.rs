@@ -11,7 +11,7 @@ use inforce_worker::Cache;
 use tempfile::TempDir;
 
 use crate::bench::data::hospital::Hospital;
-use crate::bench::index::report::{Figure, Report};
+use crate::bench::rows::{Figure, Report};
 
 /// The largest request.
 const IMPORT_BATCH: usize = 250_000;

@@ -7,15 +7,15 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 
-use crate::bench::data::hospital::{ACTIONS, DEPARTMENTS, GIANT, Hospital, NESTED_EVERY, REVIEW};
+use crate::bench::data::hospital::{DEPARTMENTS, GIANT, Hospital, NESTED_EVERY, REVIEW};
 use crate::bench::index::baseline::{self, Baseline};
-use crate::bench::index::report::Times;
 use crate::bench::index::server::timed;
+use crate::bench::rows::Times;
 
 /// Questions are spelled out this many at a time, outside the time that is measured.
 pub(crate) const PAGE: usize = 200;
 
-const ALLOWED_SHARE: f64 = 0.8;
+pub(crate) const ALLOWED_SHARE: f64 = 0.8;
 
 /// Who asks, and about what.
 #[derive(Clone, Copy)]
@@ -91,16 +91,7 @@ impl Traffic {
             Mix::Giant => GIANT,
             Mix::Nested => return Case { numbers: self.nested(allowed), allowed },
         };
-        Case { numbers: self.direct(subject, allowed), allowed }
-    }
-
-    fn direct(&mut self, subject: u32, allowed: bool) -> [u32; 3] {
-        let Self { hospital, random, .. } = self;
-        if allowed {
-            return hospital.grant(subject, random.random_range(0..hospital.grant_count(subject)));
-        }
-        let resource = random.random_range(0..hospital.resources);
-        [subject, (hospital.action_on(subject, resource) + 1) % ACTIONS, resource]
+        Case { numbers: self.hospital.question(subject, allowed, &mut self.random), allowed }
     }
 
     fn nested(&mut self, allowed: bool) -> [u32; 3] {

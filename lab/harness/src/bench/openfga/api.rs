@@ -5,14 +5,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use inforce_api::Change;
 use serde_json::{Map, Value, json};
 
-use crate::bench::data::{ACTIONS, Names};
+use crate::bench::data::ACTIONS;
 
 /// OpenFGA's default limit.
 const CHANGES_PER_REQUEST: usize = 100;
 const REQUESTS_AT_ONCE: usize = 8;
 
-/// A new store, with a model in which each action is a direct relation of an account to a chart.
-pub(super) struct Store {
+/// A new store, with one model.
+pub(crate) struct Store {
     http: reqwest::Client,
     /// The store's address on each instance.
     urls: Vec<String>,
@@ -20,7 +20,7 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub(super) async fn create(instances: &[String]) -> Result<Self> {
+    pub(crate) async fn create(instances: &[String], model: Value) -> Result<Self> {
         #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let http = reqwest::Client::builder().no_proxy().build()?;
@@ -28,20 +28,24 @@ impl Store {
         let created = store.post(0, "stores", json!({ "name": "inforce bench" })).await?;
         let id = created["id"].as_str().context("OpenFGA gave the store no id")?;
         store.urls.iter_mut().for_each(|url| *url = format!("{url}/stores/{id}"));
-        let written = store.post(0, "authorization-models", model()).await?;
+        let written = store.post(0, "authorization-models", model).await?;
         store.model = written["authorization_model_id"].clone();
         Ok(store)
     }
 
     /// Through the first instance, in as many requests as it takes.
-    pub(super) async fn write(&self, changes: &[Change]) -> Result<()> {
+    pub(crate) async fn write(&self, changes: &[Change]) -> Result<()> {
         let requests: Vec<_> =
             changes.chunks(CHANGES_PER_REQUEST).map(|part| self.write_once(part)).collect();
         stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 
-    pub(super) async fn check(&self, instance: usize, names: &Names) -> Result<bool> {
-        let question = tuple(&names.subject, names.action, &names.resource);
+    pub(crate) async fn check(
+        &self,
+        instance: usize,
+        [user, relation, object]: [&str; 3],
+    ) -> Result<bool> {
+        let question = tuple(user, relation, object);
         let body = json!({ "authorization_model_id": self.model, "tuple_key": question });
         let reply = self.post(instance, "check", body).await?;
         reply["allowed"].as_bool().context("OpenFGA gave no decision")
@@ -57,7 +61,13 @@ impl Store {
                 Change::Revoke { subject, action, resource } => {
                     deletes.push(tuple(subject, action, resource))
                 }
-                _ => bail!("the load makes only grants and revocations"),
+                Change::WriteTuple { user, relation, object, .. } => {
+                    writes.push(tuple(user, relation, object))
+                }
+                Change::DeleteTuple { user, relation, object, .. } => {
+                    deletes.push(tuple(user, relation, object))
+                }
+                _ => bail!("the load only adds and removes grants and tuples"),
             }
         }
         let mut body = json!({ "authorization_model_id": self.model });
@@ -82,7 +92,8 @@ fn tuple(subject: &str, action: &str, resource: &str) -> Value {
     json!({ "user": subject, "relation": action, "object": resource })
 }
 
-fn model() -> Value {
+/// Each action is a direct relation of an account to a chart.
+pub(super) fn model_of_grants() -> Value {
     let each = |value: Value| Map::from_iter(ACTIONS.map(|name| (name.to_owned(), value.clone())));
     let of_accounts = json!({ "directly_related_user_types": [{ "type": "account" }] });
     let chart = json!({

@@ -44,6 +44,7 @@ impl Peer {
         tally: Tally<'_>,
     ) {
         let (began, before) = (Instant::now(), self.truth(question));
+        let names = [names.subject.as_str(), names.action, &names.resource];
         let reply = self.store.check(rand::random::<u16>().into(), names).await;
         tally.add(Count::Healthy, 1);
         tally.time(Latency::Call, began.elapsed());

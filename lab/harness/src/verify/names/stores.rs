@@ -3,10 +3,12 @@
 use inforce_api::{Change, ModelJson, Name, Ulid};
 use inforce_checker::{
     store::{Formula, Kind, Model, StoreOp, Tuple},
-    ward::{Op, Triple},
+    ward::{ACTIONS, Op, Triple},
 };
 
-use crate::models::{Rule, computed, direct, from};
+use crate::models::Rule;
+
+const PERMISSIONS: [&str; ACTIONS as usize] = ["may_0", "may_1", "may_2", "may_3"];
 
 pub(super) fn store(store: u8) -> String {
     format!("clinic-{store}")
@@ -20,15 +22,15 @@ pub(super) fn model_id(number: u32) -> Ulid {
 /// confusing two stores shows. Each has users of its own, since a suspension spans stores.
 pub(super) fn question(store: u8, triple: Triple) -> [String; 3] {
     let user = format!("user:{}", person(store, triple.subject()));
-    [user, permission(triple.action()), format!("patient:{}", triple.resource())]
+    [
+        user,
+        PERMISSIONS[usize::from(triple.action())].into(),
+        format!("patient:{}", triple.resource()),
+    ]
 }
 
 fn person(store: u8, number: u8) -> String {
     format!("nurse-{store}-{number}")
-}
-
-fn permission(number: u8) -> String {
-    format!("may_{number}")
 }
 
 pub(super) fn change(number: u8, op: &Op) -> Change {
@@ -73,31 +75,30 @@ fn tuple(store: u8, Tuple(kind, from, to): Tuple) -> [String; 3] {
 }
 
 fn model(model: &Model) -> ModelJson {
-    let with_teams = || direct(&["user", "team#member"]);
-    let treats = if model.teams_treat { with_teams() } else { direct(&["user"]) };
-    let names = [0, 1, 2, 3].map(permission);
-    let permissions = names.iter().map(String::as_str).zip(model.permissions.iter().map(rule));
-    let mut patient = vec![
-        ("unit", direct(&["unit"])),
-        ("treats", treats),
-        ("blocked", with_teams()),
-        ("open", direct(&["user:*"])),
+    let with_teams = || Rule::Direct(&["user", "team#member"]);
+    let mut definitions = vec![
+        ("team", "member", with_teams()),
+        ("unit", "staff", Rule::Direct(&["user"])),
+        ("patient", "unit", Rule::Direct(&["unit"])),
+        (
+            "patient",
+            "treats",
+            if model.teams_treat { with_teams() } else { Rule::Direct(&["user"]) },
+        ),
+        ("patient", "blocked", with_teams()),
+        ("patient", "open", Rule::Direct(&["user:*"])),
     ];
-    patient.extend(permissions);
-    crate::models::model([
-        ("user", vec![]),
-        ("team", vec![("member", with_teams())]),
-        ("unit", vec![("staff", direct(&["user"]))]),
-        ("patient", patient),
-    ])
+    let permissions = PERMISSIONS.into_iter().zip(&model.permissions);
+    definitions.extend(permissions.map(|(name, formula)| ("patient", name, rule(formula))));
+    crate::models::model(&definitions)
 }
 
 fn rule(formula: &Formula) -> Rule {
     match formula {
-        Formula::Treats => computed("treats"),
-        Formula::Blocked => computed("blocked"),
-        Formula::Open => computed("open"),
-        Formula::StaffFromUnit => from("staff", "unit"),
+        Formula::Treats => Rule::Computed("treats"),
+        Formula::Blocked => Rule::Computed("blocked"),
+        Formula::Open => Rule::Computed("open"),
+        Formula::StaffFromUnit => Rule::From("staff", "unit"),
         Formula::Or(pair) => rule(&pair[0]).or(rule(&pair[1])),
         Formula::And(pair) => rule(&pair[0]).and(rule(&pair[1])),
         Formula::ButNot(pair) => rule(&pair[0]).but_not(rule(&pair[1])),
