@@ -6,7 +6,8 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
 
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
-    write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN
+    write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN [CREATED]
+    store STORE MODEL                    done; later checks and changes go to it. MODEL may be empty
     receipt dry|real BEARER URL S        as JSON, the receipt of: revoke S read ward/4,
                                          suspend S/firm, join S/new S/firm, suspend S/nobody
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
@@ -22,7 +23,8 @@ for both safeguards. A runtime that cannot fork without exec starts a copy of it
 
 An OP is grant, revoke, one of the following, or `every` for all of these in order: until (a grant
 that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, define_role S [A, R],
-set_parent S R, unset_parent S R.
+set_parent S R, unset_parent S R. In the chosen store it is create_store, delete_store, write_model S
+(JSON), retire_model S, write_tuple, delete_tuple, or tuple_until (a tuple that expires in 2100).
 """
 
 import itertools
@@ -87,6 +89,9 @@ class Driver:
             return reply[0] != "not_current" and reply
 
         return eventually(attempt)
+
+    def store(self, store, model=""):
+        assert self.ask("store", store, model) == "done"
 
     def fake(self, *words):
         return self.ask("fake", *words)

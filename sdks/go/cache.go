@@ -232,6 +232,8 @@ func failed(status C.inforce_status, failure C.inforce_error) *Error {
 		kind = ErrNotCurrent
 	case C.INFORCE_BAD_ARGUMENT:
 		kind = ErrBadArgument
+	case C.INFORCE_UNANSWERABLE:
+		kind = ErrUnanswerable
 	case C.INFORCE_NOT_APPLIED:
 		kind = ErrNotApplied
 	case C.INFORCE_UNKNOWN:

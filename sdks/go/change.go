@@ -1,12 +1,13 @@
 package inforce
 
 import (
+	"encoding/json"
 	"errors"
 	"time"
 	"unicode/utf8"
 )
 
-// Change is one change that [Admin.Write] can make. Every change is idempotent.
+// Change is one change that [Admin.Write] can make. All but a new store or model are idempotent.
 type Change map[string]any
 
 // Grant lets subject do action on resource.
@@ -68,6 +69,47 @@ func SetParent(resource, parent string) Change {
 // UnsetParent takes resource out from under parent.
 func UnsetParent(resource, parent string) Change {
 	return Change{"op": "unset_parent", "resource": exact(resource), "parent": exact(parent)}
+}
+
+// CreateStore makes a store, whose id is [Receipt.Created]. This must be the only change.
+func CreateStore(name string) Change {
+	return Change{"op": "create_store", "name": exact(name)}
+}
+
+// DeleteStore removes a store, with its models and tuples. This must be the only change.
+func DeleteStore(store string) Change {
+	return Change{"op": "delete_store", "store": exact(store)}
+}
+
+// WriteModel makes OpenFGA's JSON the newest model, whose id is [Receipt.Created]. This must be the only change.
+func WriteModel(store string, definition json.RawMessage) Change {
+	return Change{"op": "write_model", "store": exact(store), "definition": definition}
+}
+
+// RetireModel makes checks that pin this older model fail. This must be the only change.
+func RetireModel(store, model string) Change {
+	return Change{"op": "retire_model", "store": exact(store), "model": exact(model)}
+}
+
+// WriteTuple gives user the relation on object.
+func WriteTuple(store, user, relation, object string) Change {
+	return tuple("write_tuple", store, user, relation, object)
+}
+
+// WriteTupleUntil is [WriteTuple], until expiresAt.
+func WriteTupleUntil(store, user, relation, object string, expiresAt time.Time) Change {
+	change := WriteTuple(store, user, relation, object)
+	change["expires_at"] = expiresAt
+	return change
+}
+
+// DeleteTuple removes exactly that tuple.
+func DeleteTuple(store, user, relation, object string) Change {
+	return tuple("delete_tuple", store, user, relation, object)
+}
+
+func tuple(op, store, user, relation, object string) Change {
+	return Change{"op": op, "store": exact(store), "user": exact(user), "relation": exact(relation), "object": exact(object)}
 }
 
 // exact is a string that is encoded as it is, or not at all. Left to itself, encoding/json turns bad

@@ -9,6 +9,8 @@ var (
 	ErrNotCurrent = errors.New("inforce: not current")
 	// ErrBadArgument means that a name, a token or a setting is malformed.
 	ErrBadArgument = errors.New("inforce: bad argument")
+	// ErrUnanswerable means that the store has no answer: it or its model is gone, say.
+	ErrUnanswerable = errors.New("inforce: unanswerable")
 	// ErrInternal means a bug in this library.
 	ErrInternal = errors.New("inforce: internal error")
 	// ErrNotApplied means that a write changed nothing, and never will.

@@ -28,6 +28,8 @@ type Receipt struct {
 	Unchecked []int `json:"unchecked"`
 	// Redacted says that the caller may not read, so paths and all that concerns suspensions are left out.
 	Redacted bool `json:"redacted"`
+	// Created is the id of the store or the model that the write made, or empty.
+	Created string `json:"created"`
 }
 
 // Finding is a change that did not have the effect that it suggests.

@@ -23,6 +23,8 @@ typedef enum {
     INFORCE_NOT_CURRENT = 1,
     /* A name or a token is malformed. Asking again will not help. */
     INFORCE_BAD_ARGUMENT = 2,
+    /* The store has no answer: it or its model is gone, say. Asking again will not help. */
+    INFORCE_UNANSWERABLE = 3,
     /* A bug in this library. */
     INFORCE_INTERNAL = 4,
     /* The write changed nothing, and never will. */
@@ -94,10 +96,21 @@ typedef struct {
 /* Like `inforce_open`. If a setting cannot be used, it fills in `error` and returns NULL. */
 inforce_cache *inforce_open_with(const inforce_options *options, inforce_error *error);
 
+typedef struct {
+    inforce_text store; /* A name or an id. */
+    inforce_text model; /* The id of the model that answers. All zeroes: the newest. */
+} inforce_scope;
+
+/* Another handle on the same cache, whose questions are a user, a relation and an object in a store.
+ * Each check looks the store and the model up. Close both handles, in any order. If the call fails,
+ * it fills in `error` and returns NULL. */
+inforce_cache *inforce_store(const inforce_cache *cache, inforce_scope scope, inforce_error *error);
+
 /* Frees a handle that no thread is using any more. NULL is harmless. */
 void inforce_close(inforce_cache *cache);
 
-/* Writes out every handle's decision log. `inforce_close` and `exit` do so too, but `_exit` does not. */
+/* Writes out every handle's decision log. So do `exit`, but not `_exit`, and closing a cache's
+ * last handle. */
 void inforce_flush(void);
 
 /* Answers `count` questions at one position. After a failure, `allowed` is all false. */
@@ -132,6 +145,7 @@ typedef struct {
     size_t people_reached; /* The people whom the write's suspensions lock out. */
     size_t reached_nobody; /* Suspensions of a name that has no grant, group or member. */
     size_t unchecked;      /* Changes that a bound kept the node from following to the end. */
+    char created[32];      /* The id of a new store or model, or empty. It ends with NUL. */
     char *json;            /* The whole reply, with indices and paths. See inforce_free_findings. */
 } inforce_findings;
 

@@ -5,7 +5,7 @@ use std::ptr::null_mut;
 
 use inforce_api::Problem;
 use inforce_edge::fake::{self, Fake};
-use inforce_edge::{Cache, Failure, Question, catch_panic};
+use inforce_edge::{Failure, Handle, Question, catch_panic};
 
 use crate::receipt::{Failed, Findings, NOT_APPLIED, Receipt, report};
 use crate::{Error, OK, Text, put, question, string};
@@ -24,8 +24,8 @@ extern "C" fn inforce_fake_free(fake: Option<Box<Fake>>) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn inforce_fake_cache(fake: &Fake) -> Box<Cache> {
-    Box::new(fake.cache())
+extern "C" fn inforce_fake_cache(fake: &Fake) -> Box<Handle> {
+    Box::new(fake::cache(fake))
 }
 
 #[unsafe(no_mangle)]

@@ -10,7 +10,7 @@ mod receipt;
 use std::ffi::{CStr, c_char, c_int};
 use std::{ptr, slice};
 
-use inforce_edge::{Cache, Failure, GRACE, Options, Question, catch_panic};
+use inforce_edge::{Failure, GRACE, Handle, Options, Question, catch_panic};
 
 const OK: c_int = 0;
 
@@ -40,6 +40,12 @@ impl Text {
 struct Demand {
     at_least: Text,
     wait_ms: u32,
+}
+
+#[repr(C)]
+struct Scope {
+    store: Text,
+    model: Text,
 }
 
 #[repr(C)]
@@ -87,11 +93,11 @@ impl Error {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
+unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Handle {
     // SAFETY: the caller gives a C string or null.
     let Some(path) = (unsafe { string(path) }) else { return ptr::null_mut() };
-    inforce_edge::flush_at_exit();
-    let opened = catch_panic(|| Ok(Cache::open(inforce_edge::path(path.to_bytes()))));
+    let path = Some(inforce_edge::path(path.to_bytes()));
+    let opened = catch_panic(|| inforce_edge::open(Options { path, ..Options::default() }));
     opened.map_or(ptr::null_mut(), |cache| Box::into_raw(Box::new(cache)))
 }
 
@@ -99,15 +105,36 @@ unsafe extern "C" fn inforce_open(path: *const c_char) -> *mut Cache {
 unsafe extern "C" fn inforce_open_with(
     settings: Option<&Settings>,
     error: *mut Error,
-) -> Option<Box<Cache>> {
-    let opened = catch_panic(|| inforce_edge::open(settings.expect("not NULL").options()?));
+) -> Option<Box<Handle>> {
     // SAFETY: the caller gives room for an error, or null.
-    let report = |it: Failure| unsafe { put(error, Error::new(it.reason, &it.message)) };
-    opened.map(Box::new).map_err(report).ok()
+    unsafe { opened(|| inforce_edge::open(settings.expect("not NULL").options()?), error) }
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn inforce_close(cache: Option<Box<Cache>>) {
+unsafe extern "C" fn inforce_store(
+    cache: Option<&Handle>,
+    scope: Scope,
+    error: *mut Error,
+) -> Option<Box<Handle>> {
+    let name = |text: &Text| text.get().unwrap_or_default().to_owned();
+    let (store, model) = (name(&scope.store), scope.model.given().map(name));
+    // SAFETY: the caller gives room for an error, or null.
+    unsafe { opened(|| Ok(cache.expect("a handle, not NULL").store(store, model)), error) }
+}
+
+/// # Safety
+/// `error` is null, or has room for one.
+unsafe fn opened(
+    open: impl FnOnce() -> Result<Handle, Failure>,
+    error: *mut Error,
+) -> Option<Box<Handle>> {
+    // SAFETY: as promised.
+    let report = |it: Failure| unsafe { put(error, Error::new(it.reason, &it.message)) };
+    catch_panic(open).map(Box::new).map_err(report).ok()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn inforce_close(cache: Option<Box<Handle>>) {
     drop(cache);
 }
 
@@ -118,7 +145,7 @@ extern "C" fn inforce_flush() {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn inforce_check_many(
-    cache: Option<&Cache>,
+    cache: Option<&Handle>,
     questions: *const [Text; 3],
     count: usize,
     demand: Option<&Demand>,
@@ -145,7 +172,7 @@ unsafe extern "C" fn inforce_check_many(
 }
 
 fn check(
-    cache: &Cache,
+    cache: &Handle,
     questions: &[[Text; 3]],
     demand: Option<&Demand>,
     allowed: &mut [bool],
@@ -153,12 +180,12 @@ fn check(
     let at_least = demand.and_then(|it| it.at_least.given());
     let at_least = at_least.map(|it| it.get().ok_or_else(Failure::bad_token)).transpose()?;
     let wait = demand.map_or(GRACE, |it| it.wait_ms);
-    let mut ask = |them: &[Question]| inforce_edge::check(cache, them, allowed, at_least, wait);
-    match questions {
+    let questions: &mut [Question] = match questions {
         // The usual case allocates nothing.
-        [one] => ask(&[question(one)?]),
-        many => ask(&many.iter().map(question).collect::<Result<Vec<_>, _>>()?),
-    }
+        [one] => &mut [question(one)?],
+        many => &mut many.iter().map(question).collect::<Result<Vec<_>, _>>()?,
+    };
+    inforce_edge::check(cache, questions, allowed, at_least, wait)
 }
 
 fn question(names: &[Text; 3]) -> Result<Question<'_>, Failure> {

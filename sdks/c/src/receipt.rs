@@ -28,6 +28,7 @@ pub(crate) struct Findings {
     people_reached: usize,
     reached_nobody: usize,
     unchecked: usize,
+    created: [u8; 32],
     json: *mut c_char,
 }
 
@@ -92,6 +93,7 @@ impl Findings {
             people_reached: receipt.people_reached.unwrap_or(0) as usize,
             reached_nobody: receipt.reached_nobody.len(),
             unchecked: receipt.unchecked.len(),
+            created: terminated(&reply.created.map(|id| id.to_string()).unwrap_or_default()),
             json: json.into_raw(),
         }
     }

@@ -12,10 +12,11 @@
 
 enum { MAX_QUESTIONS = 1001, MAX_WORDS = 3 * MAX_QUESTIONS + 3, THREADS = 4 };
 
-static const char *const KINDS[] = {"",         "not_current", "bad_argument", "",
+static const char *const KINDS[] = {"",         "not_current", "bad_argument", "unanswerable",
                                     "internal", "not_applied", "unknown"};
 
 static inforce_cache *cache;
+static char store[2048];
 static inforce_fake *fake;
 static inforce_text words[MAX_WORDS];
 static const inforce_text *end;
@@ -48,10 +49,29 @@ static void check(const inforce_text *command) {
     funlockfile(stdout);
 }
 
-/* What follows "op" in each change. `every` is all but the first two. No name needs an escape. */
+static void choose(void) {
+    inforce_cache *old = cache;
+    inforce_scope scope = {.store = words[1], .model = words[2].length ? words[2] : inforce_text_of(NULL)};
+    cache = inforce_store(old, scope, NULL);
+    inforce_close(old);
+    snprintf(store, sizeof store, "%s", words[1].bytes);
+    printf("done");
+}
+
+#define TUPLE "\"store\":\"$T\",\"user\":\"$S\",\"relation\":\"$A\",\"object\":\"$R\""
+
+/* What follows "op" in each change. `every` begins with "until". No name needs an escape. */
+enum { FIRST_OF_EVERY = 9 };
 static const char *const CHANGES[][2] = {
     {"grant", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
     {"revoke", "\"revoke\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
+    {"create_store", "\"create_store\",\"name\":\"$T\""},
+    {"delete_store", "\"delete_store\",\"store\":\"$T\""},
+    {"write_model", "\"write_model\",\"store\":\"$T\",\"definition\":$S"},
+    {"retire_model", "\"retire_model\",\"store\":\"$T\",\"model\":\"$S\""},
+    {"write_tuple", "\"write_tuple\"," TUPLE},
+    {"tuple_until", "\"write_tuple\"," TUPLE ",\"expires_at\":\"2100-01-01T00:00:00Z\""},
+    {"delete_tuple", "\"delete_tuple\"," TUPLE},
     {"until", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\","
               "\"expires_at\":\"2100-01-01T00:00:00Z\""},
     {"revoke_all", "\"revoke_all\",\"subject\":\"$S\""},
@@ -66,12 +86,12 @@ static const char *const CHANGES[][2] = {
 
 static void print_changes(FILE *json, inforce_text op, const char *s, const char *a, const char *r) {
     for (size_t i = 0, printed = 0; i < sizeof CHANGES / sizeof *CHANGES; i++) {
-        if (is(op, "every") ? i < 2 : !is(op, CHANGES[i][0]))
+        if (is(op, "every") ? i < FIRST_OF_EVERY : !is(op, CHANGES[i][0]))
             continue;
         fputs(printed++ ? ",{\"op\":" : "{\"op\":", json);
         for (const char *it = CHANGES[i][1]; *it; it++)
             if (*it == '$')
-                fputs(*++it == 'S' ? s : *it == 'A' ? a : r, json);
+                fputs(*++it == 'S' ? s : *it == 'A' ? a : *it == 'R' ? r : store, json);
             else
                 fputc(*it, json);
         fputc('}', json);
@@ -97,12 +117,15 @@ static void write_changes(void) {
     inforce_receipt receipt;
     inforce_error error;
     inforce_text request = {body, length};
-    inforce_status status = is(words[3], "fake") ? inforce_fake_write(fake, request, &receipt, NULL, &error)
-                                                 : inforce_write(&admin, request, &receipt, &error);
+    inforce_findings found = {0};
+    inforce_status status = is(words[3], "fake") ? inforce_fake_write(fake, request, &receipt, &found, &error)
+                            : *store ? inforce_write_with_findings(&admin, request, &receipt, &found, &error)
+                                     : inforce_write(&admin, request, &receipt, &error);
     if (status == INFORCE_OK)
-        printf("in_force %" PRIu64 " %s", receipt.position, receipt.token);
+        printf("in_force %" PRIu64 " %s %s", receipt.position, receipt.token, found.created);
     else
         printf("%s %s", KINDS[status], error.reason);
+    inforce_free_findings(&found);
     free(body);
 }
 
@@ -215,6 +238,8 @@ int main(int argc, char **argv) {
         split(line);
         if (is(words[0], "write"))
             write_changes();
+        else if (is(words[0], "store"))
+            choose();
         else if (is(words[0], "receipt"))
             receipt();
         else if (is(words[0], "fake"))

@@ -39,11 +39,14 @@ var cache = func() *inforce.Cache {
 	return cache
 }()
 
+var store string
+
 var kinds = map[error]string{
-	inforce.ErrNotCurrent:  "not_current",
-	inforce.ErrBadArgument: "bad_argument",
-	inforce.ErrNotApplied:  "not_applied",
-	inforce.ErrUnknown:     "unknown",
+	inforce.ErrNotCurrent:   "not_current",
+	inforce.ErrBadArgument:  "bad_argument",
+	inforce.ErrUnanswerable: "unanswerable",
+	inforce.ErrNotApplied:   "not_applied",
+	inforce.ErrUnknown:      "unknown",
 }
 
 func main() {
@@ -62,6 +65,13 @@ func run(words []string) string {
 	switch words[0] {
 	case "check", "many":
 		return check(words[0] == "many", inforce.Token(words[1]), milliseconds(words[2]), triples(words[3:]))
+	case "store":
+		if store = words[1]; words[2] == "" {
+			cache = cache.Store(store)
+		} else {
+			cache, _ = cache.StoreWith(store, inforce.StoreOptions{Model: words[2]})
+		}
+		return "done"
 	case "write":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
@@ -115,7 +125,7 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 	if err != nil {
 		return failure(err)
 	}
-	return fmt.Sprintf("in_force %d %s", receipt.Position, receipt.Token)
+	return fmt.Sprintf("in_force %d %s %s", receipt.Position, receipt.Token, receipt.Created)
 }
 
 func receipt(dryRun bool, config inforce.AdminConfig, s string) string {
@@ -141,10 +151,11 @@ func newAdmin(config inforce.AdminConfig) (*inforce.Admin, error) {
 }
 
 func changes(op, s, a, r string) (made []inforce.Change) {
+	far := time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
 	named := map[string]inforce.Change{
 		"grant":        inforce.Grant(s, a, r),
 		"revoke":       inforce.Revoke(s, a, r),
-		"until":        inforce.GrantUntil(s, a, r, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
+		"until":        inforce.GrantUntil(s, a, r, far),
 		"revoke_all":   inforce.RevokeAll(s),
 		"suspend":      inforce.Suspend(s),
 		"resume":       inforce.Resume(s),
@@ -153,6 +164,13 @@ func changes(op, s, a, r string) (made []inforce.Change) {
 		"define_role":  inforce.DefineRole(s, a, r),
 		"set_parent":   inforce.SetParent(s, r),
 		"unset_parent": inforce.UnsetParent(s, r),
+		"create_store": inforce.CreateStore(store),
+		"delete_store": inforce.DeleteStore(store),
+		"write_model":  inforce.WriteModel(store, []byte(s)),
+		"retire_model": inforce.RetireModel(store, s),
+		"write_tuple":  inforce.WriteTuple(store, s, a, r),
+		"tuple_until":  inforce.WriteTupleUntil(store, s, a, r, far),
+		"delete_tuple": inforce.DeleteTuple(store, s, a, r),
 	}
 	if op == "every" {
 		op = "until revoke_all suspend resume join leave define_role set_parent unset_parent"

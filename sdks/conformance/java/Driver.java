@@ -13,6 +13,7 @@ import inforce.Options;
 import inforce.Question;
 import inforce.Receipt;
 import inforce.Safeguard;
+import inforce.UnanswerableException;
 import inforce.WriteException;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -33,8 +34,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The Java driver. ../drivers.py describes its commands. */
-record Driver(Cache cache, String path) {
+final class Driver {
   static final Fake FAKE = new Fake();
+  static final Instant FAR = Instant.parse("2100-01-01T00:00:00Z");
+
+  final String path;
+  Cache cache;
+  String store;
+
+  Driver(Cache cache, String path) {
+    this.cache = cache;
+    this.path = path;
+  }
 
   public static void main(String[] args) throws Exception {
     var options =
@@ -65,6 +76,7 @@ record Driver(Cache cache, String path) {
     try {
       return switch (words.get(0)) {
         case "check", "many" -> check(words);
+        case "store" -> choose(words.get(1), words.get(2));
         case "write" -> write(words);
         case "receipt" -> receipt(words);
         case "fake" -> control(words);
@@ -78,7 +90,15 @@ record Driver(Cache cache, String path) {
       return "not_current " + error.reason();
     } catch (BadArgumentException error) {
       return "bad_argument " + error.reason();
+    } catch (UnanswerableException error) {
+      return "unanswerable " + error.reason();
     }
+  }
+
+  String choose(String name, String model) {
+    store = name;
+    cache = model.isEmpty() ? cache.store(name) : cache.store(name, model);
+    return "done";
   }
 
   String check(List<String> words) throws InterruptedException {
@@ -96,14 +116,15 @@ record Driver(Cache cache, String path) {
         .collect(joining(" "));
   }
 
-  static String write(List<String> words) throws InterruptedException {
+  String write(List<String> words) throws InterruptedException {
     var admin = admin(words.get(3), words.get(2), Duration.ofMillis(Long.parseLong(words.get(1))));
     var made = new ArrayList<Change>();
     for (int at = 5; at < words.size(); at += 4) {
       made.addAll(changes(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3)));
     }
     Receipt receipt = admin.write(words.get(4), "conformance", made, Safeguard.values());
-    return "in_force " + receipt.position() + " " + receipt.token();
+    String created = receipt.created() == null ? "" : receipt.created();
+    return "in_force " + receipt.position() + " " + receipt.token() + " " + created;
   }
 
   static String receipt(List<String> words) throws InterruptedException {
@@ -124,17 +145,17 @@ record Driver(Cache cache, String path) {
     return urls.equals("fake") ? FAKE.admin() : new Admin(nodes, bearer, timeout, null);
   }
 
-  static List<Change> changes(String op, String s, String a, String r) {
+  List<Change> changes(String op, String s, String a, String r) {
     var every = "until revoke_all suspend resume join leave define_role set_parent unset_parent";
     var ops = Stream.of((op.equals("every") ? every : op).split(" "));
     return ops.map(it -> change(it, s, a, r)).toList();
   }
 
-  static Change change(String op, String s, String a, String r) {
+  Change change(String op, String s, String a, String r) {
     return switch (op) {
       case "grant" -> Change.grant(s, a, r);
       case "revoke" -> Change.revoke(s, a, r);
-      case "until" -> Change.grant(s, a, r, Instant.parse("2100-01-01T00:00:00Z"));
+      case "until" -> Change.grant(s, a, r, FAR);
       case "revoke_all" -> Change.revokeAll(s);
       case "suspend" -> Change.suspend(s);
       case "resume" -> Change.resume(s);
@@ -142,6 +163,13 @@ record Driver(Cache cache, String path) {
       case "leave" -> Change.leave(s, r);
       case "define_role" -> Change.defineRole(s, List.of(a, r));
       case "set_parent" -> Change.setParent(s, r);
+      case "create_store" -> Change.createStore(store);
+      case "delete_store" -> Change.deleteStore(store);
+      case "write_model" -> Change.writeModel(store, s);
+      case "retire_model" -> Change.retireModel(store, s);
+      case "write_tuple" -> Change.writeTuple(store, s, a, r);
+      case "tuple_until" -> Change.writeTuple(store, s, a, r, FAR);
+      case "delete_tuple" -> Change.deleteTuple(store, s, a, r);
       default -> Change.unsetParent(s, r);
     };
   }

@@ -4,12 +4,13 @@ import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
-import { Admin, BadArgument, Cache, Fake, NotCurrent, WriteError, change } from "inforce";
+import { Admin, BadArgument, Cache, Fake, NotCurrent, Unanswerable, WriteError, change } from "inforce";
 
 const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile, DECISION_LOG: decisionLog } = process.env;
 const settings = { graceMs: Number(GRACE_MS) || undefined, fallback: FALLBACK?.split(","), token, caFile };
 const fake = new Fake();
-const cache = process.argv[2] === "fake" ? fake.cache : Cache.open(process.argv[2] || null, { ...settings, decisionLog });
+let store = "";
+let cache = process.argv[2] === "fake" ? fake.cache : Cache.open(process.argv[2] || null, { ...settings, decisionLog });
 
 /** @type {Record<string, (...words: string[]) => string | Promise<string>>} */
 const commands = {
@@ -24,11 +25,16 @@ const commands = {
     return (await decisions).map(show).join(" ");
   },
 
+  store(name, model) {
+    [cache, store] = [cache.store(name, { model: model || undefined }), name];
+    return "done";
+  },
+
   async write(timeout, bearer, urls, id, ...words) {
     const admin = urls === "fake" ? fake.admin : new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
     const made = words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
     const receipt = await admin.write(made, { id, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
-    return `in_force ${receipt.position} ${receipt.token}`;
+    return `in_force ${receipt.position} ${receipt.token} ${receipt.created ?? ""}`;
   },
 
   async receipt(mode, bearer, url, s) {
@@ -79,6 +85,7 @@ async function run([command, ...words]) {
     if (error instanceof WriteError) return `${error.outcome} ${error.reason}`;
     if (error instanceof NotCurrent) return `not_current ${error.reason}`;
     if (error instanceof BadArgument) return `bad_argument ${error.reason}`;
+    if (error instanceof Unanswerable) return `unanswerable ${error.reason}`;
     throw error;
   }
 }
@@ -86,6 +93,13 @@ async function run([command, ...words]) {
 /** @param {string[]} words */
 function changes([op, s, a, r]) {
   if (op === "grant" || op === "revoke") return [change[op](s, a, r)];
+  if (op === "create_store") return [change.createStore(store)];
+  if (op === "delete_store") return [change.deleteStore(store)];
+  if (op === "write_model") return [change.writeModel(store, JSON.parse(s))];
+  if (op === "retire_model") return [change.retireModel(store, s)];
+  if (op === "write_tuple") return [change.writeTuple(store, s, a, r)];
+  if (op === "tuple_until") return [change.writeTuple(store, s, a, r, new Date("2100-01-01"))];
+  if (op === "delete_tuple") return [change.deleteTuple(store, s, a, r)];
   const every = {
     until: change.grant(s, a, r, new Date("2100-01-01")),
     revoke_all: change.revokeAll(s),

@@ -16,6 +16,7 @@ from inforce import change
 KINDS = {
     inforce.NotCurrent: "not_current",
     inforce.BadArgument: "bad_argument",
+    inforce.Unanswerable: "unanswerable",
 }
 
 fake = inforce.Fake()
@@ -29,6 +30,7 @@ cache = inforce.Cache.open(
 )
 if sys.argv[1] == "fake":
     cache = fake.cache
+store = ""
 
 
 def run(command: str, *words: str) -> str:
@@ -36,8 +38,14 @@ def run(command: str, *words: str) -> str:
         return COMMANDS[command](*words)
     except inforce.WriteError as error:
         return f"{error.outcome} {error.reason}"
-    except (inforce.NotCurrent, inforce.BadArgument) as error:
+    except (inforce.NotCurrent, inforce.BadArgument, inforce.Unanswerable) as error:
         return f"{KINDS[type(error)]} {error.reason}"
+
+
+def choose(name: str, model: str) -> str:
+    global cache, store
+    cache, store = cache.store(name, model=model or None), name
+    return "done"
 
 
 def check(token: str, wait_ms: str, s: str, a: str, r: str) -> str:
@@ -61,7 +69,7 @@ def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
         made, id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]
     )
     receipt = asyncio.run(writing)
-    return f"in_force {receipt.position} {receipt.token}"
+    return f"in_force {receipt.position} {receipt.token} {receipt.created or ''}"
 
 
 def receipt(mode: str, bearer: str, url: str, s: str) -> str:
@@ -80,9 +88,21 @@ def admin(urls: str, bearer: str, timeout: float) -> inforce.Admin:
 
 
 def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
-    plain = {"grant": change.grant(s, a, r), "revoke": change.revoke(s, a, r)}
+    if op == "write_model":
+        return [change.write_model(store, json.loads(s))]
+    far = datetime(2100, 1, 1, tzinfo=timezone.utc)
+    plain = {
+        "grant": change.grant(s, a, r),
+        "revoke": change.revoke(s, a, r),
+        "create_store": change.create_store(store),
+        "delete_store": change.delete_store(store),
+        "retire_model": change.retire_model(store, s),
+        "write_tuple": change.write_tuple(store, s, a, r),
+        "tuple_until": change.write_tuple(store, s, a, r, far),
+        "delete_tuple": change.delete_tuple(store, s, a, r),
+    }
     every = {
-        "until": change.grant(s, a, r, datetime(2100, 1, 1, tzinfo=timezone.utc)),
+        "until": change.grant(s, a, r, far),
         "revoke_all": change.revoke_all(s),
         "suspend": change.suspend(s),
         "resume": change.resume(s),
@@ -136,6 +156,7 @@ def show(decision: inforce.Decision) -> str:
 COMMANDS: dict[str, Callable[..., str]] = {
     "check": check,
     "many": many,
+    "store": choose,
     "write": write,
     "receipt": receipt,
     "threads": threads,

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 
-use inforce_worker::{Cache, CheckError, MAX_NAME_BYTES};
+use inforce_worker::{Cache, CheckError, MAX_NAME_BYTES, Unanswerable};
 
 /// What a caller can do about a failure. The numbers are those of `inforce_status` in C.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +11,8 @@ pub enum Kind {
     NotCurrent = 1,
     /// A name, a token or a setting is malformed. Asking again will not help.
     BadArgument = 2,
+    /// The store has no answer to the question. Asking again will not help.
+    Unanswerable = 3,
     /// A bug in this library.
     Internal = 4,
 }
@@ -21,6 +23,7 @@ impl Kind {
         match self {
             Self::NotCurrent => "NotCurrent",
             Self::BadArgument => "BadArgument",
+            Self::Unanswerable => "Unanswerable",
             Self::Internal => "InforceError",
         }
     }
@@ -71,7 +74,10 @@ impl Failure {
                 (Kind::NotCurrent, refusal.code(), format!("refused: {}", cache.explain(refusal)))
             }
             CheckError::BadName(_) => (Kind::BadArgument, "bad_name", error.to_string()),
-            CheckError::Unanswerable(why) => (Kind::BadArgument, why.code(), why.to_string()),
+            CheckError::Unanswerable(why @ Unanswerable::Malformed(_)) => {
+                (Kind::BadArgument, why.code(), why.to_string())
+            }
+            CheckError::Unanswerable(why) => (Kind::Unanswerable, why.code(), why.to_string()),
         };
         Self { kind, reason, message }
     }

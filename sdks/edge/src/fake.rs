@@ -9,11 +9,16 @@ use inforce_fake::{ChangesReply, Problem, Reason};
 use inforce_worker::Refusal;
 use serde_json::json;
 
-use crate::{Failure, Kind};
+use crate::{Failure, Handle, Kind};
 
 /// An empty fake.
 pub fn new() -> Result<Fake, Failure> {
     Fake::new().map_err(internal)
+}
+
+/// A handle on its cache.
+pub fn cache(fake: &Fake) -> Handle {
+    fake.cache().into()
 }
 
 /// Takes the body of `POST /v1/changes`.

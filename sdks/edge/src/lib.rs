@@ -8,6 +8,7 @@ compile_error!("a panic must unwind to the edge, or it would take the host proce
 
 mod failure;
 pub mod fake;
+mod handle;
 mod name;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -15,10 +16,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-pub use inforce_worker::{Cache, Question};
-use inforce_worker::{DEFAULT_GRACE, Demand, Fallback, Token, Wait};
+pub use inforce_worker::Question;
+use inforce_worker::{Cache, DEFAULT_GRACE, Demand, Fallback, Token, Wait};
 
 pub use crate::failure::{Failure, Kind};
+pub use crate::handle::Handle;
 pub use crate::name::{MAX_UNITS, Name};
 
 /// As `wait_ms`, waits only for a lease that has just lapsed. These numbers are those of inforce.h.
@@ -51,7 +53,7 @@ pub struct Options {
 }
 
 /// A handle. Neither the agent nor the neighbours need be running yet.
-pub fn open(options: Options) -> Result<Cache, Failure> {
+pub fn open(options: Options) -> Result<Handle, Failure> {
     let Options { path, grace_ms, fallback: urls, token, ca_file, timeout_ms, decision_log } =
         options;
     if path.is_none() && urls.is_empty() {
@@ -68,7 +70,8 @@ pub fn open(options: Options) -> Result<Cache, Failure> {
         cache = cache.with_decision_log(decision_log);
     }
     flush_at_exit();
-    cache.with_fallback(&Fallback { urls, token, ca_file, timeout }).map_err(Failure::bad_setting)
+    let cache = cache.with_fallback(&Fallback { urls, token, ca_file, timeout });
+    cache.map(Handle::from).map_err(Failure::bad_setting)
 }
 
 /// The path that a host spelt in bytes: any bytes on Unix, and UTF-8 elsewhere.
@@ -86,7 +89,7 @@ pub extern "C" fn flush() {
 
 /// A garbage collector frees no handle when its program ends.
 #[expect(unsafe_code, reason = "Rust has no hook of its own for a process's exit")]
-pub fn flush_at_exit() {
+fn flush_at_exit() {
     static IS_REGISTERED: AtomicBool = AtomicBool::new(false);
     if !IS_REGISTERED.swap(true, Relaxed) {
         // SAFETY: `flush` does not unwind, and the C library calls it before unloading this one.
@@ -94,18 +97,21 @@ pub fn flush_at_exit() {
     }
 }
 
-/// Answers `questions` at one position, no older than the token `at_least`, and returns it.
+/// Puts `questions` to the handle's store, if it has one, and answers them at one position, no
+/// older than the token `at_least`. Returns that position.
 ///
 /// Waiting blocks the thread, and the host language cannot interrupt it. So for a wait of the
 /// caller's choice, a binding that has its own cancellable sleep polls with [`POLLING`].
 #[inline]
-pub fn check(
-    cache: &Cache,
-    questions: &[Question],
+pub fn check<'a>(
+    handle: &'a Handle,
+    questions: &mut [Question<'a>],
     allowed: &mut [bool],
     at_least: Option<&str>,
     wait_ms: u32,
 ) -> Result<u64, Failure> {
+    let cache = &*handle.cache;
+    questions.iter_mut().for_each(|question| question.scope = handle.scope());
     let at_least =
         at_least.map(str::parse::<Token>).transpose().map_err(|_| Failure::bad_token())?;
     let wait = match wait_ms {
@@ -147,13 +153,42 @@ mod tests {
 
     #[test]
     fn a_panic_is_a_failure_and_the_handle_goes_on() {
-        let cache = Cache::detached();
+        let cache = Handle::from(Cache::detached());
         let questions = [question(&["ana", "read", "ward/4"])];
-        let ask =
-            |allowed: &mut [bool]| catch_panic(|| check(&cache, &questions, allowed, None, GRACE));
+        let ask = |allowed: &mut [bool]| {
+            catch_panic(|| check(&cache, &mut { questions }, allowed, None, GRACE))
+        };
 
         let failure = catch_panic::<()>(|| panic!("at {}", ask(&mut []).is_ok())).unwrap_err();
         assert_eq!((failure.kind, failure.message.ends_with("at false")), (Kind::Internal, true));
         assert_eq!(ask(&mut [false]).unwrap_err().reason, "no_cache");
+    }
+
+    #[test]
+    fn a_check_in_a_store_allocates_nothing() {
+        let fake = fake::new().unwrap();
+        let write = |change: &str| {
+            let request = format!(r#"{{"id": "{}", "changes": [{change}]}}"#, change.len());
+            fake::write(&fake, request.as_bytes()).unwrap().created.map(|id| id.to_string())
+        };
+        write(r#"{"op": "create_store", "name": "hospital"}"#);
+        let definition = include_str!("../../conformance/hospital.json");
+        let model = write(&format!(
+            r#"{{"op": "write_model", "store": "hospital", "definition": {definition}}}"#
+        ));
+        write(
+            r#"{"op": "write_tuple", "store": "hospital",
+                "user": "user:ana", "relation": "treats", "object": "patient:17"}"#,
+        );
+        let handle = fake::cache(&fake).store("hospital".into(), model);
+        let ask = || {
+            let names = [["user:ana", "reader", "patient:17"], ["user:bo", "reader", "patient:17"]];
+            let mut allowed = [false; 2];
+            check(&handle, &mut names.each_ref().map(question), &mut allowed, None, GRACE).unwrap();
+            assert_eq!(allowed, [true, false]);
+        };
+        // A thread's first check registers the thread.
+        ask();
+        assert_eq!(allocation_counter::measure(ask).count_total, 0);
     }
 }

@@ -23,6 +23,10 @@ class Cache {
     return new Cache(orThrow(native.open(settings)));
   }
 
+  store(store, { model } = {}) {
+    return new Cache(native.store(this.#handle, store, model));
+  }
+
   check(subject, action, resource, options) {
     return this.decide(subject, action, resource, options).allowed;
   }

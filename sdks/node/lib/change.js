@@ -15,4 +15,12 @@ module.exports = {
   defineRole: (role, actions) => ({ op: "define_role", role, actions }),
   setParent: (resource, parent) => ({ op: "set_parent", resource, parent }),
   unsetParent: (resource, parent) => ({ op: "unset_parent", resource, parent }),
+  createStore: (name) => ({ op: "create_store", name }),
+  deleteStore: (store) => ({ op: "delete_store", store }),
+  writeModel: (store, definition) => ({ op: "write_model", store, definition }),
+  retireModel: (store, model) => ({ op: "retire_model", store, model }),
+  writeTuple: (store, user, relation, object, expiresAt) => ({
+    op: "write_tuple", store, user, relation, object, expires_at: expiresAt?.toISOString(),
+  }),
+  deleteTuple: (store, user, relation, object) => ({ op: "delete_tuple", store, user, relation, object }),
 };

@@ -13,6 +13,8 @@ class NotCurrent extends InforceError {}
 
 class BadArgument extends InforceError {}
 
+class Unanswerable extends InforceError {}
+
 class WriteError extends InforceError {
   constructor(message, reason, outcome, options) {
     super(message, reason, options);
@@ -20,4 +22,4 @@ class WriteError extends InforceError {
   }
 }
 
-module.exports = { BadArgument, InforceError, NotCurrent, WriteError };
+module.exports = { BadArgument, InforceError, NotCurrent, Unanswerable, WriteError };

@@ -48,6 +48,12 @@ export class Cache {
    * `path`, the `fallback` agents answer every check over HTTP.
    */
   static open(path: string | null, options?: CacheOptions): Cache;
+  /**
+   * A handle on the same cache, whose questions are a user, a relation and an object in `store`,
+   * which is a name or an id. Its newest model answers, unless `model` pins one by its id. Each
+   * check looks the two up, and throws {@link Unanswerable} if one is not there.
+   */
+  store(store: string, options?: { model?: string }): Cache;
   /** May `subject` do `action` on `resource`? */
   check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
   /** The same, with the position. */
@@ -76,6 +82,11 @@ export class BadArgument extends InforceError {
   readonly name: "BadArgument";
 }
 
+/** The store has no answer: it or its model is gone, say. Asking again will not help. */
+export class Unanswerable extends InforceError {
+  readonly name: "Unanswerable";
+}
+
 /** A write is not known to be in force. If the outcome is unknown, send it again under `id`. */
 export class WriteError extends InforceError {
   readonly outcome: "not_applied" | "unknown";
@@ -87,7 +98,7 @@ export interface Change {
   readonly op: string;
 }
 
-/** The changes that {@link Admin.write} can make. Every change is idempotent. */
+/** The changes that {@link Admin.write} can make. All but a new store or model are idempotent. */
 export const change: {
   /** Lets `subject` do `action` on `resource`, until `expiresAt` if given. */
   grant(subject: string, action: string, resource: string, expiresAt?: Date): Change;
@@ -109,6 +120,18 @@ export const change: {
   setParent(resource: string, parent: string): Change;
   /** Takes `resource` out from under `parent`. */
   unsetParent(resource: string, parent: string): Change;
+  /** Makes a store, whose id is the receipt's `created`. This must be the only change. */
+  createStore(name: string): Change;
+  /** Removes a store, with its models and tuples. This must be the only change. */
+  deleteStore(store: string): Change;
+  /** Makes OpenFGA's JSON the newest model, whose id is `created`. This must be the only change. */
+  writeModel(store: string, definition: object): Change;
+  /** Makes checks that pin this older model fail. This must be the only change. */
+  retireModel(store: string, model: string): Change;
+  /** Gives `user` the `relation` on `object`, until `expiresAt` if given. */
+  writeTuple(store: string, user: string, relation: string, object: string, expiresAt?: Date): Change;
+  /** Removes exactly that tuple. */
+  deleteTuple(store: string, user: string, relation: string, object: string): Change;
 };
 
 /** The changes are in force: every check that starts from now on reflects them, or is refused. */
@@ -119,6 +142,8 @@ export type Receipt = {
   readonly waitedMs: number;
   /** Nothing was applied, and the rest says what would have happened. */
   readonly dryRun: boolean;
+  /** The id of the store or the model that the write made. */
+  readonly created?: string;
 } & (Findings | { /** The node cannot tell what the write did. */ readonly receiptUnavailable: true });
 
 /** What a write did. Changes are named by their index in the request. */

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use inforce_edge::Cache;
+use inforce_edge::Handle;
 use inforce_edge::fake::{self, Fake};
 use napi::bindgen_prelude::{Either, External};
 use napi_derive::napi;
@@ -17,8 +17,8 @@ pub fn fake_new() -> Either<External<Fake>, Thrown> {
 }
 
 #[napi]
-pub fn fake_cache(fake: &External<Fake>) -> External<Arc<Cache>> {
-    External::new(Arc::new(fake.cache()))
+pub fn fake_cache(fake: &External<Fake>) -> External<Arc<Handle>> {
+    External::new(Arc::new(fake::cache(fake)))
 }
 
 #[napi]

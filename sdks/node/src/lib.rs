@@ -8,7 +8,7 @@ use std::mem::MaybeUninit;
 use std::slice;
 use std::sync::Arc;
 
-use inforce_edge::{Cache, Failure, MAX_UNITS, Name, Options, catch_panic, pack, question};
+use inforce_edge::{Failure, Handle, MAX_UNITS, Name, Options, catch_panic, pack, question};
 use napi::bindgen_prelude::{AsyncTask, Either, External};
 use napi::{Env, JsString, JsValue, Task, sys};
 use napi_derive::napi;
@@ -39,7 +39,7 @@ pub struct Settings {
 
 /// A handle, which the garbage collector frees.
 #[napi]
-pub fn open(settings: Settings) -> Either<External<Arc<Cache>>, Thrown> {
+pub fn open(settings: Settings) -> Either<External<Arc<Handle>>, Thrown> {
     let Settings { path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log } = settings;
     let (path, ca_file) = (path.map(Into::into), ca_file.map(Into::into));
     let decision_log = decision_log.map(Into::into);
@@ -47,10 +47,24 @@ pub fn open(settings: Settings) -> Either<External<Arc<Cache>>, Thrown> {
     returning(|| Ok(External::new(Arc::new(inforce_edge::open(options)?))))
 }
 
+/// Another handle on the same cache, whose checks go to a store.
+#[napi]
+pub fn store(
+    cache: &External<Arc<Handle>>,
+    store: JsString,
+    model: Option<JsString>,
+) -> External<Arc<Handle>> {
+    let name = |string| {
+        let mut name = Name::default();
+        read(&string, &mut name).map(|()| name.as_ref().to_owned()).unwrap_or_default()
+    };
+    External::new(Arc::new(cache.store(name(store), model.map(name))))
+}
+
 /// One packed decision. A double holds it exactly, up to position 2^52.
 #[napi]
 pub fn check(
-    cache: &External<Arc<Cache>>,
+    cache: &External<Arc<Handle>>,
     subject: JsString,
     action: JsString,
     resource: JsString,
@@ -60,8 +74,8 @@ pub fn check(
     returning(|| {
         let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
         read_all(&[subject, action, resource], &mut names)?;
-        let (questions, at_least) = ([question(&names)], at_least.as_deref());
-        let position = inforce_edge::check(cache, &questions, &mut allowed, at_least, wait_ms)?;
+        let (mut questions, at_least) = ([question(&names)], at_least.as_deref());
+        let position = inforce_edge::check(cache, &mut questions, &mut allowed, at_least, wait_ms)?;
         Ok(pack(position, allowed[0]) as f64)
     })
 }
@@ -69,7 +83,7 @@ pub fn check(
 /// A packed decision for each question.
 #[napi]
 pub fn check_many(
-    cache: &External<Arc<Cache>>,
+    cache: &External<Arc<Handle>>,
     questions: Vec<(JsString, JsString, JsString)>,
     at_least: Option<String>,
     wait_ms: u32,
@@ -80,7 +94,7 @@ pub fn check_many(
 /// The same as a promise, from a thread of Node's pool, which may block.
 #[napi]
 pub fn check_many_async(
-    cache: &External<Arc<Cache>>,
+    cache: &External<Arc<Handle>>,
     questions: Vec<(JsString, JsString, JsString)>,
     at_least: Option<String>,
     wait_ms: u32,
@@ -90,7 +104,7 @@ pub fn check_many_async(
 
 /// Many questions, copied out of JavaScript's heap.
 pub struct Page {
-    cache: Arc<Cache>,
+    cache: Arc<Handle>,
     names: Result<Vec<[String; 3]>, Failure>,
     at_least: Option<String>,
     wait_ms: u32,
@@ -98,7 +112,7 @@ pub struct Page {
 
 impl Page {
     fn new(
-        cache: &Arc<Cache>,
+        cache: &Arc<Handle>,
         questions: Vec<(JsString, JsString, JsString)>,
         at_least: Option<String>,
         wait_ms: u32,
@@ -114,11 +128,11 @@ impl Page {
     fn answer(&self) -> Either<Vec<f64>, Thrown> {
         let Self { cache, names, at_least, wait_ms } = self;
         returning(|| {
-            let questions: Vec<_> =
+            let mut questions: Vec<_> =
                 names.as_ref().map_err(Clone::clone)?.iter().map(question).collect();
             let (mut allowed, at_least) = (vec![false; questions.len()], at_least.as_deref());
             let position =
-                inforce_edge::check(cache, &questions, &mut allowed, at_least, *wait_ms)?;
+                inforce_edge::check(cache, &mut questions, &mut allowed, at_least, *wait_ms)?;
             Ok(allowed.into_iter().map(|allowed| pack(position, allowed) as f64).collect())
         })
     }

@@ -8,7 +8,7 @@ if cache.check("ana", "read", "ward/4"):  # raises NotCurrent rather than guess
 from inforce import change
 from inforce._admin import Admin
 from inforce._cache import Cache
-from inforce._errors import BadArgument, InforceError, NotCurrent, WriteError
+from inforce._errors import BadArgument, InforceError, NotCurrent, Unanswerable, WriteError
 from inforce._fake import Fake
 from inforce._native import Decision, flush
 from inforce._receipt import Finding, Receipt
@@ -23,6 +23,7 @@ __all__ = [
     "InforceError",
     "NotCurrent",
     "Receipt",
+    "Unanswerable",
     "WriteError",
     "change",
     "flush",

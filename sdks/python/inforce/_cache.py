@@ -63,6 +63,14 @@ class Cache:
         timeout_ms = _milliseconds(timeout or 0)
         return cls(Handle(path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log))
 
+    def store(self, store: str, *, model: str | None = None) -> "Cache":
+        """A handle on the same cache, whose questions are a user, a relation and an object.
+
+        `store` is a name or an id. Its newest model answers, unless `model` pins one by its id.
+        Each check looks the two up, and raises `Unanswerable` if one is not there.
+        """
+        return Cache(self._handle.store(store, model))
+
     def check(
         self,
         subject: str,

@@ -21,6 +21,10 @@ class BadArgument(InforceError, ValueError):
     """A name, a token or a setting is malformed. Asking again will not help."""
 
 
+class Unanswerable(InforceError):
+    """The store has no answer: it or its model is gone, say. Asking again will not help."""
+
+
 class WriteError(InforceError):
     """A write is not known to be in force. If `outcome` is "unknown", send it again under `id`."""
 

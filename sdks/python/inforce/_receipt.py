@@ -41,6 +41,8 @@ class Receipt:
     """The changes that a bound kept the node from following to the end."""
     redacted: bool = False
     """The caller may not read, so paths and all that concerns suspensions are left out."""
+    created: str | None = None
+    """The id of the store or the model that the write made."""
 
 
 def read_receipt(reply: dict[str, Any]) -> Receipt:

@@ -1,6 +1,9 @@
-"""The changes that `Admin.write` can make. Making a change that is already so is harmless."""
+"""The changes that `Admin.write` can make.
 
-from collections.abc import Sequence
+Making a change that is already so is harmless, but a new store or model is always a new one.
+"""
+
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 
 Change = dict[str, object]
@@ -55,3 +58,38 @@ def set_parent(resource: str, parent: str) -> Change:
 def unset_parent(resource: str, parent: str) -> Change:
     """Takes `resource` out from under `parent`."""
     return {"op": "unset_parent", "resource": resource, "parent": parent}
+
+
+def create_store(name: str) -> Change:
+    """Makes a store, whose id is the receipt's `created`. This must be the only change."""
+    return {"op": "create_store", "name": name}
+
+
+def delete_store(store: str) -> Change:
+    """Removes a store, with its models and tuples. This must be the only change."""
+    return {"op": "delete_store", "store": store}
+
+
+def write_model(store: str, definition: Mapping[str, object]) -> Change:
+    """Makes OpenFGA's JSON the newest model, whose id is `created`. Must be the only change."""
+    return {"op": "write_model", "store": store, "definition": dict(definition)}
+
+
+def retire_model(store: str, model: str) -> Change:
+    """Makes checks that pin this older model fail. This must be the only change."""
+    return {"op": "retire_model", "store": store, "model": model}
+
+
+def write_tuple(
+    store: str, user: str, relation: str, object: str, expires_at: datetime | None = None
+) -> Change:
+    """Gives `user` the `relation` on `object`, until `expires_at`, which needs a time zone."""
+    expiry = {"expires_at": expires_at.isoformat()} if expires_at else {}
+    names = {"store": store, "user": user, "relation": relation, "object": object}
+    return {"op": "write_tuple", **names, **expiry}
+
+
+def delete_tuple(store: str, user: str, relation: str, object: str) -> Change:
+    """Removes exactly that tuple."""
+    names = {"store": store, "user": user, "relation": relation, "object": object}
+    return {"op": "delete_tuple", **names}

@@ -4,9 +4,7 @@
 use std::path::PathBuf;
 
 use inforce_edge::fake::{self, Fake};
-use inforce_edge::{
-    Cache, Failure, Kind, NON_BLOCKING, Options, Question, catch_panic, check, open,
-};
+use inforce_edge::{Failure, Kind, NON_BLOCKING, Options, Question, catch_panic, check, open};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 
@@ -35,7 +33,7 @@ impl Decision {
 }
 
 #[pyclass(frozen, module = "inforce._native")]
-struct Handle(Cache);
+struct Handle(inforce_edge::Handle);
 
 #[pymethods]
 impl Handle {
@@ -54,6 +52,11 @@ impl Handle {
         Python::attach(|py| raising(py, || open(options).map(Self)))
     }
 
+    fn store(&self, store: &Text, model: Option<&Text>) -> Self {
+        let name = |text: &Text| text.to_str().unwrap_or_default().to_owned();
+        Self(self.0.store(name(store), model.map(name)))
+    }
+
     fn check(
         &self,
         subject: &Text,
@@ -64,8 +67,8 @@ impl Handle {
     ) -> PyResult<Decision> {
         let py = subject.py();
         raising(py, || {
-            let (questions, mut allowed) = ([question(subject, action, resource)?], [false]);
-            let position = self.ask(py, &questions, &mut allowed, token(at_least)?, wait_ms)?;
+            let (mut questions, mut allowed) = ([question(subject, action, resource)?], [false]);
+            let position = self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms)?;
             Ok(Decision { allowed: allowed[0], position })
         })
     }
@@ -79,9 +82,9 @@ impl Handle {
     ) -> PyResult<Vec<Decision>> {
         raising(py, || {
             let questions = questions.iter().map(|it| question(&it.0, &it.1, &it.2));
-            let questions = questions.collect::<Result<Vec<_>, _>>()?;
+            let mut questions = questions.collect::<Result<Vec<_>, _>>()?;
             let mut allowed = vec![false; questions.len()];
-            let position = self.ask(py, &questions, &mut allowed, token(at_least)?, wait_ms)?;
+            let position = self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms)?;
             Ok(allowed.into_iter().map(|allowed| Decision { allowed, position }).collect())
         })
     }
@@ -89,10 +92,10 @@ impl Handle {
 
 impl Handle {
     #[inline]
-    fn ask(
-        &self,
+    fn ask<'a>(
+        &'a self,
         py: Python,
-        questions: &[Question],
+        questions: &mut [Question<'a>],
         allowed: &mut [bool],
         at_least: Option<&str>,
         wait_ms: u32,
@@ -117,7 +120,7 @@ impl FakeHandle {
     }
 
     fn cache(&self) -> Handle {
-        Handle(self.0.cache())
+        Handle(fake::cache(&self.0))
     }
 
     fn post(&self, py: Python, request: &[u8]) -> PyResult<String> {

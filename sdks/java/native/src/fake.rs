@@ -30,7 +30,7 @@ unsafe extern "system" fn Java_inforce_Native_fakeFree(_: Env, _: jclass, fake: 
 
 #[unsafe(no_mangle)]
 extern "system" fn Java_inforce_Native_fakeCache(_: Env, _: jclass, fake: Handle) -> jlong {
-    Box::into_raw(Box::new(fake.get().cache())) as jlong
+    Box::into_raw(Box::new(fake::cache(fake.get()))) as jlong
 }
 
 #[unsafe(no_mangle)]

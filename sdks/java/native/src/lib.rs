@@ -5,7 +5,7 @@
 mod env;
 mod fake;
 
-use inforce_edge::{Cache, Failure, Name, Options, check, open, pack, question};
+use inforce_edge::{Failure, Handle, Name, Options, check, open, pack, question};
 use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jobjectArray, jstring};
 
 use crate::env::Env;
@@ -40,9 +40,24 @@ extern "system" fn Java_inforce_Native_open(
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "system" fn Java_inforce_Native_store(
+    env: Env,
+    _: jclass,
+    cache: jlong,
+    store: jstring,
+    model: jstring,
+) -> jlong {
+    // SAFETY: `open` made it, and the caller keeps it reachable until we return.
+    let cache = unsafe { &*(cache as *const Handle) };
+    let name = |string| env.string(string).unwrap_or_default();
+    let handle = cache.store(name(store), (!model.is_null()).then(|| name(model)));
+    Box::into_raw(Box::new(handle)) as jlong
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "system" fn Java_inforce_Native_close(_: Env, _: jclass, cache: jlong) {
     // SAFETY: `open` made it, and the cleaner calls this once, when no check can reach it.
-    drop(unsafe { Box::from_raw(cache as *mut Cache) });
+    drop(unsafe { Box::from_raw(cache as *mut Handle) });
 }
 
 /// Returns a packed decision.
@@ -58,14 +73,15 @@ unsafe extern "system" fn Java_inforce_Native_check(
     wait_ms: jint,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
-    let cache = unsafe { &*(cache as *const Cache) };
+    let cache = unsafe { &*(cache as *const Handle) };
     env.throwing(|| {
         let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
         for (string, name) in [subject, action, resource].into_iter().zip(&mut names) {
             env.read(string, name).ok_or_else(Failure::bad_name)?;
         }
         let (at_least, wait) = (token(env, at_least)?, wait_ms.cast_unsigned());
-        let position = check(cache, &[question(&names)], &mut allowed, at_least.as_deref(), wait)?;
+        let position =
+            check(cache, &mut [question(&names)], &mut allowed, at_least.as_deref(), wait)?;
         Ok(pack(position, allowed[0]) as jlong)
     })
 }
@@ -82,13 +98,13 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
     answers: jbooleanArray,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
-    let cache = unsafe { &*(cache as *const Cache) };
+    let cache = unsafe { &*(cache as *const Handle) };
     env.throwing(|| {
         let names = env.strings(names).ok_or_else(Failure::bad_name)?;
-        let questions: Vec<_> = names.as_chunks().0.iter().map(question).collect();
+        let mut questions: Vec<_> = names.as_chunks().0.iter().map(question).collect();
         let (mut allowed, at_least) = (vec![false; questions.len()], token(env, at_least)?);
         let wait = wait_ms.cast_unsigned();
-        let position = check(cache, &questions, &mut allowed, at_least.as_deref(), wait)?;
+        let position = check(cache, &mut questions, &mut allowed, at_least.as_deref(), wait)?;
         env.fill(answers, &allowed);
         Ok(position as jlong)
     })

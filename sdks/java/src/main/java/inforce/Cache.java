@@ -55,6 +55,24 @@ public final class Cache {
     return length.toMillis() > 0 ? Math.toIntExact(length.toMillis()) : Native.NO_WAIT;
   }
 
+  /**
+   * A handle on the same cache, whose questions are a user, a relation and an object in {@code
+   * store}, which is a name or an id. Its newest model answers. Each check looks the store up, and
+   * throws {@link UnanswerableException} if it is not there.
+   */
+  public Cache store(String store) {
+    return store(store, null);
+  }
+
+  /** Like the above, but pinned to the model with this id, unless it is null. */
+  public Cache store(String store, String model) {
+    try {
+      return new Cache(Native.store(handle, store, model));
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
   /** May {@code subject} do {@code action} on {@code resource}? */
   public Decision check(String subject, String action, String resource) {
     return check(subject, action, resource, null);

@@ -1,11 +1,14 @@
 package inforce;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One change that {@link Admin#write} can make. Every change is idempotent. */
+/** One change that {@link Admin#write} can make. All but a new store or model are idempotent. */
 public final class Change {
   private final Map<String, Object> fields;
 
@@ -69,6 +72,60 @@ public final class Change {
   /** Takes {@code resource} out from under {@code parent}. */
   public static Change unsetParent(String resource, String parent) {
     return new Change("unset_parent", Map.of("resource", resource, "parent", parent));
+  }
+
+  /** Makes a store, whose id is {@link Receipt#created}. This must be the only change. */
+  public static Change createStore(String name) {
+    return new Change("create_store", Map.of("name", name));
+  }
+
+  /** Removes a store, with its models and tuples. This must be the only change. */
+  public static Change deleteStore(String store) {
+    return new Change("delete_store", Map.of("store", store));
+  }
+
+  /**
+   * Makes OpenFGA's JSON the newest model, whose id is {@link Receipt#created}. This must be the
+   * only change.
+   */
+  public static Change writeModel(String store, String definition) {
+    return new Change("write_model", Map.of("store", store, "definition", parse(definition)));
+  }
+
+  /** Makes checks that pin this older model fail. This must be the only change. */
+  public static Change retireModel(String store, String model) {
+    return new Change("retire_model", Map.of("store", store, "model", model));
+  }
+
+  /** Gives {@code user} the {@code relation} on {@code object}. */
+  public static Change writeTuple(String store, String user, String relation, String object) {
+    return tuple("write_tuple", store, user, relation, object);
+  }
+
+  /** The same, until {@code expiresAt}. */
+  public static Change writeTuple(
+      String store, String user, String relation, String object, Instant expiresAt) {
+    Change change = writeTuple(store, user, relation, object);
+    change.fields.put("expires_at", expiresAt.toString());
+    return change;
+  }
+
+  /** Removes exactly that tuple. */
+  public static Change deleteTuple(String store, String user, String relation, String object) {
+    return tuple("delete_tuple", store, user, relation, object);
+  }
+
+  private static Change tuple(String op, String store, String user, String relation, String object) {
+    return new Change(
+        op, Map.of("store", store, "user", user, "relation", relation, "object", object));
+  }
+
+  private static JsonElement parse(String json) {
+    try {
+      return JsonParser.parseString(json);
+    } catch (JsonParseException error) {
+      throw new BadArgumentException("bad_request", "that is not JSON: " + error.getMessage());
+    }
   }
 
   Map<String, Object> fields() {

@@ -40,6 +40,8 @@ final class Native {
       int timeoutMs,
       byte[] decisionLog);
 
+  static native long store(long cache, String store, String model);
+
   static native void close(long cache);
 
   /** Returns twice the position, plus one if the check is allowed. */
@@ -71,6 +73,7 @@ final class Native {
     throw switch (kind) {
       case 1 -> new NotCurrentException(reason, message);
       case 2 -> new BadArgumentException(reason, message);
+      case 3 -> new UnanswerableException(reason, message);
       default -> new InforceException(reason, message);
     };
   }

@@ -14,6 +14,7 @@ import java.util.List;
  * @param reachedNobody each suspension of a name that has no grant, group or member
  * @param unchecked the changes that a bound kept the node from following to the end
  * @param redacted the caller may not read, so paths and all that concerns suspensions are left out
+ * @param created the id of the store or the model that the write made, or null
  */
 public record Receipt(
     long position,
@@ -28,7 +29,8 @@ public record Receipt(
     int peopleReached,
     List<Integer> reachedNobody,
     List<Integer> unchecked,
-    boolean redacted) {
+    boolean redacted,
+    String created) {
 
   /**
    * A change that did not have the effect that it suggests.
