@@ -7,7 +7,8 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
     write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN [CREATED]
-    store STORE MODEL                    done; later checks and changes go to it. MODEL may be empty
+    store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
+                                         empty. The rest give a context, and a tuple that is ON_WARD
     receipt dry|real BEARER URL S        as JSON, the receipt of: revoke S read ward/4,
                                          suspend S/firm, join S/new S/firm, suspend S/nobody
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
@@ -23,8 +24,9 @@ for both safeguards. A runtime that cannot fork without exec starts a copy of it
 
 An OP is grant, revoke, one of the following, or `every` for all of these in order: until (a grant
 that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, define_role S [A, R],
-set_parent S R, unset_parent S R. In the chosen store it is create_store, delete_store, write_model S
-(JSON), retire_model S, write_tuple, delete_tuple, or tuple_until (a tuple that expires in 2100).
+set_parent S R, unset_parent S R. In the chosen store it is create_store, delete_store, write_model
+S (JSON), retire_model S, write_tuple, delete_tuple, tuple_until (a tuple that expires in 2100), or
+tuple_when (one that is ON_WARD: it has the condition on_ward, with {"wards": ["4"]}).
 """
 
 import itertools
@@ -42,7 +44,7 @@ JAVA = ["java", "-cp", f"{BUILT}/java:{BUILT}/java/*"]
 
 # Right for a test, which starts a JVM of its own, and wrong for a benchmark.
 STRICT_AND_QUICK_TO_START = ["-Xcheck:jni", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
-# The reader chains a handler for SIGBUS before the JVM's, of which -Xcheck:jni would print a warning.
+# The reader chains a handler for SIGBUS before the JVM's, of which -Xcheck:jni would warn.
 STRICT_AND_QUICK_TO_START += ["-XX:+AllowUserSignalHandlers"]
 
 DRIVERS = {
@@ -90,8 +92,8 @@ class Driver:
 
         return eventually(attempt)
 
-    def store(self, store, model=""):
-        assert self.ask("store", store, model) == "done"
+    def store(self, store, model="", *given):
+        assert self.ask("store", store, model, *given) == "done"
 
     def fake(self, *words):
         return self.ask("fake", *words)

@@ -1,4 +1,4 @@
-"""Conformance tests of stores: from shared memory, over HTTP, through a neighbour and in the fake."""
+"""Conformance tests of stores: from shared memory, over HTTP, by a neighbour and in the fake."""
 
 import json
 import uuid
@@ -117,6 +117,21 @@ def test_mistakes_are_errors_and_never_fall_back_on_grants_or_the_newest_model(h
     for scope in [("",), ("a~",), ("x" * 1025,), (f"{hospital.name}^",), (hospital.name, "a~")]:
         hospital.sdk.store(*scope)
         assert hospital.ask("owner") == "bad_argument bad_name"
+
+
+def test_a_context_and_a_contextual_tuple_count_for_their_own_handle(hospital):
+    hospital.relate("treats", "tuple_when")
+    assert hospital.ask("reader") == "unanswerable missing_parameter"
+    for ward, verdict in [("5", "deny"), ("4", "allow")]:
+        hospital.sdk.store(hospital.name, "", ward, hospital.user, "cleared", PATIENT)
+        assert [hospital.ask(it) for it in ("reader", "cleared")] == [verdict] * 2
+    hospital.sdk.store(hospital.name)
+    assert hospital.ask("cleared") == "deny"
+
+    hospital.sdk.store(hospital.name, "", "4", hospital.user, "reader", PATIENT)
+    assert hospital.ask("reader") == "unanswerable invalid_tuple"
+    not_unicode = ("store", hospital.name, "", "4", "user:a~", "cleared", PATIENT)
+    assert hospital.sdk.ask(*not_unicode) == "bad_argument bad_setting"
 
 
 def test_in_the_fake_a_tuple_expires_and_a_store_refuses_with_its_cache(bare_argv):

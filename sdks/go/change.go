@@ -3,6 +3,7 @@ package inforce
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"time"
 	"unicode/utf8"
 )
@@ -100,6 +101,13 @@ func WriteTuple(store, user, relation, object string) Change {
 func WriteTupleUntil(store, user, relation, object string, expiresAt time.Time) Change {
 	change := WriteTuple(store, user, relation, object)
 	change["expires_at"] = expiresAt
+	return change
+}
+
+// When is the same [WriteTuple], whose tuple counts only while condition holds.
+func (c Change) When(condition Condition) Change {
+	change := maps.Clone(c)
+	change["condition"] = condition
 	return change
 }
 

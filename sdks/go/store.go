@@ -3,12 +3,38 @@ package inforce
 // #include "inforce.h"
 import "C"
 
-import "runtime"
+import (
+	"encoding/json"
+	"runtime"
+)
 
 // StoreOptions say how a store answers. Zero stands for each one's default.
 type StoreOptions struct {
 	// Model is the id of the model that answers: the newest.
 	Model string
+	// Context has values for the parameters of conditions.
+	Context map[string]any
+	// ContextualTuples count for this handle alone.
+	ContextualTuples []Tuple
+}
+
+// Tuple gives User the Relation on Object, while its Condition holds if it has one.
+type Tuple struct {
+	User, Relation, Object string
+	Condition              *Condition
+}
+
+// Condition names one of a model's conditions, and has values for some of its parameters.
+type Condition struct {
+	Name    string         `json:"name"`
+	Context map[string]any `json:"context,omitempty"`
+}
+
+// MarshalJSON spells the tuple as the HTTP API does, and fails on a name that is not UTF-8.
+func (t Tuple) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{
+		"user": exact(t.User), "relation": exact(t.Relation), "object": exact(t.Object), "condition": t.Condition,
+	})
 }
 
 // Store returns a handle on the same cache, whose questions are a user, a relation and an object in
@@ -21,10 +47,21 @@ func (c *Cache) Store(store string) *Cache {
 
 // StoreWith is [Cache.Store] with options.
 func (c *Cache) StoreWith(store string, options StoreOptions) (*Cache, error) {
+	given, err := json.Marshal(struct {
+		Context map[string]any `json:"context,omitempty"`
+		Tuples  []Tuple        `json:"contextual_tuples,omitempty"`
+	}{options.Context, options.ContextualTuples})
+	if err != nil {
+		return nil, &Error{Kind: ErrBadArgument, Reason: "bad_setting", Message: err.Error()}
+	}
 	defer runtime.KeepAlive(c)
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
-	scope := C.inforce_scope{store: pin(&pinner, store), model: pin(&pinner, options.Model)}
+	scope := C.inforce_scope{
+		store: pin(&pinner, store),
+		model: pin(&pinner, options.Model),
+		given: pin(&pinner, string(given)),
+	}
 	var failure C.inforce_error
 	if handle := C.inforce_store(c.handle, scope, &failure); handle != nil {
 		return own(handle), nil

@@ -99,6 +99,7 @@ inforce_cache *inforce_open_with(const inforce_options *options, inforce_error *
 typedef struct {
     inforce_text store; /* A name or an id. */
     inforce_text model; /* The id of the model that answers. All zeroes: the newest. */
+    inforce_text given; /* JSON with a "context", "contextual_tuples" or both. All zeroes: neither. */
 } inforce_scope;
 
 /* Another handle on the same cache, whose questions are a user, a relation and an object in a store.

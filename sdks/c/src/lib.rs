@@ -46,6 +46,7 @@ struct Demand {
 struct Scope {
     store: Text,
     model: Text,
+    given: Text,
 }
 
 #[repr(C)]
@@ -118,8 +119,9 @@ unsafe extern "C" fn inforce_store(
 ) -> Option<Box<Handle>> {
     let name = |text: &Text| text.get().unwrap_or_default().to_owned();
     let (store, model) = (name(&scope.store), scope.model.given().map(name));
+    let given = scope.given.given().map(Text::as_bytes);
     // SAFETY: the caller gives room for an error, or null.
-    unsafe { opened(|| Ok(cache.expect("a handle, not NULL").store(store, model)), error) }
+    unsafe { opened(|| cache.expect("a handle, not NULL").store(store, model, given), error) }
 }
 
 /// # Safety

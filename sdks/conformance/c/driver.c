@@ -49,11 +49,26 @@ static void check(const inforce_text *command) {
     funlockfile(stdout);
 }
 
+#define ON_WARD "\"condition\":{\"name\":\"on_ward\",\"context\":{\"wards\":[\"4\"]}}"
+
 static void choose(void) {
-    inforce_cache *old = cache;
     inforce_scope scope = {.store = words[1], .model = words[2].length ? words[2] : inforce_text_of(NULL)};
-    cache = inforce_store(old, scope, NULL);
-    inforce_close(old);
+    char given[2000];
+    if (end > words + 3) {
+        snprintf(given, sizeof given,
+                 "{\"context\":{\"ward\":\"%s\"},\"contextual_tuples\":"
+                 "[{\"user\":\"%s\",\"relation\":\"%s\",\"object\":\"%s\"," ON_WARD "}]}",
+                 words[3].bytes, words[4].bytes, words[5].bytes, words[6].bytes);
+        scope.given = inforce_text_of(given);
+    }
+    inforce_error error;
+    inforce_cache *chosen = inforce_store(cache, scope, &error);
+    if (!chosen) {
+        printf("bad_argument %s", error.reason);
+        return;
+    }
+    inforce_close(cache);
+    cache = chosen;
     snprintf(store, sizeof store, "%s", words[1].bytes);
     printf("done");
 }
@@ -61,7 +76,7 @@ static void choose(void) {
 #define TUPLE "\"store\":\"$T\",\"user\":\"$S\",\"relation\":\"$A\",\"object\":\"$R\""
 
 /* What follows "op" in each change. `every` begins with "until". No name needs an escape. */
-enum { FIRST_OF_EVERY = 9 };
+enum { FIRST_OF_EVERY = 10 };
 static const char *const CHANGES[][2] = {
     {"grant", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
     {"revoke", "\"revoke\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
@@ -71,6 +86,7 @@ static const char *const CHANGES[][2] = {
     {"retire_model", "\"retire_model\",\"store\":\"$T\",\"model\":\"$S\""},
     {"write_tuple", "\"write_tuple\"," TUPLE},
     {"tuple_until", "\"write_tuple\"," TUPLE ",\"expires_at\":\"2100-01-01T00:00:00Z\""},
+    {"tuple_when", "\"write_tuple\"," TUPLE "," ON_WARD},
     {"delete_tuple", "\"delete_tuple\"," TUPLE},
     {"until", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\","
               "\"expires_at\":\"2100-01-01T00:00:00Z\""},

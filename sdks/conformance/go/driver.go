@@ -41,6 +41,8 @@ var cache = func() *inforce.Cache {
 
 var store string
 
+var onWard = inforce.Condition{Name: "on_ward", Context: map[string]any{"wards": []string{"4"}}}
+
 var kinds = map[error]string{
 	inforce.ErrNotCurrent:   "not_current",
 	inforce.ErrBadArgument:  "bad_argument",
@@ -66,12 +68,7 @@ func run(words []string) string {
 	case "check", "many":
 		return check(words[0] == "many", inforce.Token(words[1]), milliseconds(words[2]), triples(words[3:]))
 	case "store":
-		if store = words[1]; words[2] == "" {
-			cache = cache.Store(store)
-		} else {
-			cache, _ = cache.StoreWith(store, inforce.StoreOptions{Model: words[2]})
-		}
-		return "done"
+		return choose(words[1], words[2], words[3:])
 	case "write":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
@@ -86,6 +83,23 @@ func run(words []string) string {
 	default:
 		return timed(number(words[1]), triples(words[2:]))
 	}
+}
+
+func choose(name, model string, given []string) string {
+	options := inforce.StoreOptions{Model: model}
+	if len(given) > 0 {
+		options.Context = map[string]any{"ward": given[0]}
+		options.ContextualTuples = []inforce.Tuple{{User: given[1], Relation: given[2], Object: given[3], Condition: &onWard}}
+	}
+	chosen, err := cache.Store(name), error(nil)
+	if model != "" || len(given) > 0 {
+		chosen, err = cache.StoreWith(name, options)
+	}
+	if err != nil {
+		return failure(err)
+	}
+	cache, store = chosen, name
+	return "done"
 }
 
 func check(many bool, token inforce.Token, wait time.Duration, questions []inforce.Question) string {
@@ -170,6 +184,7 @@ func changes(op, s, a, r string) (made []inforce.Change) {
 		"retire_model": inforce.RetireModel(store, s),
 		"write_tuple":  inforce.WriteTuple(store, s, a, r),
 		"tuple_until":  inforce.WriteTupleUntil(store, s, a, r, far),
+		"tuple_when":   inforce.WriteTuple(store, s, a, r).When(onWard),
 		"delete_tuple": inforce.DeleteTuple(store, s, a, r),
 	}
 	if op == "every" {

@@ -6,6 +6,7 @@ import inforce.Admin;
 import inforce.BadArgumentException;
 import inforce.Cache;
 import inforce.Change;
+import inforce.Condition;
 import inforce.Decision;
 import inforce.Fake;
 import inforce.NotCurrentException;
@@ -13,6 +14,7 @@ import inforce.Options;
 import inforce.Question;
 import inforce.Receipt;
 import inforce.Safeguard;
+import inforce.Tuple;
 import inforce.UnanswerableException;
 import inforce.WriteException;
 import java.io.BufferedReader;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -37,6 +40,7 @@ import java.util.stream.Stream;
 final class Driver {
   static final Fake FAKE = new Fake();
   static final Instant FAR = Instant.parse("2100-01-01T00:00:00Z");
+  static final Condition ON_WARD = new Condition("on_ward", Map.of("wards", List.of("4")));
 
   final String path;
   Cache cache;
@@ -76,7 +80,7 @@ final class Driver {
     try {
       return switch (words.get(0)) {
         case "check", "many" -> check(words);
-        case "store" -> choose(words.get(1), words.get(2));
+        case "store" -> choose(words.get(1), words.get(2), from(words, 3));
         case "write" -> write(words);
         case "receipt" -> receipt(words);
         case "fake" -> control(words);
@@ -95,9 +99,14 @@ final class Driver {
     }
   }
 
-  String choose(String name, String model) {
+  String choose(String name, String model, List<String> given) {
+    if (given.isEmpty()) {
+      cache = model.isEmpty() ? cache.store(name) : cache.store(name, model);
+    } else {
+      var extra = new Tuple(given.get(1), given.get(2), given.get(3), ON_WARD);
+      cache = cache.store(name, null, Map.of("ward", given.get(0)), List.of(extra));
+    }
     store = name;
-    cache = model.isEmpty() ? cache.store(name) : cache.store(name, model);
     return "done";
   }
 
@@ -169,6 +178,7 @@ final class Driver {
       case "retire_model" -> Change.retireModel(store, s);
       case "write_tuple" -> Change.writeTuple(store, s, a, r);
       case "tuple_until" -> Change.writeTuple(store, s, a, r, FAR);
+      case "tuple_when" -> Change.writeTuple(store, s, a, r).when(ON_WARD);
       case "delete_tuple" -> Change.deleteTuple(store, s, a, r);
       default -> Change.unsetParent(s, r);
     };

@@ -8,6 +8,7 @@ import { Admin, BadArgument, Cache, Fake, NotCurrent, Unanswerable, WriteError, 
 
 const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile, DECISION_LOG: decisionLog } = process.env;
 const settings = { graceMs: Number(GRACE_MS) || undefined, fallback: FALLBACK?.split(","), token, caFile };
+const WARDS = { wards: ["4"] };
 const fake = new Fake();
 let store = "";
 let cache = process.argv[2] === "fake" ? fake.cache : Cache.open(process.argv[2] || null, { ...settings, decisionLog });
@@ -25,8 +26,10 @@ const commands = {
     return (await decisions).map(show).join(" ");
   },
 
-  store(name, model) {
-    [cache, store] = [cache.store(name, { model: model || undefined }), name];
+  store(name, model, ward, user, relation, object) {
+    const condition = { name: "on_ward", context: WARDS };
+    const given = ward ? { context: { ward }, contextualTuples: [{ user, relation, object, condition }] } : {};
+    [cache, store] = [cache.store(name, { model: model || undefined, ...given }), name];
     return "done";
   },
 
@@ -99,6 +102,7 @@ function changes([op, s, a, r]) {
   if (op === "retire_model") return [change.retireModel(store, s)];
   if (op === "write_tuple") return [change.writeTuple(store, s, a, r)];
   if (op === "tuple_until") return [change.writeTuple(store, s, a, r, new Date("2100-01-01"))];
+  if (op === "tuple_when") return [change.when(change.writeTuple(store, s, a, r), "on_ward", WARDS)];
   if (op === "delete_tuple") return [change.deleteTuple(store, s, a, r)];
   const every = {
     until: change.grant(s, a, r, new Date("2100-01-01")),

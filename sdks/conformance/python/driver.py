@@ -18,6 +18,7 @@ KINDS = {
     inforce.BadArgument: "bad_argument",
     inforce.Unanswerable: "unanswerable",
 }
+WARDS = {"wards": ["4"]}
 
 fake = inforce.Fake()
 cache = inforce.Cache.open(
@@ -42,9 +43,16 @@ def run(command: str, *words: str) -> str:
         return f"{KINDS[type(error)]} {error.reason}"
 
 
-def choose(name: str, model: str) -> str:
+def choose(name: str, model: str, *given: str) -> str:
     global cache, store
-    cache, store = cache.store(name, model=model or None), name
+    if given:
+        ward, u, r, o = given
+        condition = {"name": "on_ward", "context": WARDS}
+        extra = {"user": u, "relation": r, "object": o, "condition": condition}
+        cache = cache.store(name, context={"ward": ward}, contextual_tuples=[extra])
+    else:
+        cache = cache.store(name, model=model or None)
+    store = name
     return "done"
 
 
@@ -99,6 +107,7 @@ def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
         "retire_model": change.retire_model(store, s),
         "write_tuple": change.write_tuple(store, s, a, r),
         "tuple_until": change.write_tuple(store, s, a, r, far),
+        "tuple_when": change.when(change.write_tuple(store, s, a, r), "on_ward", WARDS),
         "delete_tuple": change.delete_tuple(store, s, a, r),
     }
     every = {

@@ -180,7 +180,7 @@ mod tests {
             r#"{"op": "write_tuple", "store": "hospital",
                 "user": "user:ana", "relation": "treats", "object": "patient:17"}"#,
         );
-        let handle = fake::cache(&fake).store("hospital".into(), model);
+        let handle = fake::cache(&fake).store("hospital".into(), model, Some(b"{}")).unwrap();
         let ask = || {
             let names = [["user:ana", "reader", "patient:17"], ["user:bo", "reader", "patient:17"]];
             let mut allowed = [false; 2];

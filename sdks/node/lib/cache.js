@@ -23,8 +23,9 @@ class Cache {
     return new Cache(orThrow(native.open(settings)));
   }
 
-  store(store, { model } = {}) {
-    return new Cache(native.store(this.#handle, store, model));
+  store(store, { model, context, contextualTuples } = {}) {
+    const given = JSON.stringify({ context, contextual_tuples: contextualTuples });
+    return new Cache(orThrow(native.store(this.#handle, store, model, given)));
   }
 
   check(subject, action, resource, options) {

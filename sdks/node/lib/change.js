@@ -23,4 +23,5 @@ module.exports = {
     op: "write_tuple", store, user, relation, object, expires_at: expiresAt?.toISOString(),
   }),
   deleteTuple: (store, user, relation, object) => ({ op: "delete_tuple", store, user, relation, object }),
+  when: (write, name, context) => ({ ...write, condition: { name, context } }),
 };

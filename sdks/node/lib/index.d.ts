@@ -35,6 +35,20 @@ export interface CacheOptions {
   decisionLog?: string;
 }
 
+export interface StoreOptions {
+  /** The id of the model that answers, by default the newest. */
+  model?: string;
+  /** Values for the parameters of conditions. */
+  context?: object;
+  /** Tuples that count for this handle alone. */
+  contextualTuples?: readonly {
+    user: string;
+    relation: string;
+    object: string;
+    condition?: { name: string; context?: object };
+  }[];
+}
+
 /**
  * Answers checks, or throws {@link NotCurrent}. Each thread or process opens its own.
  *
@@ -50,10 +64,10 @@ export class Cache {
   static open(path: string | null, options?: CacheOptions): Cache;
   /**
    * A handle on the same cache, whose questions are a user, a relation and an object in `store`,
-   * which is a name or an id. Its newest model answers, unless `model` pins one by its id. Each
-   * check looks the two up, and throws {@link Unanswerable} if one is not there.
+   * which is a name or an id. Each check looks the store and the model up, and throws
+   * {@link Unanswerable} if one is not there.
    */
-  store(store: string, options?: { model?: string }): Cache;
+  store(store: string, options?: StoreOptions): Cache;
   /** May `subject` do `action` on `resource`? */
   check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
   /** The same, with the position. */
@@ -132,6 +146,8 @@ export const change: {
   writeTuple(store: string, user: string, relation: string, object: string, expiresAt?: Date): Change;
   /** Removes exactly that tuple. */
   deleteTuple(store: string, user: string, relation: string, object: string): Change;
+  /** A `writeTuple` whose tuple counts only while `condition` holds, given `context`. */
+  when(write: Change, condition: string, context?: object): Change;
 };
 
 /** The changes are in force: every check that starts from now on reflects them, or is refused. */

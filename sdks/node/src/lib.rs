@@ -53,12 +53,16 @@ pub fn store(
     cache: &External<Arc<Handle>>,
     store: JsString,
     model: Option<JsString>,
-) -> External<Arc<Handle>> {
+    given: String,
+) -> Either<External<Arc<Handle>>, Thrown> {
     let name = |string| {
         let mut name = Name::default();
         read(&string, &mut name).map(|()| name.as_ref().to_owned()).unwrap_or_default()
     };
-    External::new(Arc::new(cache.store(name(store), model.map(name))))
+    returning(|| {
+        let handle = cache.store(name(store), model.map(name), Some(given.as_bytes()))?;
+        Ok(External::new(Arc::new(handle)))
+    })
 }
 
 /// One packed decision. A double holds it exactly, up to position 2^52.

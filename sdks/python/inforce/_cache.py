@@ -1,10 +1,11 @@
 """A worker's handle on its server's cache."""
 
 import asyncio
+import json
 import math
 import os
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from inforce._errors import NotCurrent
@@ -63,13 +64,28 @@ class Cache:
         timeout_ms = _milliseconds(timeout or 0)
         return cls(Handle(path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log))
 
-    def store(self, store: str, *, model: str | None = None) -> "Cache":
+    def store(
+        self,
+        store: str,
+        *,
+        model: str | None = None,
+        context: Mapping[str, object] | None = None,
+        contextual_tuples: Iterable[Mapping[str, object]] = (),
+    ) -> "Cache":
         """A handle on the same cache, whose questions are a user, a relation and an object.
 
         `store` is a name or an id. Its newest model answers, unless `model` pins one by its id.
         Each check looks the two up, and raises `Unanswerable` if one is not there.
+
+        `context` has values for the parameters of conditions. Each of `contextual_tuples` has a
+        "user", a "relation", an "object" and maybe a "condition", and counts for this handle alone.
         """
-        return Cache(self._handle.store(store, model))
+        tuples = [dict(it) for it in contextual_tuples]
+        given = json.dumps(
+            {"context": dict(context or {}), "contextual_tuples": tuples}, ensure_ascii=False
+        )
+        # Escaped, two lone surrogates in a row would be read as one character of another name.
+        return Cache(self._handle.store(store, model, given.encode(errors="surrogatepass")))
 
     def check(
         self,

@@ -93,3 +93,8 @@ def delete_tuple(store: str, user: str, relation: str, object: str) -> Change:
     """Removes exactly that tuple."""
     names = {"store": store, "user": user, "relation": relation, "object": object}
     return {"op": "delete_tuple", **names}
+
+
+def when(write: Change, condition: str, context: Mapping[str, object] | None = None) -> Change:
+    """A `write_tuple` whose tuple counts only while `condition` holds, given `context`."""
+    return {**write, "condition": {"name": condition, "context": dict(context or {})}}

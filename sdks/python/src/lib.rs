@@ -52,9 +52,9 @@ impl Handle {
         Python::attach(|py| raising(py, || open(options).map(Self)))
     }
 
-    fn store(&self, store: &Text, model: Option<&Text>) -> Self {
+    fn store(&self, store: &Text, model: Option<&Text>, given: &[u8]) -> PyResult<Self> {
         let name = |text: &Text| text.to_str().unwrap_or_default().to_owned();
-        Self(self.0.store(name(store), model.map(name)))
+        raising(store.py(), || self.0.store(name(store), model.map(name), Some(given)).map(Self))
     }
 
     fn check(

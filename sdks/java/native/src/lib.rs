@@ -46,12 +46,16 @@ unsafe extern "system" fn Java_inforce_Native_store(
     cache: jlong,
     store: jstring,
     model: jstring,
+    given: jbyteArray,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
     let cache = unsafe { &*(cache as *const Handle) };
     let name = |string| env.string(string).unwrap_or_default();
-    let handle = cache.store(name(store), (!model.is_null()).then(|| name(model)));
-    Box::into_raw(Box::new(handle)) as jlong
+    env.throwing(|| {
+        let model = (!model.is_null()).then(|| name(model));
+        let handle = cache.store(name(store), model, Some(&env.bytes(given)))?;
+        Ok(Box::into_raw(Box::new(handle)) as jlong)
+    })
 }
 
 #[unsafe(no_mangle)]

@@ -2,10 +2,12 @@ package inforce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.Gson;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
 public final class Cache {
   /** A wait of the caller's choice polls from Java, so that an interrupt can end it. */
   private static final long POLL_INTERVAL_MS = 2;
+
+  private static final Gson JSON = new Gson();
 
   private final long handle;
 
@@ -66,8 +70,22 @@ public final class Cache {
 
   /** Like the above, but pinned to the model with this id, unless it is null. */
   public Cache store(String store, String model) {
+    return store(store, model, Map.of(), List.of());
+  }
+
+  /**
+   * Like the above, with values for the parameters of conditions, and with tuples that count for the
+   * new handle alone.
+   */
+  public Cache store(
+      String store, String model, Map<String, ?> context, List<Tuple> contextualTuples) {
+    String given = JSON.toJson(Map.of("context", context, "contextual_tuples", contextualTuples));
+    // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
+    if (!UTF_8.newEncoder().canEncode(given)) {
+      throw new BadArgumentException("bad_setting", "a string is not Unicode");
+    }
     try {
-      return new Cache(Native.store(handle, store, model));
+      return new Cache(Native.store(handle, store, model, bytes(given)));
     } finally {
       Reference.reachabilityFence(this);
     }

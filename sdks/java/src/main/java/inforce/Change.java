@@ -110,6 +110,13 @@ public final class Change {
     return change;
   }
 
+  /** The same {@link #writeTuple}, whose tuple counts only while {@code condition} holds. */
+  public Change when(Condition condition) {
+    Change change = new Change((String) fields.get("op"), fields);
+    change.fields.put("condition", condition);
+    return change;
+  }
+
   /** Removes exactly that tuple. */
   public static Change deleteTuple(String store, String user, String relation, String object) {
     return tuple("delete_tuple", store, user, relation, object);

@@ -40,7 +40,7 @@ final class Native {
       int timeoutMs,
       byte[] decisionLog);
 
-  static native long store(long cache, String store, String model);
+  static native long store(long cache, String store, String model, byte[] given);
 
   static native void close(long cache);
 
