@@ -66,3 +66,18 @@ We broke six things by hand, and a test failed for each: Node's own strings, lax
 for each node, forgetting an earlier attempt's doubt, and an application that remembers its decisions. A panic planted
 in the check reached Python, Node, Go and Java as an error, and the next check worked. Only C's panic has a standing
 test, beside that of the shared `shield`, since we would not ship a way to make the others panic.
+
+## Stores
+
+A check under a model also needs a store, and perhaps a model's id, a context and contextual tuples. Neither of the first 2 options was built.
+
+| option | why not |
+| --- | --- |
+| more arguments on every check | each language has up to 6 ways to check, and Node and Java would convert 2 more strings each time |
+| more fields in each question | the same, and it changes the size of C's `inforce_question` under programs that are already built |
+| **another handle on the same cache, which holds them in native memory** | chosen: 1 new function in each binding, and no check changed its signature |
+
+The price is that a batch cannot mix stores, and that a request with a context makes a handle of its own.
+
+The fake's ledger checks the types of conditions, so every SDK carries CEL whether or not it is used. Each native library now takes 8.8 to 9.1 MB,
+against 4.4 to 4.8 MB when [the fake](the-fake.md) was first built, before conditions.

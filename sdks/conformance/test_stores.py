@@ -110,8 +110,10 @@ def test_mistakes_are_errors_and_never_fall_back_on_grants_or_the_newest_model(h
     hospital.write("grant", hospital.user, "owner", PATIENT)
     assert hospital.ask("owner") == "unanswerable unknown_relation"
     assert hospital.ask("reader", user="ana") == "bad_argument malformed_user"
-    for change in [("write_tuple", hospital.user, "reader", PATIENT), ("write_model", "{}")]:
-        assert hospital.attempt(*change) == ["not_applied", "bad_request"]
+    computed = (hospital.user, "reader", PATIENT)
+    assert hospital.attempt("write_tuple", *computed) == ["not_applied", "invalid_tuple"]
+    dangling = json.dumps(MODEL).replace('"relation": "treats"', '"relation": "cures"')
+    assert hospital.attempt("write_model", dangling) == ["not_applied", "invalid_model"]
     assert hospital.ask("reader") == "allow"
 
     for scope in [("",), ("a~",), ("x" * 1025,), (f"{hospital.name}^",), (hospital.name, "a~")]:
