@@ -1,0 +1,6 @@
+package inforce;
+
+import java.util.Map;
+
+/** One of a model's conditions, with values for some of its parameters. */
+public record Condition(String name, Map<String, ?> context) {}
