@@ -250,3 +250,5 @@ Each test fails without its fix.
 | Relayed lease requests passed no rate limit, and a server could download snapshots and the log without end. | One allowance for each server. | `relayed_and_direct_requests_share_one_rate_limit` in `crates/cli/tests/cluster/certificates.rs` |
 | A node with a wiped disk, which knew of no revocation yet, spoke to a revoked cache. | A node that has not caught up tells a cache nothing. | `a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing` in `crates/cli/tests/cluster/certificates.rs` |
 | A check that was paused while its region was freed died of SIGBUS if the tmpfs was full. | The fault maps zeroes over a freed region, and the check refuses. | `a_reader_outlives_its_region_being_freed_on_a_full_file_system` in `crates/worker/tests/worker/namespaces.rs` |
+| A provider's rename left a user's tuples under the old name, and so shed a patient's block. | A rename moves every tuple, and is refused if one cannot spell the new name. | `no_rename_and_no_offboarding_by_the_provider_lifts_a_block` in `crates/cli/tests/cluster/stores.rs` |
+| What was shared with a group's members outlived the provider's deleting that group, and the provider could take over a store's group by its name. | A deletion takes the tuples that cannot deny, and the name needs a hand-over. | `a_bound_store_follows_the_providers_groups_and_keeps_their_blocks` in `crates/cli/tests/cluster/stores.rs` |

@@ -41,6 +41,26 @@ A worker from before this change refuses, as `damaged`, a check whose subject ha
 - The 65th model retires the oldest, rather than being refused, because OpenFGA's clients have no way to retire one.
 - A label is marked if it can *ever* deny, not only if it can *only* deny, as the study had it. A team that both reads and can be blocked would otherwise lose its block at an offboarding.
 
+## Following the directory
+
+| option | verdict |
+| --- | --- |
+| A step that reads memberships during the check | Stores nothing twice. But lists, receipts and the past would each need a second case, and `revoke_all` would lift a block on a group by removing the membership. |
+| SCIM writes the tuples beside its `join` and `leave` | The least code, but an administrator's own `leave` would say "in force" and leave the access. |
+| **The batch writes a real tuple with each membership** | Chosen. Everything downstream sees ordinary tuples. It costs 1 more edge for each membership and store, so 2 stores are the most. |
+
+None of these was built but the last. One conflict has no good answer: a tuple that both grants and denies, at an offboarding. It stays, the receipt says so,
+and the provider cannot give its name to anybody else until an administrator has looked.
+
+## Reasons, receipts and the past
+
+- A reason is a recorder on the workers' own evaluator. It keeps, for each open step, only what decides that step, so its memory does not grow with the search.
+- A receipt runs the same evaluator over the request laid on the state before it. Its budget does not grow with the request, unlike that for grants, since
+  a burst's reply waits for its receipt: of 20,000 tuples that 2 relations read, it checks 724 and lists the rest as unchecked.
+- The study had the evaluator name the records that it lacks, and repeat. That takes a pass over the trail for each record. The past instead takes all that lies
+  below the object, a level at a time. Which store had a name, and which models answered, are facts in the trail like any other, so the same undoing finds them.
+- A scope for tuples is a spelling within `change_under`, because a new field in `Rights` would change the format of every old appointment.
+
 ## How we know
 
 150 random histories of 3 models each, with a restart in each, ask 144,000 questions under every pinned model. A naive evaluator, which iterates to a fixed

@@ -125,6 +125,12 @@ pub struct PastQuery {
     pub action: Name,
     /// What they do it to.
     pub resource: Name,
+    /// The store whose tuples answer, by its id or by the name that it had then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store: Option<crate::StoreName>,
+    /// The id of one of its models. By default, the newest at that time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<crate::Ulid>,
     /// The answer is for the last entry whose `time` is no later.
     #[param(value_type = String, format = DateTime)]
     pub at: Timestamp,

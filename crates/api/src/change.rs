@@ -128,6 +128,13 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         strict: bool,
     },
+    /// Gives the store a tuple of `group#RELATION` for each membership of a `group/…`, from now on.
+    /// Without a `relation`, ends that and keeps the tuples. This must be the only change.
+    BindGroups {
+        store: StoreName,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        relation: Option<Name>,
+    },
 }
 
 impl Change {
@@ -136,6 +143,7 @@ impl Change {
         use Change::{CreateStore, DeleteStore, DeleteTuple, RetireModel, WriteModel, WriteTuple};
         matches!(self, CreateStore { .. } | DeleteStore { .. } | WriteModel { .. })
             || matches!(self, RetireModel { .. } | WriteTuple { .. } | DeleteTuple { .. })
+            || matches!(self, Self::BindGroups { .. })
     }
 
     pub(crate) fn listed_actions(&self) -> usize {
@@ -190,6 +198,7 @@ enum Op {
     RetireModel,
     WriteTuple,
     DeleteTuple,
+    BindGroups,
 }
 
 fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
@@ -260,6 +269,7 @@ impl TryFrom<Fields> for Change {
                 take!(WriteTuple { store, user, relation, object; model, expires_at, condition; strict })
             }
             Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),
+            Op::BindGroups => take!(BindGroups { store; relation }),
         };
         match fields.left_over() {
             Some(field) => Err(format!("this op takes no field `{field}`")),

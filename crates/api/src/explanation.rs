@@ -2,9 +2,45 @@
 
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use crate::{HeldGrant, Name, Verdict};
+use crate::{Grant, HeldGrant, Name, StoreName, Timestamp, TupleCondition, Ulid, Verdict};
+
+/// `GET /v1/explain`: a check, of grants or under a model.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ExplainQuery {
+    /// Who acts. With a `store`, a user such as `user:ana`.
+    pub subject: Name,
+    /// What they do. With a `store`, a relation.
+    pub action: Name,
+    /// What they do it to. With a `store`, an object such as `patient:17`.
+    pub resource: Name,
+    /// The id or name of the store whose tuples answer, in place of the grants.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
+    /// The id of one of its models. By default, the newest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<Ulid>,
+    /// A JSON object, for the conditions of tuples.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub context: Option<String>,
+}
+
+impl ExplainQuery {
+    /// Its 3 names.
+    pub fn names(&self) -> Grant {
+        let Self { subject, action, resource, .. } = self.clone();
+        Grant { subject, action, resource }
+    }
+}
+
+impl From<Grant> for ExplainQuery {
+    fn from(Grant { subject, action, resource }: Grant) -> Self {
+        Self { subject, action, resource, store: None, model: None, context: None }
+    }
+}
 
 /// `GET /v1/explain`: why is this check allowed or denied?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -49,4 +85,46 @@ pub enum Because {
         /// Everything that the resource is under.
         parents: Vec<Name>,
     },
+    /// Under a model, some tuples prove it.
+    Related {
+        /// The model that answered.
+        model: Ulid,
+        /// The tuples, with each chain running from the user to the object. At most 256.
+        tuples: Vec<HeldTuple>,
+    },
+    /// Under a model, a `but not` denies it.
+    Excluded {
+        /// The model that answered.
+        model: Ulid,
+        /// The relation that has the exclusion, as `object#relation`.
+        by: String,
+        /// The tuples that prove what it subtracts, and then those that lead to it. At most 256.
+        tuples: Vec<HeldTuple>,
+    },
+    /// Under a model, no tuples prove it.
+    NotRelated {
+        /// The model that answered.
+        model: Ulid,
+        /// Where a tuple was looked for in vain, as `object#relation`. At most 256.
+        lacks: Vec<String>,
+    },
+}
+
+/// A tuple as it was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeldTuple {
+    /// A user, a userset or a wildcard.
+    pub user: String,
+    /// What that is to the object.
+    pub relation: String,
+    /// The object.
+    pub object: String,
+    /// When it will be deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    /// The condition under which it counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub condition: Option<TupleCondition>,
 }

@@ -43,7 +43,7 @@ pub use break_glass::{
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
 pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
-pub use explanation::{Because, Explanation};
+pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use jiff::Timestamp;
@@ -72,7 +72,8 @@ pub use stored::{
     RightsChange, RosterChange, Safeguard,
 };
 pub use stores::{
-    BadUlid, ModelInfo, ModelJson, ModelQuery, StoreInfo, StoresPage, StoresQuery, Ulid,
+    BadUlid, BoundGroups, ExportQuery, ModelInfo, ModelJson, ModelQuery, StoreInfo, StoresPage,
+    StoresQuery, Ulid,
 };
 pub use time::{time, unix_ms};
 pub use typed::{ADOPTABLE, BadTypedId, DEACTIVATED, TypedId};

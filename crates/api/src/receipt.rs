@@ -34,15 +34,22 @@ pub struct Receipt {
     /// The others, such as the revocation of a grant that did not exist.
     pub unchanged: Vec<u32>,
     /// Each `revoke`, `leave` or `revoke_all` after which its subject has the access another way.
+    /// Likewise each tuple that was deleted, or written as a block, judged on the tuple's own object.
     pub still_allowed: Vec<Finding>,
     /// Each `grant`, `join` or `resume` whose subject a suspension still locks out.
+    /// Likewise each tuple that was written, or deleted as a block, whose user is still denied.
     pub still_denied: Vec<Finding>,
+    /// Each removal of a tuple that gave access, because the tuple was a block. Without a `check`,
+    /// it may have done so on other objects, which are not searched.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub now_allowed: Vec<Finding>,
     /// How many people the request's suspensions lock out, if it has any. Each person counts once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_reached: Option<u32>,
     /// Each `suspend` of a name that has no grant, group or member, as after a rename.
     pub reached_nobody: Vec<u32>,
-    /// The changes whose consequences were not followed to the end, because the work is bounded.
+    /// The changes whose consequences were not followed to the end, because the work is bounded
+    /// or came to a tuple with a condition.
     /// They may belong in the lists above. If a `suspend` is here, `people_reached` is a minimum.
     pub unchecked: Vec<u32>,
     /// The caller lacks the right `read`, so paths and all that concerns suspensions are left out.
@@ -56,6 +63,7 @@ pub struct Finding {
     /// The change's index.
     pub change: u32,
     /// A check that is still allowed. For `leave` and `revoke_all` it is one example.
+    /// Under a model, it is the user, relation and object that `because` is about.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub check: Option<Grant>,
     /// The path, as `/v1/explain` gives it. One receipt has room for about 1,000 paths.

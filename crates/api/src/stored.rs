@@ -39,6 +39,10 @@ pub enum FactKind {
     Parent,
     /// User, label, object. The ends are named as subjects, and the label as `STORE:doc#viewer@user`.
     Tuple,
+    /// An id or a name that a store answers to, and the store's id.
+    Store,
+    /// A store's id, the number of models that the cluster had had before, and the id of a model that answers.
+    Model,
 }
 
 /// A request that is about the service itself.
@@ -123,6 +127,7 @@ pub struct Rights {
     /// Make any change.
     pub change: bool,
     /// Grant, revoke and move things on these resources and below them, and nothing else.
+    /// `tuples:STORE:TYPE#RELATION` stands for the tuples of one relation, and `tuples:STORE:*` for all of a store's.
     #[serde(deserialize_with = "bounded::list::<MAX_SCOPES, _, _>")]
     #[schema(max_items = 100)]
     pub change_under: Vec<Name>,

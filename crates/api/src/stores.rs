@@ -150,6 +150,28 @@ pub struct StoreInfo {
     pub created_at: Timestamp,
     /// The models that answer, the newest first.
     pub models: Vec<Ulid>,
+    /// The relation that follows the directory's memberships, if one does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups: Option<BoundGroups>,
+}
+
+/// A relation of the type `group` that has a tuple for each membership of a `group/…`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BoundGroups {
+    /// The relation, such as `member`.
+    pub relation: String,
+    /// Whether the memberships from before the binding are still being copied.
+    pub is_copying: bool,
+}
+
+/// `GET /v1/export`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ExportQuery {
+    /// Export the store that has this id or name, in place of the grants.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
 }
 
 /// `GET /v1/model`.

@@ -113,7 +113,7 @@ fn fact_matches(fact: &Fact<&str>, query: &AuditQuery, groups: &Groups<'_>) -> b
         FactKind::Grant | FactKind::Tuple => names_match(query, &[holder], &[to]),
         FactKind::Membership | FactKind::Suspension => names_match(query, &[holder, to], &[]),
         FactKind::Parent => names_match(query, &[], &[from, to]),
-        FactKind::Role => names_match(query, &[], &[]),
+        FactKind::Role | FactKind::Store | FactKind::Model => names_match(query, &[], &[]),
     }
 }
 
@@ -163,6 +163,9 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         }
         Op::CreateStore { name, id: chosen, allow_same_name } => {
             Change::CreateStore { name: valid(name), id: id(chosen), allow_same_name }
+        }
+        Op::BindGroups { store, relation } => {
+            Change::BindGroups { store: valid(store), relation: relation.map(name) }
         }
         Op::DeleteStore { store } => Change::DeleteStore { store: valid(store) },
         Op::WriteModel { store, definition, id: chosen } => Change::WriteModel {

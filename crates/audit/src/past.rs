@@ -4,6 +4,8 @@
 //! needs no copy of an old state, and works however much of the older trail has been trimmed. Only
 //! the facts that the check would have walked are rebuilt, and the real evaluator judges those.
 
+mod stores;
+
 use std::collections::{BTreeSet, HashSet};
 
 use inforce_api::{Explanation, FactKind, Grant, Timestamp, unix_ms};
@@ -31,16 +33,29 @@ impl Reader {
         let mut starts = subject_starts(&check.subject);
         starts.push((FactKind::Role, check.action.to_string()));
         starts.push((FactKind::Parent, check.resource.to_string()));
+        let (facts, _) = self.walk(position, starts, present, onward)?;
+        let mut explanation = ledger_of(&facts)?.pin().explain(check);
+        explanation.position = position;
+        Ok(explanation)
+    }
+
+    /// The facts of `starts` at `position`, and of all that is `onward` from those. Also says
+    /// whether the walk came to its end.
+    fn walk(
+        &self,
+        position: Position,
+        mut starts: Vec<Start>,
+        present: &Pin,
+        onward: impl Fn(&Fact<String>) -> Vec<Start>,
+    ) -> Result<(Vec<Fact<String>>, bool), ReadError> {
         let (mut walked, mut facts) = (BTreeSet::new(), Vec::new());
         while !starts.is_empty() && walked.len() <= MAX_STARTS {
             walked.extend(starts.iter().cloned());
             let found = self.facts_at(position, starts.into_iter().collect(), present)?;
-            starts = found.iter().flat_map(onward).filter(|it| !walked.contains(it)).collect();
+            starts = found.iter().flat_map(&onward).filter(|it| !walked.contains(it)).collect();
             facts.extend(found);
         }
-        let mut explanation = ledger_of(&facts)?.pin().explain(check);
-        explanation.position = position;
-        Ok(explanation)
+        Ok((facts, starts.is_empty()))
     }
 
     /// The position of the last record, up to `through`, that is no later than `at_ms`.
@@ -63,16 +78,28 @@ impl Reader {
         present: &Pin,
     ) -> Result<BTreeSet<Fact<String>>, ReadError> {
         let wanted: HashSet<_> = starts.iter().map(|(kind, from)| (*kind, from.as_str())).collect();
-        let mut facts: BTreeSet<_> =
-            wanted.iter().flat_map(|&(kind, from)| present.facts(kind, from)).collect();
-        for meta in self.metas(position, present.position()).rev() {
+        let facts = wanted.iter().flat_map(|&(kind, from)| present.facts(kind, from)).collect();
+        let probes = Vec::from_iter(wanted.iter().map(|&(kind, from)| Probe::start(kind, from)));
+        let is_wanted = |fact: &Fact<&str>| wanted.contains(&(fact.kind, fact.from));
+        self.undo(facts, [position, present.position()], &probes, is_wanted)
+    }
+
+    /// Takes the wanted `facts` back from the present to `position`. Each has one of the `probes`.
+    fn undo(
+        &self,
+        mut facts: BTreeSet<Fact<String>>,
+        [position, present]: [Position; 2],
+        probes: &[Probe],
+        is_wanted: impl Fn(&Fact<&str>) -> bool,
+    ) -> Result<BTreeSet<Fact<String>>, ReadError> {
+        for meta in self.metas(position, present).rev() {
             let may_mention = self.filter(meta);
-            if !wanted.iter().any(|&(kind, from)| may_mention(Probe::start(kind, from))) {
+            if !probes.iter().any(|&probe| may_mention(probe)) {
                 continue;
             }
-            for linked in self.segment(meta)?.between(position, present.position()).iter().rev() {
+            for linked in self.segment(meta)?.between(position, present).iter().rev() {
                 for (fact, added) in linked.record().effects() {
-                    match (wanted.contains(&(fact.kind, fact.from)), added) {
+                    match (is_wanted(&fact), added) {
                         (true, true) => facts.remove(&fact.owned()),
                         (true, false) => facts.insert(fact.owned()),
                         (false, _) => continue,
@@ -94,7 +121,7 @@ fn onward(fact: &Fact<String>) -> Vec<Start> {
     match fact.kind {
         FactKind::Membership => subject_starts(&fact.to),
         FactKind::Role | FactKind::Parent => vec![(fact.kind, fact.to.clone())],
-        FactKind::Grant | FactKind::Suspension | FactKind::Tuple => Vec::new(),
+        _ => Vec::new(),
     }
 }
 
@@ -115,13 +142,19 @@ fn ledger_of(facts: &[Fact<String>]) -> Result<Ledger, inforce_ledger::Error> {
                 roles.entry(to).or_default().push(from);
                 continue;
             }
-            // A check of grants walks none.
-            FactKind::Tuple => continue,
+            // These need their store and their model first.
+            FactKind::Tuple | FactKind::Store | FactKind::Model => continue,
         });
     }
     changes.extend(roles.into_iter().map(|(role, actions)| Op::DefineRole { role, actions }));
-    let request = Request { id: "", actor: "", reason: None, preconditions: Vec::new(), changes };
     let mut ledger = Ledger::new()?;
-    ledger.apply(Position(1), 0, &request)?;
+    apply(&mut ledger, changes)?;
     Ok(ledger)
+}
+
+fn apply(ledger: &mut Ledger, changes: Vec<Op<'_>>) -> Result<(), inforce_ledger::Error> {
+    let position = ledger.position().next();
+    let id = &position.to_string();
+    let request = Request { id, actor: "", reason: None, preconditions: Vec::new(), changes };
+    ledger.apply(position, 0, &request).map(drop)
 }

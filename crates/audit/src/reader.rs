@@ -31,6 +31,14 @@ pub enum ReadError {
     /// The query reaches back past the retention.
     #[error("the audit trail has been trimmed up to position {0}")]
     Trimmed(Position),
+    /// A check under a model had no answer at that time.
+    #[error(transparent)]
+    Unanswerable(#[from] inforce_index::relate::Unanswerable),
+    /// The trail does not keep the context that a check would have brought.
+    #[error(
+        "the answer may have depended on a tuple's condition, which cannot be judged afterwards"
+    )]
+    Conditional,
     /// The state of that time could not be rebuilt.
     #[error(transparent)]
     Ledger(#[from] inforce_ledger::Error),
@@ -42,6 +50,8 @@ impl From<ReadError> for Problem {
             ReadError::Segment(..) => ProblemKind::Unavailable,
             ReadError::NoSuchSegment => ProblemKind::NotFound,
             ReadError::Trimmed(_) => ProblemKind::Gone,
+            ReadError::Unanswerable(why) => return inforce_ledger::problem_of(why),
+            ReadError::Conditional => ProblemKind::TooComplex,
             ReadError::Ledger(_) => ProblemKind::Internal,
         };
         Self::new(kind, error)

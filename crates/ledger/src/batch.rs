@@ -19,7 +19,7 @@ use crate::pin::prefetched;
 use crate::request::{Op, Triple, TupleKey};
 use crate::reverse::Reverse;
 use crate::stores::Stores;
-use crate::{Effects, STRIDE};
+use crate::{Effects, Fact, STRIDE};
 
 pub(crate) struct Batch<'a> {
     /// The state before the batch.
@@ -31,8 +31,8 @@ pub(crate) struct Batch<'a> {
     pub(crate) stores: &'a mut Stores,
     /// Labels that are forgotten once the batch no longer needs them.
     dropped_labels: Vec<u32>,
-    /// Whether the batch is one change to a store or a model, which always has an effect.
-    is_restructuring: bool,
+    /// If the batch is one change to a store or a model, the facts that it adds (true) and removes.
+    restructured: Option<Vec<(Fact<String>, bool)>>,
     /// Names that the state does not have yet.
     fresh: HashMap<(Space, Cow<'a, str>), Id>,
     steps: Vec<Step>,
@@ -73,7 +73,7 @@ impl<'a> Batch<'a> {
         names: &'a mut Names,
         stores: &'a mut Stores,
     ) -> Self {
-        let (reverse_pin, dropped_labels, is_restructuring) = Default::default();
+        let (reverse_pin, dropped_labels, restructured) = Default::default();
         let (fresh, steps, terms, emptied, changes) = Default::default();
         Self {
             view,
@@ -82,7 +82,7 @@ impl<'a> Batch<'a> {
             names,
             stores,
             dropped_labels,
-            is_restructuring,
+            restructured,
             fresh,
             steps,
             terms,
@@ -116,8 +116,9 @@ impl<'a> Batch<'a> {
         let changed = self.changed_by(&steps);
         let mut effects = effects(self.changes, &steps, &changed);
         drop(steps);
-        if self.is_restructuring {
+        if let Some(facts) = self.restructured.take() {
             effects.effective.fill(true);
+            effects.of_stores = facts;
         }
         self.dropped_labels.iter().for_each(|label| _ = self.stores.labels.remove(label));
         let edges = |present| changed.iter().filter(move |it| it.1 == present).map(|it| it.0);
@@ -161,6 +162,7 @@ impl<'a> Batch<'a> {
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
+            | Op::BindGroups { .. }
             | Op::RetireModel { .. } => {
                 unreachable!("{op:?} stands alone")
             }
@@ -174,7 +176,8 @@ impl<'a> Batch<'a> {
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
         for (place, step) in steps.iter_mut().enumerate() {
-            let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
+            let emptied =
+                Owner::of(step.edge, self.stores).and_then(|owner| self.emptied.get(&owner));
             if emptied.is_some_and(|&emptied| place < emptied)
                 && self.lock_of(step.edge.from) != Some(step.edge)
                 && !self.stores.can_deny(step.edge)
@@ -229,8 +232,17 @@ impl<'a> Batch<'a> {
     }
 
     fn membership(&mut self, subject: &'a str, group: &'a str, outcome: Presence) {
-        let [subject, group] = [subject, group].map(|name| self.id(Space::Subject, name));
-        self.step(Edge::link(Relation::Groups, subject, group), outcome);
+        let names = [subject, group];
+        let [subject, group] = names.map(|name| self.id(Space::Subject, name));
+        let membership = Edge::link(Relation::Groups, subject, group);
+        for tuple in self.stores.bound_tuples(membership, names) {
+            // Leaving a group that this request has emptied is that group's offboarding.
+            let is_disbanded = self.emptied.contains_key(&Owner::Subject(group));
+            if !(outcome == Presence::Absent && is_disbanded && self.stores.can_deny(tuple)) {
+                self.step(tuple, outcome);
+            }
+        }
+        self.step(membership, outcome);
     }
 
     fn parent(&mut self, resource: &'a str, parent: &'a str, outcome: Presence) {
@@ -243,6 +255,8 @@ impl<'a> Batch<'a> {
         let held = [Relation::Grants, Relation::Groups, Relation::Objects];
         let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
         let (lock, stores) = (self.lock_of(subject), self.stores.clone());
+        let memberships = view.edges(Relation::Groups, subject);
+        let held = held.chain(memberships.flat_map(|it| stores.bound_nestings(it)));
         let is_spared = |edge| Some(edge) == lock || stores.can_deny(edge);
         self.empty(Owner::Subject(subject), held.filter(|&edge| !is_spared(edge)));
     }
@@ -323,11 +337,12 @@ fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
 }
 
 impl Owner {
-    fn of(edge: Edge) -> Option<Self> {
+    fn of(edge: Edge, stores: &Stores) -> Option<Self> {
         match edge.relation {
             Relation::Grants | Relation::Groups | Relation::Objects => {
                 Some(Self::Subject(edge.from))
             }
+            Relation::Usersets if stores.is_bound(edge.to) => Some(Self::Subject(edge.action)),
             Relation::Roles => Some(Self::Role(edge.to)),
             _ => None,
         }

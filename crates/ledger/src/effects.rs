@@ -58,6 +58,8 @@ pub struct Effects {
     pub(crate) implied: Vec<(Edge, bool)>,
     /// The states before and after, which name the edges of `implied`, if there are any.
     pub(crate) states: Option<[Pinned; 2]>,
+    /// The facts about stores and models, which are no edges.
+    pub(crate) of_stores: Vec<(Fact<String>, bool)>,
 }
 
 impl Effects {
@@ -68,7 +70,7 @@ impl Effects {
 
     /// The other facts that were added or removed, such as those that `revoke_all` took.
     pub fn implied(&self) -> Implied<String> {
-        let Some([before, after]) = &self.states else { return Implied::default() };
+        let Some([before, after]) = &self.states else { return self.implied_of_stores() };
         let (mut names, mut places) = (vec![String::new()], HashMap::default());
         let facts = self.implied.iter().map(|&(edge, added)| {
             let view = if added { after } else { before }.view();
@@ -79,6 +81,19 @@ impl Effects {
                 })
             };
             (fact_of(edge, place), added)
+        });
+        Implied { facts: facts.collect(), names }
+    }
+
+    /// A change to a store or a model stands alone, and so implies nothing else.
+    fn implied_of_stores(&self) -> Implied<String> {
+        let mut names = Vec::from_iter((!self.of_stores.is_empty()).then(String::new));
+        let facts = self.of_stores.iter().map(|(Fact { kind, from, action, to }, added)| {
+            let [from, action, to] = [from, action, to].map(|name| {
+                names.push(name.clone());
+                names.len() as u32 - 1
+            });
+            (Fact { kind: *kind, from, action, to }, *added)
         });
         Implied { facts: facts.collect(), names }
     }
@@ -165,20 +180,34 @@ fn public_name(view: View<'_>, space: Space, id: Id) -> String {
 }
 
 impl Pin {
-    /// The facts of one kind that start from one name.
+    /// The facts of one kind that start from one name. Of tuples, only those of a plain user.
     pub fn facts(
         &self,
         kind: FactKind,
         from: &str,
     ) -> impl Iterator<Item = Fact<String>> + use<'_> {
         let view = self.index.view();
-        let (_, relation, space) =
-            KINDS.into_iter().find(|it| it.0 == kind).expect("all are listed");
-        let edges = view.id(space, from).into_iter().flat_map(move |id| view.edges(relation, id));
-        let shares = view.id(space, from).filter(|_| kind == FactKind::Tuple).into_iter();
-        let shares = shares.flat_map(|id| self.reverse.view().edges(Relation::Shares, id));
-        let edges = edges.chain(shares.filter_map(Edge::reversed));
-        edges.map(move |edge| fact_of(edge, |(space, id)| public_name(view, space, id)))
+        let home = KINDS.into_iter().find(|it| it.0 == kind);
+        let edges =
+            home.and_then(|(_, relation, space)| Some(view.edges(relation, view.id(space, from)?)));
+        let of_stores =
+            self.stores.facts(from).into_iter().filter(|it| it.kind == kind && it.from == from);
+        edges.into_iter().flatten().map(|edge| self.fact(edge)).chain(Vec::from_iter(of_stores))
+    }
+
+    /// The tuples that a check can find from this object: usersets, wildcards and links.
+    pub fn facts_on(&self, object: &str) -> impl Iterator<Item = Fact<String>> + use<'_> {
+        let view = self.index.view();
+        let of =
+            move |id| view.edges(Relation::Usersets, id).chain(view.edges(Relation::Links, id));
+        view.id(Space::Subject, object)
+            .into_iter()
+            .flat_map(of)
+            .map(|edge| self.fact(edge.at_home()))
+    }
+
+    fn fact(&self, edge: Edge) -> Fact<String> {
+        fact_of(edge, |(space, id)| public_name(self.index.view(), space, id))
     }
 }
 

@@ -69,6 +69,8 @@ pub enum Hazard {
     MistypedParameter,
     /// The request writes too many conditions, or too much context.
     TooManyConditions,
+    /// That relation cannot follow the directory, or too many stores do.
+    CannotBind,
 }
 
 /// Why a request is refused.

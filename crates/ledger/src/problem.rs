@@ -3,7 +3,7 @@
 use inforce_api::{DEACTIVATED, Problem, ProblemKind};
 use inforce_model::Plan;
 
-use crate::{Hazard, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey};
+use crate::{Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey};
 
 impl Outcome {
     /// Whether a model was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
@@ -93,6 +93,14 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         }
         (Hazard::Copying, _) => {
             (Unavailable, "the tuples that this model follows are being indexed; send it again")
+        }
+        (Hazard::CannotBind, _) => {
+            let needs =
+                "the newest model's type `group` must have that relation, and admit `user` in it";
+            return (
+                Conflict,
+                format!("{needs}; and at most {MAX_BOUND_STORES} stores may be bound"),
+            );
         }
         (Hazard::Full, _) => {
             return (

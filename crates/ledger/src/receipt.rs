@@ -6,6 +6,7 @@
 mod above;
 mod overlay;
 mod paths;
+mod tuples;
 
 use std::io;
 use std::sync::mpsc::Receiver;
@@ -76,8 +77,17 @@ impl Baseline {
             receipt.unchecked.extend(unsettled(&intents, &receipt).iter().map(|it| it.0));
         }
         count_people(&state, reverse.as_ref(), &intents, &mut receipt);
-        receipt.still_allowed.sort_unstable_by_key(|finding| finding.change);
+        if !state.touched.is_empty() {
+            let before = Overlay::new(self.index.view(), &self.expiries, &self.stores);
+            tuples::follow_tuples([&before, &state], &mut receipt);
+        }
+        // One change, such as a `revoke_all`, can concern both grants and tuples.
+        for findings in [&mut receipt.still_allowed, &mut receipt.still_denied] {
+            findings.sort_by_key(|finding| finding.change);
+            findings.dedup_by_key(|finding| finding.change);
+        }
         receipt.unchecked.sort_unstable();
+        receipt.unchecked.dedup();
         receipt
     }
 }

@@ -129,6 +129,10 @@ pub enum Op<'a> {
         tuple: TupleKey<'a>,
         strict: bool,
     },
+    BindGroups {
+        store: &'a str,
+        relation: Option<&'a str>,
+    },
 }
 
 /// Bytes that [`Request::encode`] did not write.
@@ -182,7 +186,18 @@ impl<'a> Op<'a> {
         matches!(
             self,
             CreateStore { .. } | DeleteStore { .. } | WriteModel { .. } | RetireModel { .. }
-        )
+        ) || matches!(self, Self::BindGroups { .. })
+    }
+
+    /// The id or name of the existing store that it changes.
+    pub fn store(&self) -> Option<&'a str> {
+        match *self {
+            Self::DeleteStore { store }
+            | Self::WriteModel { store, .. }
+            | Self::RetireModel { store, .. }
+            | Self::BindGroups { store, .. } => Some(store),
+            _ => self.tuple().map(|tuple| tuple.store),
+        }
     }
 
     /// The tuple that it writes or deletes.
@@ -255,6 +270,9 @@ impl<'a> From<&'a Change> for Op<'a> {
             Change::UnsetParent { resource, parent } => Self::UnsetParent { resource, parent },
             &Change::CreateStore { ref name, ref id, allow_same_name } => {
                 Self::CreateStore { name, id: id.as_deref(), allow_same_name }
+            }
+            Change::BindGroups { store, relation } => {
+                Self::BindGroups { store, relation: relation.as_deref() }
             }
             Change::DeleteStore { store } => Self::DeleteStore { store },
             Change::WriteModel { store, definition, id } => {

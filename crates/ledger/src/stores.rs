@@ -3,25 +3,31 @@
 //! A *label* is the tuples of one store, type, relation and kind of user. It outlives the models
 //! that admit it, for as long as it has tuples. These types are part of a snapshot's format.
 
+mod binding;
+mod export;
 mod judge;
+pub(crate) mod proof;
 mod queries;
 mod sweep;
 
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
-use inforce_api::{StoreInfo, Ulid, time};
+use inforce_api::{FactKind, StoreInfo, Ulid, time};
 use inforce_index::relate::plan;
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{Plan, SubjectName};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::binding::Binding;
+pub use self::binding::MAX_BOUND_STORES;
 pub use self::judge::vet;
+pub use self::proof::problem_of;
 pub use self::queries::StoredTuple;
 pub(crate) use self::queries::from_user;
 use self::sweep::Sweep;
-use crate::{Op, Request, TupleKey};
+use crate::{Fact, Op, Request, TupleKey};
 
 /// The most stores of a cluster.
 pub const MAX_STORES: usize = 100_000;
@@ -50,6 +56,8 @@ pub(crate) struct Stores {
     pub(crate) labels: OrdMap<u32, Label>,
     pub(crate) sweep: Sweep,
     pub(crate) models_written: u64,
+    /// By the id of their stores.
+    pub(crate) bindings: OrdMap<String, Binding>,
 }
 
 /// A family of tuples, and the models that they are read by.
@@ -90,6 +98,8 @@ pub(crate) struct Label {
     pub(crate) mirror: Mirror,
     /// Set for good by any model under which it can deny, since that model may come back.
     pub(crate) can_deny: bool,
+    /// By the last model that had it.
+    pub(crate) can_grant: bool,
     /// Set for good by any model that admits a condition on it.
     pub(crate) has_conditions: bool,
     /// Its store is deleted, and its tuples are waiting to be swept.
@@ -118,6 +128,22 @@ impl Stores {
     /// The store that answers to this id or name.
     pub(crate) fn find(&self, store: &str) -> Option<&Store> {
         self.by_id.get(self.by_name.get(store).map_or(store, String::as_str))
+    }
+
+    /// What the audit trail says of that store: what it answers to, and by which models.
+    pub(crate) fn facts(&self, store: &str) -> Vec<Fact<String>> {
+        let Some(Store { id, name, answers_to_name, models, .. }) = self.find(store) else {
+            return Vec::new();
+        };
+        let names = [id].into_iter().chain(answers_to_name.then_some(name));
+        let names = names.map(|from| {
+            Fact { kind: FactKind::Store, from: from.as_str(), action: "", to: id.as_str() }.owned()
+        });
+        let models = models.iter().map(|model| {
+            let (action, to) = (model.nth.to_string(), model.id.clone());
+            Fact { kind: FactKind::Model, from: id.clone(), action, to }
+        });
+        names.chain(models).collect()
     }
 
     /// Whether there is nothing to keep, as in every cluster that has only grants.
@@ -165,6 +191,7 @@ impl Store {
             answers_to_name: self.answers_to_name,
             created_at: time(self.created_ms),
             models: self.models.iter().map(|model| model.id()).collect(),
+            groups: None,
         }
     }
 

@@ -38,6 +38,21 @@ impl Ledger {
         })
     }
 
+    /// Whether there is any store.
+    pub fn has_stores(&self) -> bool {
+        !self.stores.by_id.is_empty()
+    }
+
+    /// Whether any store follows the directory's memberships.
+    pub fn has_bound_stores(&self) -> bool {
+        !self.stores.bindings.is_empty()
+    }
+
+    /// The id of the store that answers to this id or name.
+    pub fn store_id(&self, store: &str) -> Option<&str> {
+        self.stores.find(store).map(|store| store.id.as_str())
+    }
+
     /// Whether it is suspended in its own name.
     pub fn is_suspended(&self, subject: &str) -> bool {
         self.edges(Relation::Suspended, subject).next().is_some()

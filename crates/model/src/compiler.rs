@@ -7,6 +7,7 @@
 mod conditions;
 mod json;
 mod lower;
+mod readers;
 mod resolve;
 mod soundness;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use self::readers::Readers;
 use crate::Step;
 
 /// The longest JSON of a model. It is OpenFGA's default too.
@@ -62,6 +64,8 @@ pub struct Label {
     pub is_mirrored: bool,
     /// Whether some check can be denied because of such a tuple, so that removing it gives access.
     pub can_deny: bool,
+    /// Whether such a tuple can give a permission: a relation that no exclusion subtracts.
+    pub can_grant: bool,
 }
 
 impl Plan {

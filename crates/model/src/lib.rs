@@ -12,7 +12,9 @@ mod step;
 mod syntax;
 
 #[cfg(feature = "compiler")]
-pub use compiler::{BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan};
+pub use compiler::{
+    BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Readers,
+};
 pub use condition::{Condition, Failure, Kind, Parameter, Type};
 pub use given::{
     Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition,

@@ -2,6 +2,7 @@
 //!
 //! A seed fixes a run. CONTRIBUTING.md has the command for a long one.
 
+mod bindings;
 mod cases;
 mod requests;
 mod runner;
@@ -27,6 +28,9 @@ fn fuzz(seeds: Range<u64>, scale: usize) {
         let mut runner = Runner::new();
         stores::fuzz(&mut runner, seed, REQUESTS_PER_SEED, scale);
         println!("stores: {}", runner.summary());
+        let mut runner = Runner::new();
+        bindings::fuzz(&mut runner, seed, REQUESTS_PER_SEED / 2, scale);
+        println!("bindings: {}", runner.summary());
     }
 }
 

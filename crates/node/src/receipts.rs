@@ -130,6 +130,6 @@ fn footprint(receipt: &Receipt) -> usize {
         Some(_) => serde_json::to_vec(finding).map_or(0, |json| 2 * json.len()),
         None => 0,
     };
-    let findings = still_allowed.iter().chain(still_denied);
+    let findings = still_allowed.iter().chain(still_denied).chain(&receipt.now_allowed);
     256 + 4 * indices + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
 }

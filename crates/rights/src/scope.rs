@@ -1,9 +1,10 @@
-//! The right to change only under certain resources.
+//! The right to change only under certain resources, or only certain tuples.
 
+use std::collections::HashSet;
 use std::fmt::Display;
 
 use inforce_api::Name;
-use inforce_ledger::{Edition, Ledger, Op, Request};
+use inforce_ledger::{Edition, Ledger, Op, Request, TupleKey};
 
 use crate::Refusal;
 
@@ -17,6 +18,7 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let mut subtree = ledger.subtree(scopes, edition);
     let mut within = |resource| subtree.contains(resource);
+    let relations = Relations::of(scopes, ledger);
     // A precondition's outcome tells whether a grant exists.
     if let Some(index) = request.preconditions.iter().position(|it| !within(it.grant.resource)) {
         return Err(Refusal::OutOfScope(format!("precondition {index}")));
@@ -34,13 +36,15 @@ pub(crate) fn check(
         | Op::Join { .. }
         | Op::Leave { .. }
         | Op::DefineRole { .. } => true,
-        // A store has no tree of resources to lie in.
+        Op::WriteTuple { tuple, .. } | Op::DeleteTuple { tuple, .. } => {
+            !relations.contain(tuple, ledger)
+        }
+        // A model says what every tuple means.
         Op::CreateStore { .. }
         | Op::DeleteStore { .. }
         | Op::WriteModel { .. }
         | Op::RetireModel { .. }
-        | Op::WriteTuple { .. }
-        | Op::DeleteTuple { .. } => true,
+        | Op::BindGroups { .. } => true,
     });
     if let Some(index) = outside {
         return Err(Refusal::OutOfScope(format!("change {index}")));
@@ -52,6 +56,27 @@ pub(crate) fn check(
         ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
     }
     ledger.check_ancestry(&request.changes).map_err(needs_no_scope)
+}
+
+/// The scopes that are spelled `tuples:STORE:TYPE#RELATION` or `tuples:STORE:*`, by their store's id.
+struct Relations<'a>(HashSet<(&'a str, Option<(&'a str, &'a str)>)>);
+
+impl<'a> Relations<'a> {
+    fn of(scopes: &'a [Name], ledger: &'a Ledger) -> Self {
+        let read = |scope: &'a Name| {
+            let (store, relation) = scope.as_str().strip_prefix("tuples:")?.rsplit_once(':')?;
+            let relation = if relation == "*" { None } else { Some(relation.split_once('#')?) };
+            Some((ledger.store_id(store)?, relation))
+        };
+        Self(scopes.iter().filter_map(read).collect())
+    }
+
+    /// A store that does not exist is as far out of scope as any other, so a refusal reveals nothing.
+    fn contain(&self, tuple: TupleKey<'_>, ledger: &Ledger) -> bool {
+        let relation = tuple.object.split_once(':').map(|(kind, _)| (kind, tuple.relation));
+        let store = ledger.store_id(tuple.store);
+        store.is_some_and(|id| self.0.contains(&(id, None)) || self.0.contains(&(id, relation)))
+    }
 }
 
 fn needs_no_scope(error: impl Display) -> Refusal {

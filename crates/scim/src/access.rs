@@ -4,10 +4,12 @@
 //! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the
 //! reach of a suspension is suspended in their own name, at the same position.
 
+use std::cell::OnceCell;
+
 use inforce_api::{
     ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name,
 };
-use inforce_ledger::{Edition, Ledger, Op};
+use inforce_ledger::{Edition, Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, condition_bytes};
 
 use crate::Error;
 
@@ -15,6 +17,8 @@ use crate::Error;
 pub(crate) struct Access<'a> {
     /// The state before them.
     ledger: &'a Ledger,
+    /// The same, if it has stores. Taken late, since that waits for the reverse index.
+    pin: OnceCell<Option<Pin>>,
     is_administrator: &'a dyn Fn(&str) -> bool,
     edition: Edition,
     changes: Vec<Change>,
@@ -28,7 +32,8 @@ impl<'a> Access<'a> {
         is_administrator: &'a dyn Fn(&str) -> bool,
         edition: Edition,
     ) -> Self {
-        Self { ledger, is_administrator, edition, changes: Vec::new(), counted: (0, 0) }
+        let (pin, changes, counted) = Default::default();
+        Self { ledger, pin, is_administrator, edition, changes, counted }
     }
 
     pub(crate) fn finish(self) -> Vec<Change> {
@@ -53,10 +58,22 @@ impl<'a> Access<'a> {
         self.ledger.is_member(name, ADOPTABLE)
     }
 
-    /// Whether `name` has a grant, or a group other than the deactivated.
+    /// Whether a group of this name would take over tuples, such as those of its members in a store.
+    pub(crate) fn is_object(&self, name: &Name) -> bool {
+        self.pin().is_some_and(|pin| pin.tuples_on(name).next().is_some())
+    }
+
+    /// Whether a deleted user's name has tuples which were spared because they can deny, and which
+    /// would give its next holder access.
+    pub(crate) fn bequeaths_access(&self, name: &Name) -> bool {
+        self.is_deactivated(name) && self.tuples(name).any(|it| it.can_deny && it.can_grant)
+    }
+
+    /// Whether `name` has a grant, a tuple, or a group other than the deactivated.
     pub(crate) fn holds_anything(&self, name: &Name) -> bool {
         self.ledger.groups_of(name).any(|it| it.as_str() != DEACTIVATED)
             || self.ledger.grants_of(name).next().is_some()
+            || self.pin().is_some_and(|pin| pin.tuples_of(name).any(|it| it.can_grant))
     }
 
     /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
@@ -121,7 +138,15 @@ impl<'a> Access<'a> {
         self.remove(self.ledger.members_of(group, usize::MAX), [group; 2])
     }
 
-    /// Leaves nothing for the next holder of a name, except that a suspension stays with it.
+    /// Deletes the tuples that `revoke_all` would leave, such as what is shared with a group's
+    /// members. Those that can deny stay.
+    pub(crate) fn delete_tuples(&mut self, name: &Name) {
+        let doomed = self.tuples(name).filter(|it| !it.can_deny && !it.is_bound);
+        let deletions = Vec::from_iter(doomed.filter_map(|it| it.delete()));
+        self.changes.extend(deletions);
+    }
+
+    /// Leaves nothing for the next holder of a name, except that suspensions and blocks stay with it.
     pub(crate) fn vacate(&mut self, name: &Name) -> Result<(), Error> {
         if self.ledger.is_under_suspension(name, self.edition) {
             self.take_away(Change::Suspend { subject: name.clone() })?;
@@ -129,14 +154,18 @@ impl<'a> Access<'a> {
         self.take_away(Change::RevokeAll { subject: name.clone() })
     }
 
-    /// Moves grants, groups, members and any suspension to another name.
+    /// Moves grants, tuples, groups, members and any suspension to another name.
     pub(crate) fn rename(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let ledger = self.ledger;
         for HeldGrant { action, resource, expires_at, .. } in ledger.grants_of(old) {
             self.push(Change::Grant { subject: new.clone(), action, resource, expires_at })?;
         }
         for group in ledger.groups_of(old).filter(|it| it != old && it.as_str() != DEACTIVATED) {
-            self.join(new.clone(), group)?;
+            self.join(new.clone(), group.clone())?;
+            if ledger.has_bound_stores() {
+                // `revoke_all` would spare its tuple, if that can deny.
+                self.push(Change::Leave { subject: old.clone(), group })?;
+            }
         }
         for member in ledger.members_of(old, MAX_CHANGES).filter(|it| it != old) {
             self.join(member.clone(), new.clone())?;
@@ -145,7 +174,33 @@ impl<'a> Access<'a> {
         if ledger.is_suspended(old) {
             self.push(Change::Suspend { subject: new.clone() })?;
         }
+        self.move_tuples(old, new)?;
         self.vacate(old)
+    }
+
+    /// Refuses a name that a tuple cannot spell, since going on would shed that tuple.
+    fn move_tuples(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
+        let Some(pin) = self.pin().cloned() else { return Ok(()) };
+        for tuple in tuples(&pin, old).filter(|it| !it.is_bound) {
+            let unspellable = || Error::unspellable(&tuple);
+            let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
+            // Whether the new name has the tuple already or not, no block may get weaker.
+            match pin.twin(&moved) {
+                Some(twin) if twin.covers(&moved) => {}
+                Some(twin) if !moved.covers(&twin) => return Err(Error::Taken("name".to_owned())),
+                _ => self.push(moved.write(None).ok_or_else(unspellable)?)?,
+            }
+            self.push(tuple.delete().ok_or_else(unspellable)?)?;
+        }
+        Ok(())
+    }
+
+    fn pin(&self) -> Option<&Pin> {
+        self.pin.get_or_init(|| self.ledger.has_stores().then(|| self.ledger.pin())).as_ref()
+    }
+
+    fn tuples(&self, name: &Name) -> impl Iterator<Item = StoredTuple> {
+        self.pin().into_iter().flat_map(move |pin| tuples(pin, name))
     }
 
     /// No limit refuses a change that takes access away, except in an entry of the first edition.
@@ -161,9 +216,13 @@ impl<'a> Access<'a> {
     fn push(&mut self, change: Change) -> Result<(), Error> {
         let (changes, bytes) = &mut self.counted;
         *changes += 1;
-        if let Some((fact, _)) = Op::from(&change).fact().filter(|_| self.edition > Edition::First)
-        {
+        let op = Op::from(&change);
+        if let Some((fact, _)) = op.fact().filter(|_| self.edition > Edition::First) {
             *bytes += fact.names().map(str::len).sum::<usize>();
+        }
+        *bytes += op.tuple().map_or(0, |it| it.user.len() + it.relation.len() + it.object.len());
+        if let Op::WriteTuple { condition: Some((_, context)), .. } = op {
+            *bytes += condition_bytes(context) * (MAX_REQUEST_BYTES / MAX_CONDITION_BYTES);
         }
         self.changes.push(change);
         if *changes > MAX_CHANGES || *bytes > MAX_REQUEST_BYTES {
@@ -172,6 +231,11 @@ impl<'a> Access<'a> {
             Ok(())
         }
     }
+}
+
+/// The tuples that have `name` at either end. A wildcard is not the tuple of a user who is called `*`.
+fn tuples(pin: &Pin, name: &Name) -> impl Iterator<Item = StoredTuple> {
+    pin.tuples_of(name).filter(|it| !it.is_wildcard()).chain(pin.tuples_on(name))
 }
 
 fn deactivated() -> Name {

@@ -307,9 +307,12 @@ impl Directory {
             let guards_grants =
                 self.plain_groups.contains(name) || (is_group && !entry.sender_may_change);
             if (guards_grants && access.holds_anything(name))
-                || (is_group && access.has_members(name))
+                || (is_group && (access.has_members(name) || access.is_object(name)))
             {
                 return Err(Error::NotHandedOver(name.to_string()));
+            }
+            if access.bequeaths_access(name) {
+                return Err(Error::bequeathed(name));
             }
         }
         self.plain_groups.remove(name);
@@ -387,6 +390,7 @@ impl Directory {
 
     fn delete(&mut self, id: Id, entry: LogEntry, access: &mut Access<'_>) -> Result<(), Error> {
         let record = self.take(id).ok_or(Error::NotFound)?;
+        access.delete_tuples(&record.subject);
         access.vacate(&record.subject)?;
         match id.kind {
             Kind::User => self.deactivate(&record.subject, entry, access)?,

@@ -1,6 +1,7 @@
 //! SCIM's error responses (RFC 7644 §3.12).
 
 use inforce_api::{ADOPTABLE, MAX_CHANGES, Problem, ProblemKind};
+use inforce_ledger::StoredTuple;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -51,6 +52,24 @@ impl Error {
     pub(crate) fn overtaken() -> Self {
         let detail = "this request was held up, and would undo a later one";
         Problem::new(ProblemKind::Unavailable, detail).into()
+    }
+
+    /// A rename could not take this tuple along.
+    pub(crate) fn unspellable(StoredTuple { user, relation, object, .. }: &StoredTuple) -> Self {
+        let tuple = format!("{user} {relation} {object}");
+        let detail = format!(
+            "the tuple {tuple:?} cannot move: its ids may not be `*`, or have a space, `#` or `:`"
+        );
+        Problem::new(ProblemKind::Conflict, detail).into()
+    }
+
+    /// The next holder of this name would inherit access.
+    pub(crate) fn bequeathed(name: &str) -> Self {
+        let detail = format!(
+            "{name:?} has tuples from its last holder that both deny and give access; an \
+             administrator can delete them, or hand them over with `inforce join NAME {ADOPTABLE}`"
+        );
+        Problem::new(ProblemKind::Conflict, detail).into()
     }
 
     /// The HTTP status.

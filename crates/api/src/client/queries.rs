@@ -2,8 +2,8 @@
 
 use super::{Client, Error};
 use crate::{
-    AccessPage, Explanation, Grant, HoldersQuery, ModelInfo, ModelQuery, NamesPage, NamesQuery,
-    PermissionsQuery, StoresPage, StoresQuery,
+    AccessPage, ExplainQuery, Explanation, Grant, HoldersQuery, ModelInfo, ModelQuery, NamesPage,
+    NamesQuery, PermissionsQuery, StoresPage, StoresQuery,
 };
 
 impl Client {
@@ -19,6 +19,11 @@ impl Client {
 
     /// The reply of `GET /v1/explain`: why a check is allowed or denied.
     pub async fn explain(&self, check: &Grant) -> Result<Explanation, Error> {
+        self.get("/v1/explain", check).await
+    }
+
+    /// The same, for a check that may be under a model.
+    pub async fn explain_in(&self, check: &ExplainQuery) -> Result<Explanation, Error> {
         self.get("/v1/explain", check).await
     }
 

@@ -35,6 +35,11 @@ impl Client {
         self.download("/v1/export", &()).await
     }
 
+    /// Starts to download the changes that make up a store.
+    pub async fn export_store(&self, store: crate::StoreName) -> Result<Export, Error> {
+        self.download("/v1/export", &crate::ExportQuery { store: Some(store) }).await
+    }
+
     /// Starts to download a backup.
     pub async fn backup(&self) -> Result<Export, Error> {
         self.download("/v1/backup", &()).await

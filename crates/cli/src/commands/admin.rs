@@ -79,6 +79,7 @@ pub(crate) struct RightsFlags {
     #[arg(long)]
     change: bool,
     /// Grant and revoke on this resource and below it. It can be given several times.
+    /// For tuples, give tuples:STORE:TYPE#RELATION, or tuples:STORE:* for a whole store.
     #[arg(long, value_name = "RESOURCE")]
     change_under: Vec<Name>,
     /// Change the roster, take backups, trim the audit trail, and appoint anyone to anything.

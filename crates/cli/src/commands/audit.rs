@@ -8,12 +8,11 @@ use std::io;
 use anyhow::Result;
 use inforce_api::client::Client;
 use inforce_api::{
-    AuditEntry, AuditQuery, Grant, Name, PageSize, PastQuery, Reason, Timestamp, TrimRequest,
+    AuditEntry, AuditQuery, ExplainQuery, Name, PageSize, PastQuery, Reason, Timestamp, TrimRequest,
 };
 
 use self::show::CHANGES_SHOWN;
-use super::change::Names;
-use super::query::explain;
+use super::query::{Check, explain};
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::times::past;
@@ -47,7 +46,7 @@ enum Command {
   inforce audit explain ana read chart/17 --at 2030-01-31T03:15:00Z --cluster demo")]
     Explain {
         #[command(flatten)]
-        check: Names,
+        check: Check,
         /// How long ago, such as 2h, or a time in RFC 3339.
         #[arg(long, value_name = "WHEN", value_parser = past)]
         at: Timestamp,
@@ -97,11 +96,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     match args.command {
         None => list(args.search, args.limit, output).await,
         Some(Command::Export(search)) => export(search, output).await,
-        Some(Command::Explain { check: Names { subject, action, resource }, at, connection }) => {
-            let query = PastQuery { subject, action, resource, at };
+        Some(Command::Explain { check, at, connection }) => {
+            let check = ExplainQuery::from(check);
+            let ExplainQuery { subject, action, resource, store, model, .. } = check.clone();
+            let query = PastQuery { subject, action, resource, store, model, at };
             let explanation = connection.client()?.explain_past(&query).await?;
-            let PastQuery { subject, action, resource, .. } = query;
-            output.show(&explanation, explain(&Grant { subject, action, resource }, &explanation))
+            output.show(&explanation, explain(&check.names(), &explanation))
         }
         Some(Command::Verify(args)) => verify::run(args, output).await,
         Some(Command::Trim { before, reason, connection }) => {

@@ -1,21 +1,26 @@
-//! `inforce export`: every grant at one position.
+//! `inforce export`: every grant, or one store, at one position.
 
 use std::io;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use inforce_api::StoreName;
 use serde_json::json;
 
 use crate::connection::Connection;
 use crate::download::{copy, save};
 use crate::output::Output;
 
-/// Write every grant, as of one position, as CSV
+/// Write every grant, as of one position, as CSV; or one store, as changes
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce export --cluster demo > grants.csv
-  inforce export --out grants.csv --cluster demo")]
+  inforce export --out grants.csv --cluster demo
+  inforce export --store hospital --out hospital.jsonl --cluster demo")]
 pub(crate) struct Args {
+    /// Write this store with its models and tuples instead, one change to a line.
+    #[arg(long)]
+    store: Option<StoreName>,
     /// Write to this file, which appears only once it is complete, and not to standard output.
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -24,7 +29,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let mut export = args.connection.client()?.export().await?;
+    let client = args.connection.client()?;
+    let mut export = match args.store {
+        Some(store) => client.export_store(store).await?,
+        None => client.export().await?,
+    };
     let Some(path) = args.out else { return copy(&mut export, &mut io::stdout()).await };
     let position = export.position;
     save(export, &path, |_| Ok(())).await?;

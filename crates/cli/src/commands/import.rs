@@ -23,9 +23,9 @@ use crate::output::{Output, count};
 /// Enough to keep parsing, replication and applying all busy, and too few to crowd out other writers.
 const BATCHES_IN_FLIGHT: usize = 4;
 
-/// Add the grants in a CSV file
+/// Add the grants in a CSV file, or a store that was exported
 ///
-/// The file has the header subject,action,resource. All of it is checked before anything is
+/// The file has the header subject,action,resource, or else a change in JSON on each line. All of it is checked before anything is
 /// changed. It is then sent in batches, each of which comes into force by itself.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -56,8 +56,9 @@ pub(super) struct Imported {
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let (started, client) = (Instant::now(), args.connection.client()?);
     let source = check(&args.file)?;
+    let noun = if source.has_changes { "change" } else { "grant" };
     let imported = send(source, &client, args.reason, args.resume).await?;
-    let (grants, seconds) = (count(imported.grants, "grant"), started.elapsed().as_secs_f64());
+    let (grants, seconds) = (count(imported.grants, noun), started.elapsed().as_secs_f64());
     let position = imported.position;
     output.show(&imported, format!("{grants} in force after {seconds:.1} s (position {position})"))
 }
@@ -82,6 +83,8 @@ pub(super) async fn send(
     let bar = progress_bar("importing {wide_bar} {human_pos}/{human_len} grants, {eta} left");
     bar.set_length(grants);
     bar.set_position(skipped);
+    // Unlike grants, changes depend on their order: a model before its tuples, and blocks first.
+    let in_flight = if source.has_changes { 1 } else { BATCHES_IN_FLIGHT };
     let (mut batches, run) = (source.batches(skipped), bookmark.run().clone());
     let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
         .map(async |batch| {
@@ -91,7 +94,7 @@ pub(super) async fn send(
             let request = WriteRequest { id, reason: reason.clone(), ..request };
             anyhow::Ok((batch.end, client.write(&request).await?))
         })
-        .buffered(BATCHES_IN_FLIGHT);
+        .buffered(in_flight);
     while let Some(reply) = replies.next().await {
         let done = bookmark.grants_done();
         let (end, reply) = reply.with_context(|| {

@@ -2,13 +2,13 @@
 
 use anyhow::Result;
 use inforce_api::{
-    Access, AccessPage, Because, Cursor, Explanation, Grant, HeldGrant, HoldersQuery, Name,
-    NameKind, NamesQuery, PageSize, PermissionsQuery,
+    Access, AccessPage, Because, Cursor, ExplainQuery, Explanation, Grant, HeldGrant, HeldTuple,
+    HoldersQuery, Name, NameKind, NamesQuery, PageSize, PermissionsQuery, StoreName, Ulid,
 };
 
 use super::change::Names;
 use crate::connection::Connection;
-use crate::output::{Output, table};
+use crate::output::{Output, harmless, table};
 
 /// The commands that ask the nodes a question.
 #[derive(clap::Subcommand)]
@@ -30,10 +30,15 @@ pub(crate) enum Command {
         list: List,
     },
     /// Say why a check is allowed or denied
-    #[command(after_help = "Example:\n  inforce explain ana read chart/17 --cluster demo")]
+    #[command(after_help = "Examples:
+  inforce explain ana read chart/17 --cluster demo
+  inforce explain user:ana reader patient:17 --store hospital --cluster demo")]
     Explain {
         #[command(flatten)]
-        check: Names,
+        check: Check,
+        /// A JSON object, for the conditions of tuples.
+        #[arg(long, value_name = "JSON", requires = "store")]
+        context: Option<String>,
         #[command(flatten)]
         connection: Connection,
     },
@@ -53,6 +58,25 @@ pub(crate) enum Command {
         #[command(flatten)]
         connection: Connection,
     },
+}
+
+// A check, of grants or under a model.
+#[derive(clap::Args)]
+pub(crate) struct Check {
+    #[command(flatten)]
+    names: Names,
+    /// Ask this store instead, about a user, a relation and an object.
+    #[arg(long)]
+    store: Option<StoreName>,
+    /// The id of the model that answers [default: the newest]
+    #[arg(long, requires = "store")]
+    model: Option<Ulid>,
+}
+
+impl From<Check> for ExplainQuery {
+    fn from(Check { names: Names { subject, action, resource }, store, model }: Check) -> Self {
+        Self { subject, action, resource, store, model, context: None }
+    }
 }
 
 // The flags of both lists of access.
@@ -84,10 +108,10 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
                 async |after| Ok(client.holders(&HoldersQuery { after, ..query.clone() }).await?);
             show_access(page, output).await
         }
-        Command::Explain { check: Names { subject, action, resource }, connection } => {
-            let check = Grant { subject, action, resource };
-            let explanation = connection.client()?.explain(&check).await?;
-            output.show(&explanation, explain(&check, &explanation))
+        Command::Explain { check, context, connection } => {
+            let check = ExplainQuery { context, ..check.into() };
+            let explanation = connection.client()?.explain_in(&check).await?;
+            output.show(&explanation, explain(&check.names(), &explanation))
         }
         Command::Names { kind, prefix, contains, connection } => {
             let (prefix, contains) = (prefix.unwrap_or_default(), contains.unwrap_or_default());
@@ -149,16 +173,37 @@ pub(super) fn explain(
             format!("denied at position {position}: {suspended} is suspended")
         }
         Because::NotGranted { .. } => format!("denied at position {position}: no grant reaches it"),
+        Because::Related { model, .. } => {
+            format!("allowed at position {position} under the model {model}")
+        }
+        Because::Excluded { model, by, .. } => {
+            format!(
+                "denied at position {position} under the model {model}: {} excludes it",
+                harmless(by)
+            )
+        }
+        Because::NotRelated { model, .. } => {
+            format!("denied at position {position} under the model {model}: no tuples prove it")
+        }
     };
     verdict + &chains(check, because)
 }
 
-/// An indented line for each name of `check` that has anything above it.
+/// An indented line for each name of `check` that has anything above it, or for each tuple.
 pub(super) fn chains(check: &Grant, because: &Because) -> String {
     let lists = match because {
         Because::Granted { groups, roles, parents, .. }
         | Because::NotGranted { groups, roles, parents } => vec![groups, roles, parents],
         Because::Suspended { groups, .. } => vec![groups],
+        Because::Related { tuples, .. } | Because::Excluded { tuples, .. } => {
+            return tuples.iter().map(tuple_line).collect();
+        }
+        Because::NotRelated { lacks, .. } => {
+            return lacks
+                .iter()
+                .map(|it| format!("\n  {} is not in {}", check.subject, harmless(it)))
+                .collect();
+        }
     };
     let starts =
         [(&check.subject, "is in"), (&check.action, "is part of"), (&check.resource, "is under")];
@@ -168,6 +213,13 @@ pub(super) fn chains(check: &Grant, because: &Because) -> String {
         let joint = if is_chain { format!(", which {verb} ") } else { ", ".to_owned() };
         format!("{text}\n  {start} {verb} {}", names.join(&joint))
     })
+}
+
+fn tuple_line(HeldTuple { user, relation, object, expires_at, condition }: &HeldTuple) -> String {
+    let with =
+        condition.as_ref().map(|it| format!(" if {}", harmless(&it.name))).unwrap_or_default();
+    let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
+    format!("\n  {} {} {}{with}{until}", harmless(user), harmless(relation), harmless(object))
 }
 
 pub(super) fn spell(HeldGrant { subject, action, resource, expires_at }: &HeldGrant) -> String {

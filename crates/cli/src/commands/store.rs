@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use inforce_api::{Change, ModelQuery, StoreInfo, StoreName, StoresQuery, Ulid, WriteRequest};
+use inforce_api::{
+    Change, ModelQuery, Name, StoreInfo, StoreName, StoresQuery, Ulid, WriteRequest,
+};
 
 use super::change::{Guarded, Previewable};
 use crate::connection::{self, Connection};
@@ -25,6 +27,26 @@ pub(crate) enum StoreCommand {
     /// Delete a store, with its models and tuples
     #[command(after_help = "Example:\n  inforce store delete hospital --cluster demo")]
     Delete {
+        /// Its id or name.
+        store: StoreName,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// Keep a tuple for each membership of a group/NAME, such as those that come through SCIM
+    ///
+    /// The memberships so far are copied in the background. `inforce store list` shows when that is over.
+    #[command(after_help = "Example:\n  inforce store bind hospital member --cluster demo")]
+    Bind {
+        /// Its id or name.
+        store: StoreName,
+        /// A relation of the model's type `group`.
+        relation: Name,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// Stop following the memberships. Their tuples stay
+    #[command(after_help = "Example:\n  inforce store unbind hospital --cluster demo")]
+    Unbind {
         /// Its id or name.
         store: StoreName,
         #[command(flatten)]
@@ -88,6 +110,12 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
         StoreCommand::Delete { store, write } => {
             send(Change::DeleteStore { store }, write, output).await
         }
+        StoreCommand::Bind { store, relation, write } => {
+            send(Change::BindGroups { store, relation: Some(relation) }, write, output).await
+        }
+        StoreCommand::Unbind { store, write } => {
+            send(Change::BindGroups { store, relation: None }, write, output).await
+        }
         StoreCommand::List { store, connection } => {
             let (client, mut stores) = (connection.client()?, Vec::new());
             let mut query = Some(StoresQuery { store, ..StoresQuery::default() });
@@ -125,9 +153,13 @@ async fn send(change: Change, write: Previewable, output: Output) -> Result<Exit
     Guarded::from(write).send(WriteRequest::new(vec![change]), output).await
 }
 
-fn describe(StoreInfo { id, name, models, .. }: &StoreInfo) -> String {
+fn describe(StoreInfo { id, name, models, groups, .. }: &StoreInfo) -> String {
     let models = models.iter().enumerate().map(|(nth, model)| {
         format!("\n  model {model}{}", if nth == 0 { " (newest)" } else { "" })
     });
-    format!("{id} {}{}", harmless(name), String::from_iter(models))
+    let groups = groups.iter().map(|it| {
+        let verb = if it.is_copying { "is still copying" } else { "follows" };
+        format!("\n  group#{} {verb} the memberships", harmless(&it.relation))
+    });
+    format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups)))
 }

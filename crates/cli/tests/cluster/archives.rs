@@ -206,6 +206,43 @@ async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_coun
 }
 
 #[tokio::test]
+async fn a_store_is_backed_up_and_replayed_with_its_models_blocks_and_expiries() {
+    let cluster = Cluster::start(1).await;
+    let tuples = [
+        "user:* treats patient:1",
+        "user:ana blocked patient:1",
+        "user:bo treats patient:2 --expires 1d",
+    ];
+    cluster.hospital(&tuples).await;
+    let archiver = cluster.archiver().await;
+    for line in [
+        "store bind h member",
+        "join cy group/firm",
+        "grant group:firm#member blocked patient:1 --store h",
+        "grant user:di treats patient:2 --expires 2d --store h",
+    ] {
+        cluster.inforce(line).run().await.succeeded();
+    }
+    let before = cluster.export_store().await;
+    cluster
+        .inforce("grant user:ed treats patient:2 --expires 3s --store h")
+        .run()
+        .await
+        .succeeded();
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    cluster.restore_from(0, "--replay --hold").await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+    eventually("the last tuple has expired", async || cluster.export_store().await == before).await;
+    assert!(
+        !cluster.reads("ana", 1).await
+            && !cluster.reads("cy", 1).await
+            && !cluster.reads("ed", 2).await
+    );
+    assert!(cluster.reads("bo", 2).await && cluster.reads("di", 1).await);
+}
+
+#[tokio::test]
 async fn a_hold_outlasts_restarts_and_compaction_and_only_root_ends_it() {
     let compact_often = |config: &mut inforce_local::Config| {
         (config.servers, config.node_args) = (2, vec!["--snapshot-every=10".into()]);

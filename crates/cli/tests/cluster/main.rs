@@ -39,6 +39,7 @@ mod rights;
 mod roster;
 mod scim;
 mod sharing;
+mod stores;
 mod tokens;
 mod up;
 mod upgrades;

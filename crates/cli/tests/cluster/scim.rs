@@ -36,7 +36,7 @@ impl Provider {
         (format!("{endpoint}/{}", created["id"].as_str().unwrap()), created["id"].clone())
     }
 
-    async fn patch(&self, path: &str, operation: Value) {
+    pub(crate) async fn patch(&self, path: &str, operation: Value) {
         let (status, reply) = self.send(Method::PATCH, path, patch(operation)).await;
         assert!([200, 204].contains(&status), "{reply}");
     }
@@ -74,7 +74,7 @@ impl Provider {
         self.send(Method::GET, path, Value::Null).await
     }
 
-    async fn send(&self, method: Method, path: &str, body: Value) -> (u16, Value) {
+    pub(crate) async fn send(&self, method: Method, path: &str, body: Value) -> (u16, Value) {
         let mut request = http(method, format!("{}/scim/v2/{path}", self.url));
         if !body.is_null() {
             request = request.header("content-type", "application/scim+json").json(&body);
@@ -88,7 +88,7 @@ impl Provider {
     }
 }
 
-fn patch(operation: Value) -> Value {
+pub(crate) fn patch(operation: Value) -> Value {
     json!({"schemas": ["urn:ietf:params:scim:api:messages:2.0:PatchOp"], "Operations": [operation]})
 }
 

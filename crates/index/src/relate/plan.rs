@@ -98,6 +98,11 @@ pub fn definition_name(model: ModelNumber, definition: &str) -> RecordName {
     name(&["\0def ", &digits(model.0), definition])
 }
 
+/// The `type` or `type#relation` in a name that [`definition_name`] gave.
+pub fn definition_in(record_name: &str) -> &str {
+    &record_name[definition_name(ModelNumber(0), "").len()..]
+}
+
 /// The name of a label's record. The audit trail has it without the NUL.
 pub fn label_name(store_id: &str, label: &str) -> RecordName {
     name(&["\0", store_id, ":", label])

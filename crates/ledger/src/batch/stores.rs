@@ -9,11 +9,13 @@ use inforce_model::Plan;
 
 use super::Batch;
 use crate::Op;
-use crate::stores::{Label, MAX_MODELS, Mirror, Model, Store};
+use crate::stores::{Binding, Label, MAX_MODELS, Mirror, Model, Store};
 
 impl Batch<'_> {
     /// Makes a change that [stands alone](Op::stands_alone). `created` is the id of what it creates.
     pub(crate) fn restructure(&mut self, op: &Op<'_>, created: &str, unix_ms: u64) {
+        let store = op.store().unwrap_or(created);
+        let before = self.stores.facts(store);
         match *op {
             Op::CreateStore { name, .. } => self.create_store(created, name, unix_ms),
             Op::DeleteStore { store } => self.delete_store(store),
@@ -26,9 +28,16 @@ impl Batch<'_> {
                 store.models.sort_by_key(|it| it.id == model);
                 store.models.len() - 1
             }),
+            Op::BindGroups { store, relation } => self.revise(store, |batch, store| {
+                batch.bind(store, relation);
+                store.models.len()
+            }),
             _ => unreachable!("{op:?} does not stand alone"),
         }
-        self.is_restructuring = true;
+        let after = self.stores.facts(store);
+        let removed = before.iter().filter(|it| !after.contains(it)).map(|it| (it.clone(), false));
+        let added = after.iter().filter(|it| !before.contains(it)).map(|it| (it.clone(), true));
+        self.restructured = Some(removed.chain(added).collect());
         self.changes += 1;
     }
 
@@ -46,6 +55,14 @@ impl Batch<'_> {
         self.save(Store { id, name, answers_to_name, created_ms, models, labels });
     }
 
+    fn bind(&mut self, store: &mut Store, relation: Option<&str>) {
+        self.stores.bindings.remove(&store.id);
+        if let Some(relation) = relation {
+            let labels = Binding::label_names(relation).map(|name| self.label_id(store, &name));
+            self.stores.bindings.insert(store.id.clone(), Binding::new(relation, labels));
+        }
+    }
+
     /// The store stops answering at once. Its tuples are left to the sweep.
     fn delete_store(&mut self, store: &str) {
         let store = self.judged(store);
@@ -61,6 +78,7 @@ impl Batch<'_> {
             }
         }
         self.stores.by_id.remove(&store.id);
+        self.stores.bindings.remove(&store.id);
         if store.answers_to_name {
             self.stores.by_name.remove(&store.name);
         }
@@ -73,7 +91,7 @@ impl Batch<'_> {
         store.models.drain(kept..).for_each(|model| self.erase_model(&model));
         let used: HashSet<_> = store.models.iter().flat_map(|it| it.labels.clone()).collect();
         for id in store.labels.clone() {
-            if !used.contains(&id) && self.is_idle(id) {
+            if !used.contains(&id) && !self.stores.is_bound(Id(id)) && self.is_idle(id) {
                 store.labels.remove(&id);
                 self.drop_label(id);
             }
@@ -107,17 +125,23 @@ impl Batch<'_> {
 
     /// Gives the store this label, with all that the new model asks of it.
     fn label(&mut self, store: &mut Store, wanted: &inforce_model::Label) -> u32 {
-        let id = self.built_id(Space::Action, &plan::label_name(&store.id, &wanted.name));
-        if store.labels.insert(id.0).is_none() {
-            self.fill(id, [plan::ANCHOR]);
-        }
-        let new = || Label { store: store.id.clone(), ..Label::default() };
-        let label = self.stores.labels.entry(id.0).or_insert_with(new);
+        let id = self.label_id(store, &wanted.name);
+        let label = &mut self.stores.labels[&id];
+        label.can_grant = wanted.can_grant;
         label.can_deny |= wanted.can_deny;
         label.has_conditions |= !wanted.conditions.is_empty();
         if wanted.is_mirrored {
             // The model was refused until the label had no tuple left to copy.
             label.mirror = Mirror::Complete;
+        }
+        id
+    }
+
+    fn label_id(&mut self, store: &mut Store, name: &str) -> u32 {
+        let id = self.built_id(Space::Action, &plan::label_name(&store.id, name));
+        if store.labels.insert(id.0).is_none() {
+            self.fill(id, [plan::ANCHOR]);
+            self.stores.labels.insert(id.0, Label { store: store.id.clone(), ..Label::default() });
         }
         id.0
     }

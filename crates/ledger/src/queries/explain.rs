@@ -16,7 +16,9 @@ impl Pin {
             None => None,
         };
         let decision = Verdict::of(granted.is_some());
-        let because = granted.unwrap_or_else(|| self.denied(check));
+        let because = granted
+            .or_else(|| self.lock_out(&check.subject))
+            .unwrap_or_else(|| self.not_granted(check));
         Explanation { position: self.position, decision, because }
     }
 
@@ -29,15 +31,17 @@ impl Pin {
         }
     }
 
-    fn denied(&self, check: &Grant) -> Because {
-        if let Some(subject) = self.view().id(Space::Subject, &check.subject)
-            && let Some(suspended) = self.suspension(subject)
-        {
-            return Because::Suspended {
-                suspended: self.name(Space::Subject, suspended),
-                groups: self.chain(Space::Subject, subject, suspended),
-            };
-        }
+    /// The suspension that locks `subject` out, if one does.
+    pub(crate) fn lock_out(&self, subject: &str) -> Option<Because> {
+        let subject = self.view().id(Space::Subject, subject)?;
+        let suspended = self.suspension(subject)?;
+        Some(Because::Suspended {
+            suspended: self.name(Space::Subject, suspended),
+            groups: self.chain(Space::Subject, subject, suspended),
+        })
+    }
+
+    fn not_granted(&self, check: &Grant) -> Because {
         Because::NotGranted {
             groups: self.names_above(Space::Subject, &check.subject),
             roles: self.names_above(Space::Action, &check.action),

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
+use inforce_index::relate::Terms;
 use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::start_of;
@@ -29,13 +30,26 @@ pub(super) enum Intent {
     Other,
 }
 
+/// A tuple that a change asked for or asked to remove, at its home.
+#[derive(Clone, Copy)]
+pub(super) struct Touched {
+    pub(super) change: u32,
+    pub(super) tuple: Edge,
+    pub(super) is_written: bool,
+}
+
 /// When an edge expires, if it does.
 type Expiry = Option<u64>;
 
 pub(super) struct Overlay<'a> {
     pub(super) before: View<'a>,
     expiries: &'a ExpiryByGrant,
-    stores: &'a Stores,
+    pub(super) stores: &'a Stores,
+    /// In the order of their changes.
+    pub(super) touched: Vec<Touched>,
+    /// What the request has left of the terms of each tuple that can have any.
+    terms: HashMap<Edge, Option<Terms>>,
+    changes: u32,
     /// Names that the state does not have. Their ids follow those that it has used.
     fresh_ids: HashMap<(Space, Cow<'a, str>), Id>,
     fresh_names: [Vec<Cow<'a, str>>; Space::ALL.len()],
@@ -68,6 +82,9 @@ impl<'a> Overlay<'a> {
             removed,
             emptied,
             revocable: HashMap::default(),
+            touched: Vec::new(),
+            terms: HashMap::default(),
+            changes: 0,
             steps,
         };
         overlay.deactivated = overlay.id(Space::Subject, DEACTIVATED);
@@ -86,6 +103,7 @@ impl<'a> Overlay<'a> {
             for op in ops {
                 let (intent, changed) = self.push(op, unix_ms);
                 each(intent, changed);
+                self.changes += 1;
             }
         }
     }
@@ -114,13 +132,17 @@ impl<'a> Overlay<'a> {
             Op::DefineRole { role, ref actions } => {
                 return (Intent::Other, self.define_role(role, actions));
             }
-            Op::WriteTuple { tuple, expires_unix_ms, .. } => {
-                return (Intent::Other, self.set_tuple(tuple, until(expires_unix_ms)));
+            Op::WriteTuple { tuple, expires_unix_ms, condition, .. } => {
+                let terms = condition.map(|(name, context)| Terms::new(name, context));
+                return (Intent::Other, self.set_tuple(tuple, until(expires_unix_ms), terms));
             }
-            Op::DeleteTuple { tuple, .. } => return (Intent::Other, self.set_tuple(tuple, None)),
+            Op::DeleteTuple { tuple, .. } => {
+                return (Intent::Other, self.set_tuple(tuple, None, None));
+            }
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
+            | Op::BindGroups { .. }
             | Op::RetireModel { .. } => {
                 return (Intent::Other, true);
             }
@@ -132,23 +154,61 @@ impl<'a> Overlay<'a> {
             (Relation::Parents, _) => Intent::Other,
             _ => Intent::Admit(edge.from),
         };
-        (intent, self.set(edge, presence))
+        let changes_tuple = match *op {
+            Op::Join { subject, group } | Op::Leave { subject, group } => {
+                self.set_bound(edge, [subject, group], presence)
+            }
+            _ => false,
+        };
+        (intent, self.set(edge, presence) || changes_tuple)
     }
 
-    fn set_tuple(&mut self, key: TupleKey<'a>, presence: Option<Expiry>) -> bool {
+    fn set_bound(&mut self, membership: Edge, names: [&str; 2], presence: Option<Expiry>) -> bool {
+        let mut tuples = self.stores.bound_tuples(membership, names);
+        let is_disbanded = || self.emptied.contains(&(Space::Subject, membership.to));
+        tuples.retain(|&it| presence.is_some() || !(is_disbanded() && self.stores.can_deny(it)));
+        tuples.into_iter().filter(|&tuple| self.touch(tuple, presence, None)).count() > 0
+    }
+
+    fn set_tuple(
+        &mut self,
+        key: TupleKey<'a>,
+        presence: Option<Expiry>,
+        terms: Option<Terms>,
+    ) -> bool {
         let home = self.stores.home(self.before, key);
         let id = |end: &str| {
             let known = self.before.id(Space::Subject, end);
             Some(known.unwrap_or_else(|| self.fresh_id(Space::Subject, end.to_owned().into())))
         };
-        let Some(edge) = home.and_then(|home| home.edge(id)) else { return false };
+        home.and_then(|home| home.edge(id)).is_some_and(|edge| self.touch(edge, presence, terms))
+    }
+
+    fn touch(&mut self, edge: Edge, presence: Option<Expiry>, terms: Option<Terms>) -> bool {
+        self.touched.push(Touched {
+            change: self.changes,
+            tuple: edge,
+            is_written: presence.is_some(),
+        });
         if self.emptied.contains(&(Space::Subject, edge.from))
             && edge.relation == Relation::Objects
             && !self.stores.can_deny(edge)
         {
             self.revocable.entry(edge.from).or_default().push(edge);
         }
-        self.set(edge, presence)
+        let has_new_terms = presence.is_some() && self.terms_of(edge) != terms;
+        if self.stores.may_have_terms(edge) {
+            self.terms.insert(edge, terms);
+        }
+        self.set(edge, presence) || has_new_terms
+    }
+
+    /// The condition and the context of a tuple that is given at its home.
+    pub(super) fn terms_of(&self, tuple: Edge) -> Option<Terms> {
+        let old = || Terms::read(&self.before, tuple).expect("the index is intact");
+        self.stores
+            .may_have_terms(tuple)
+            .then(|| self.terms.get(&tuple).cloned().unwrap_or_else(old))?
     }
 
     /// Spares a deactivation, which is a lock like a suspension, and the tuples that can deny.
@@ -156,8 +216,17 @@ impl<'a> Overlay<'a> {
         let is_again = self.emptied.contains(&(Space::Subject, subject));
         let old = (!is_again).then(|| self.edges(Relation::Objects, subject)).into_iter().flatten();
         let new = self.revocable.get(&subject).into_iter().flatten().copied();
-        let tuples = Vec::from_iter(old.filter(|&it| !self.stores.can_deny(it)).chain(new));
-        let removed = tuples.into_iter().filter(|&tuple| self.set(tuple, None)).count();
+        let stores = self.stores;
+        let groups = (!stores.bindings.is_empty()).then(|| self.edges(Relation::Groups, subject));
+        let nestings = groups.into_iter().flatten().flat_map(|it| stores.bound_nestings(it));
+        let nestings = nestings.filter(|&it| self.contains(it));
+        let (spared, tuples): (Vec<_>, Vec<_>) =
+            old.chain(nestings).chain(new).partition(|&it| stores.can_deny(it));
+        // The receipt must say what access these leave.
+        let (change, granting) =
+            (self.changes, spared.into_iter().filter(|it| stores.labels[&it.to.0].can_grant));
+        self.touched.extend(granting.map(|tuple| Touched { change, tuple, is_written: false }));
+        let removed = tuples.into_iter().filter(|&tuple| self.touch(tuple, None, None)).count();
         self.revocable.remove(&subject);
         let changed = removed > 0 || self.holds_more_than_tuples(subject);
         let lock = Edge::link(Relation::Groups, subject, self.deactivated);
@@ -196,7 +265,7 @@ impl<'a> Overlay<'a> {
             Some(_) => _ = self.removed.insert(edge),
             None => {}
         }
-        for edge in both_ways(edge) {
+        for edge in both_ways(edge).chain(self.stores.mirror(edge)) {
             match presence {
                 Some(expiry) => self.added[edge.relation as usize].insert(edge, expiry),
                 None => self.added[edge.relation as usize].remove(&edge),
@@ -270,7 +339,7 @@ impl<'a> Overlay<'a> {
             Relation::Members => Edge::link(Relation::Groups, edge.to, edge.from),
             Relation::Actions => Edge::link(Relation::Roles, edge.to, edge.from),
             Relation::Children => Edge::link(Relation::Parents, edge.to, edge.from),
-            _ => edge,
+            _ => edge.at_home(),
         };
         let owner = match edge.relation {
             Relation::Grants | Relation::Groups => Some((Space::Subject, edge.from)),
@@ -314,6 +383,18 @@ impl<'a> Overlay<'a> {
             Intent::Revoke(grant) => (Space::Resource, grant.to),
             _ => (Space::Resource, Id(0)),
         })
+    }
+
+    /// The id that has this name, if anything does.
+    pub(super) fn known(&self, space: Space, name: &str) -> Option<Id> {
+        let fresh = || self.fresh_ids.get(&(space, Cow::Owned(name.to_owned()))).copied();
+        self.before.id(space, name).or_else(fresh)
+    }
+
+    /// `first`, or else the next edge of its set.
+    pub(super) fn first_from(&self, first: Edge) -> Option<Edge> {
+        let mut old = self.before.edges_from(first).take_while(|_| self.step());
+        old.find(|&edge| self.survives(edge)).into_iter().chain(self.added_from(first).next()).min()
     }
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {

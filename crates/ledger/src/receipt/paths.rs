@@ -153,7 +153,7 @@ impl<'a> Paths<'a> {
     }
 
     /// Gives `path` its names, while the receipt has room for them.
-    fn spell_out(&mut self, change: u32, path: Path) -> Option<Finding> {
+    pub(super) fn spell_out(&mut self, change: u32, path: Path) -> Option<Finding> {
         let (check, because) = match path {
             Path::Granted { asked, grant } => {
                 let Grant { subject, action, resource } = self.grant(grant)?;
@@ -173,6 +173,22 @@ impl<'a> Paths<'a> {
             }
         };
         Some(Finding { change, check, because: Some(because) })
+    }
+
+    /// A reason under a model, while the receipt has room for its names.
+    pub(super) fn if_room(&mut self, spell: impl FnOnce() -> Because) -> Option<Because> {
+        let because = (self.bytes_left > 0).then(spell)?;
+        let bytes = match &because {
+            Because::Related { tuples, .. } | Because::Excluded { tuples, .. } => {
+                tuples.iter().map(|it| it.user.len() + it.object.len() + 4 * NAME_OVERHEAD).sum()
+            }
+            Because::NotRelated { lacks, .. } => {
+                lacks.iter().map(|it| it.len() + NAME_OVERHEAD).sum()
+            }
+            _ => 0,
+        };
+        self.bytes_left = self.bytes_left.saturating_sub(bytes + 8 * NAME_OVERHEAD);
+        Some(because)
     }
 
     fn walk(&mut self, space: Space, start: Id) -> &Above {

@@ -9,7 +9,10 @@ use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::{Id, Space};
 use inforce_model::{Condition, Plan, Tuple};
 
-use super::{MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror, Model, Store, condition_bytes};
+use super::{
+    Binding, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror, Model, Store,
+    condition_bytes,
+};
 use crate::{Hazard, Ledger, Op, TupleKey};
 
 /// Checks the CEL of a model's conditions. That is too slow for the log, and depends on libraries
@@ -54,6 +57,7 @@ impl Ledger {
             Op::WriteModel { store, definition, .. } => {
                 self.may_write(self.store(store)?, definition)
             }
+            Op::BindGroups { store, relation } => self.may_bind(self.store(store)?, relation),
             Op::RetireModel { store, model } => {
                 let place = self.store(store)?.models.iter().position(|it| it.id == model);
                 unless(place.ok_or(Hazard::NoModel)? == 0, Hazard::NewestModel)
@@ -138,6 +142,16 @@ impl Ledger {
             // A deleted store's labels carry its id until they have been swept.
             _ => stores.by_id.contains_key(id) || stores.sweep.dying.contains_key(id),
         }
+    }
+
+    fn may_bind(&self, store: &Store, relation: Option<&str>) -> Result<(), Hazard> {
+        let Some(relation) = relation else { return Ok(()) };
+        let model = store.model(None).ok_or(Hazard::NoModel)?;
+        Tuple::parse("user:any", relation, "group:any").map_err(|_| Hazard::CannotBind)?;
+        let label = store.label(self.index.view(), &Binding::label_names(relation)[0]);
+        let admits_users = label.is_some_and(|Id(id)| model.admitted.binary_search(&id).is_ok());
+        let others = self.stores.bindings.keys().filter(|&id| *id != store.id).count();
+        unless(!admits_users || others >= MAX_BOUND_STORES, Hazard::CannotBind)
     }
 
     fn may_write(&self, store: &Store, json: &str) -> Result<(), Hazard> {

@@ -2,20 +2,20 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
-use inforce_api::{StoresPage, StoresQuery};
+use inforce_api::{Change, Name, StoreInfo, StoreName, StoresPage, StoresQuery, Ulid, time};
 use inforce_index::relate::{
     self, Conditions, Overlay, Recorder, Scope, Source, Stop, Terms, Truth, Unanswerable, plan,
 };
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Tuple, TupleCondition};
+use inforce_model::{Object, Tuple, TupleCondition};
 
-use super::Store;
-use crate::Pin;
+use super::{Binding, Store};
 use crate::pin::name_of;
+use crate::{Pin, TupleKey};
 
 /// A tuple that is in a store, spelled as it was written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[expect(missing_docs, reason = "`Change::WriteTuple` explains each one")]
+#[expect(missing_docs, reason = "`Change::WriteTuple` explains the first")]
 pub struct StoredTuple {
     pub store: String,
     pub user: String,
@@ -23,6 +23,76 @@ pub struct StoredTuple {
     pub object: String,
     pub expires_unix_ms: Option<u64>,
     pub condition: Option<TupleCondition>,
+    /// Whether removing it could give somebody access.
+    pub can_deny: bool,
+    /// Whether it could give somebody access.
+    pub can_grant: bool,
+    /// Whether it stands for a membership in the directory, and so comes and goes with that.
+    pub is_bound: bool,
+}
+
+impl StoredTuple {
+    /// The change that writes it, if that `model` admits it. There is none if it is misspelled, as
+    /// the tuple for a group with a space in its name is.
+    pub fn write(&self, model: Option<Ulid>) -> Option<Change> {
+        let (store, [user, relation, object]) = self.names()?;
+        let (expires_at, condition) = (self.expires_unix_ms.map(time), self.condition.clone());
+        Some(Change::WriteTuple {
+            store,
+            user,
+            relation,
+            object,
+            model,
+            expires_at,
+            strict: false,
+            condition,
+        })
+    }
+
+    /// The change that deletes it, on the same terms.
+    pub fn delete(&self) -> Option<Change> {
+        let (store, [user, relation, object]) = self.names()?;
+        Some(Change::DeleteTuple { store, user, relation, object, strict: false })
+    }
+
+    /// The same tuple once the subject `old` is called `new`, unless no tuple can spell that.
+    pub fn renamed(&self, old: &str, new: &str) -> Option<Self> {
+        let mut tuple = self.parse()?;
+        let label = tuple.label();
+        for end in [&mut tuple.user.object, &mut tuple.object] {
+            if *end.subject() == *old {
+                *end = Object::of_subject(end.kind, new);
+            }
+        }
+        let renamed =
+            Self { user: tuple.user.to_string(), object: tuple.object.to_string(), ..self.clone() };
+        // `*` would turn one person into everybody, and `a#b` into a userset.
+        let read = renamed.parse().filter(|read| *read == tuple && read.label() == label)?;
+        let has_new_name = [read.user.object, read.object].iter().any(|end| *end.subject() == *new);
+        has_new_name.then_some(renamed)
+    }
+
+    /// Whether it counts whenever `other`, which differs at most in expiry and condition, would.
+    pub fn covers(&self, other: &Self) -> bool {
+        let end = |it: &Self| it.expires_unix_ms.unwrap_or(u64::MAX);
+        end(self) >= end(other) && (self.condition.is_none() || self.condition == other.condition)
+    }
+
+    /// Whether its user is everybody of a type.
+    pub fn is_wildcard(&self) -> bool {
+        self.user.ends_with(":*")
+    }
+
+    fn parse(&self) -> Option<Tuple<'_>> {
+        Tuple::parse(&self.user, &self.relation, &self.object).ok()
+    }
+
+    fn names(&self) -> Option<(StoreName, [Name; 3])> {
+        self.parse()?;
+        let [user, relation, object] =
+            [&self.user, &self.relation, &self.object].map(|it| it.parse().ok());
+        Some((self.store.parse().ok()?, [user?, relation?, object?]))
+    }
 }
 
 impl Pin {
@@ -35,9 +105,11 @@ impl Pin {
     pub fn stores(&self, StoresQuery { store, after, limit }: &StoresQuery) -> StoresPage {
         let after = after.as_deref().map_or(Unbounded, Excluded);
         let all = self.stores.by_id.range::<_, str>((after, Unbounded));
+        let groups = |store: &Store| self.stores.bindings.get(&store.id).map(Binding::info);
+        let info = |store: &Store| StoreInfo { groups: groups(store), ..store.info() };
         let mut stores: Vec<_> = match store {
-            Some(store) => self.store(store).iter().map(|it| it.info()).collect(),
-            None => all.take(limit.get() + 1).map(|(_, it)| it.info()).collect(),
+            Some(store) => self.store(store).into_iter().map(info).collect(),
+            None => all.take(limit.get() + 1).map(|(_, it)| info(it)).collect(),
         };
         let next = (stores.len() > limit.get()).then(|| stores[limit.get() - 1].id.clone());
         stores.truncate(limit.get());
@@ -102,8 +174,10 @@ impl Pin {
     /// Spells out the tuple that an edge holds, mirrors or reverses, unless its store is deleted.
     pub fn tuple(&self, edge: Edge) -> Option<StoredTuple> {
         let home = if edge.relation.is_forward() { edge.at_home() } else { edge.reversed()? };
-        self.stores.labels.get(&home.to.0).filter(|label| !label.is_dead)?;
+        let marks = self.stores.labels.get(&home.to.0).filter(|label| !label.is_dead)?;
         let Edge { from: user, to: label, action: object, .. } = from_user(home);
+        let is_bound = self.stores.is_bound(label)
+            && self.index.view().contains(Edge::link(Relation::Groups, user, object));
         let name = |space, id| name_of(self.index.view(), space, id);
         let [user, object] = [user, object].map(|id| name(Space::Subject, id));
         let label = name(Space::Action, label);
@@ -116,7 +190,20 @@ impl Pin {
             object: object.to_string(),
             expires_unix_ms: self.expiries.get(&home).copied(),
             condition: self.condition_of(home),
+            can_deny: marks.can_deny,
+            can_grant: marks.can_grant,
+            is_bound,
         })
+    }
+
+    /// The tuple that has the same store, user, relation and object as this one.
+    pub fn twin(
+        &self,
+        StoredTuple { store, user, relation, object, .. }: &StoredTuple,
+    ) -> Option<StoredTuple> {
+        let view = self.index.view();
+        let home = self.stores.home(view, TupleKey { store, user, relation, object })?;
+        self.tuple(home.edge(|end| view.id(Space::Subject, end)).filter(|&it| view.contains(it))?)
     }
 
     /// The edges of a forward and a reverse relation that leave `subject`.

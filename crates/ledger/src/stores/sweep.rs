@@ -1,7 +1,7 @@
 //! Work on every tuple of a label, a bounded piece to each log entry: removing those of a deleted
 //! store, and copying to their objects those that a new model starts to follow.
 //!
-//! It also erases the plans of retired models.
+//! It also erases the plans of retired models, and copies memberships for a new binding.
 //!
 //! No index lists tuples by label, so a pass reads all tuples, for many labels at once.
 
@@ -11,7 +11,7 @@ use inforce_model::Plan;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_LABELS, Mirror};
+use super::{Binding, MAX_LABELS, Mirror, Stores};
 use crate::batch::Batch;
 use crate::ledger::MAX_EXPIRIES;
 use crate::{Error, Ledger, Op};
@@ -79,10 +79,13 @@ impl Sweep {
 impl Ledger {
     /// Whether [`sweep`](Self::sweep) has work to do.
     pub fn needs_sweep(&self) -> bool {
-        self.stores.sweep.has_labels() || !self.stores.sweep.retired.is_empty()
+        let Stores { sweep, bindings, .. } = &self.stores;
+        sweep.has_labels()
+            || !sweep.retired.is_empty()
+            || bindings.values().any(Binding::is_copying)
     }
 
-    /// Does the next piece of that work. It changes no answer.
+    /// Does the next piece of that work. Only the copy for a new binding changes an answer.
     pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
         self.pass(position);
         let view = self.index.view();
@@ -90,7 +93,7 @@ impl Ledger {
         // Tuples first, since a model may be waiting for them.
         if batch.stores.sweep.has_labels() {
             batch.sweep_tuples(view);
-        } else {
+        } else if !batch.copy_memberships(view) {
             batch.erase_retired();
         }
         let finished = batch.finish(&mut self.expiries);

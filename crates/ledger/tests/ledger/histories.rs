@@ -213,6 +213,9 @@ fn assert_checks(History { model, cache, .. }: &History, pin: &Pin) {
 
 pub(crate) fn assert_reason(model: &Model, check: &Grant, because: Because) {
     match because {
+        Because::Related { .. } | Because::Excluded { .. } | Because::NotRelated { .. } => {
+            panic!("no model was asked")
+        }
         Because::Granted { grant, groups, roles, parents } => {
             assert_chain(&model.groups, &check.subject, &groups, &grant.subject);
             assert_chain(&model.roles, &check.action, &roles, &grant.action);

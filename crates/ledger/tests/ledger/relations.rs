@@ -4,6 +4,7 @@ mod cases;
 mod conditions;
 mod naive;
 mod random;
+mod reasons;
 
 use inforce_api::{Change, Given, Ulid, WriteRequest};
 use inforce_index::relate::{Scope, Unanswerable};

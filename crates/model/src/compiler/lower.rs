@@ -6,7 +6,7 @@ use super::{Definition, Graph, Label, Plan, Rule, references};
 use crate::Step;
 
 pub(super) fn lower(mut graph: Graph, conditions: BTreeMap<String, String>) -> Plan {
-    mark_denials(&mut graph);
+    mark_labels(&mut graph);
     let Graph { names, rules, labels } = graph;
     let plain: Vec<_> = (0..).zip(&rules).map(|(at, rule)| is_plain(at, rule, &labels)).collect();
     let definitions = names.into_iter().zip(&rules).enumerate().map(|(place, (name, rule))| {
@@ -19,17 +19,31 @@ pub(super) fn lower(mut graph: Graph, conditions: BTreeMap<String, String>) -> P
 
 /// Any relation can be checked, so a label can deny if any reaches it through an odd number of
 /// exclusions.
-fn mark_denials(Graph { rules, labels, .. }: &mut Graph) {
-    let mut unvisited = Vec::from_iter((0..rules.len()).map(|place| (place, false)));
-    let mut is_negated = vec![false; rules.len()];
+fn mark_labels(Graph { rules, labels, .. }: &mut Graph) {
+    let reached = walk(rules, 0..rules.len(), |label, negated| labels[label].can_deny |= negated);
+    let permissions = (0..rules.len()).filter(|&place| !reached[place][1]);
+    walk(rules, permissions, |label, negated| labels[label].can_grant |= !negated);
+}
+
+/// Visits the labels that `starts` lead to, and says whether each is under an odd number of
+/// exclusions. Returns whether each relation was reached under an even number, and under an odd.
+fn walk(
+    rules: &[Rule],
+    starts: impl Iterator<Item = usize>,
+    mut visit: impl FnMut(usize, bool),
+) -> Vec<[bool; 2]> {
+    let mut unvisited = Vec::from_iter(starts.map(|place| (place, false)));
+    let mut reached = vec![[false; 2]; rules.len()];
     while let Some((place, negated)) = unvisited.pop() {
-        rules[place].each_leaf(negated, &mut |leaf, negated| {
-            let (label, target) = if negated { references(leaf) } else { (None, None) };
-            label.into_iter().for_each(|label| labels[label].can_deny = true);
-            let first_time = |&target: &usize| !std::mem::replace(&mut is_negated[target], true);
-            unvisited.extend(target.filter(first_time).map(|target| (target, true)));
-        });
+        if !std::mem::replace(&mut reached[place][usize::from(negated)], true) {
+            rules[place].each_leaf(negated, &mut |leaf, negated| {
+                let (label, target) = references(leaf);
+                label.into_iter().for_each(|label| visit(label, negated));
+                unvisited.extend(target.map(|target| (target, negated)));
+            });
+        }
     }
+    reached
 }
 
 /// Whether the relation at `place` is just a set: of users, and of others like itself.

@@ -8,8 +8,9 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_api::{
-    Administration, AuditPage, AuditQuery, Explanation, Grant, POSITION_HEADER, PastQuery, Paths,
-    Problem, SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery, WriteReply,
+    Administration, AuditPage, AuditQuery, ExplainQuery, Explanation, Grant, POSITION_HEADER,
+    PastQuery, Paths, Problem, SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery,
+    WriteReply,
 };
 use inforce_audit::{ReadError, Reader, SegmentMeta};
 use inforce_http::{Failures, Query};
@@ -18,7 +19,7 @@ use inforce_rights::Act;
 
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
-use super::questions::answer;
+use super::questions::{answer, under_model};
 use super::{Api, Shared};
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -72,12 +73,18 @@ pub(super) async fn paths(
 pub(super) async fn explain_past(
     State(api): Shared,
     caller: Caller,
-    Query(PastQuery { subject, action, resource, at }): Query<PastQuery>,
+    Query(PastQuery { subject, action, resource, store, model, at }): Query<PastQuery>,
 ) -> Result<Json<Explanation>, Problem> {
-    let (present, check) = (api.read(&caller).await?, Grant { subject, action, resource });
-    api.consult(present.position(), move |trail| trail.explain_at(&check, at, &present))
-        .await
-        .map(Json)
+    let (present, check) = (
+        api.read(&caller).await?,
+        ExplainQuery { subject, action, resource, store, model, context: None },
+    );
+    let position = present.position();
+    let explain = move |trail: &Reader| match under_model(&check)? {
+        Some((scope, question)) => trail.explain_at_in(scope, question, at, &present),
+        None => trail.explain_at(&check.names(), at, &present),
+    };
+    api.consult(position, explain).await.map(Json)
 }
 
 /// Recompute the hash chain of this node's copy of the trail

@@ -1,20 +1,28 @@
-//! `GET /v1/export`: streams the grants at one position.
+//! `GET /v1/export`: streams the grants, or one store, at one position.
+
+use std::io::{BufWriter, Write};
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use inforce_api::{GrantsWriter, POSITION_HEADER, Problem};
-use inforce_http::Failures;
+use inforce_api::{ExportQuery, GrantsWriter, POSITION_HEADER, Problem};
+use inforce_http::{Failures, Query};
+use inforce_index::relate::Unanswerable;
+use inforce_ledger::problem_of;
 
 use super::Shared;
 use super::auth::Caller;
 
-/// Download every grant at one position
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Download every grant, or one store, at one position
 ///
-/// Needs the right `read`.
+/// Needs the right `read`. A store comes as `application/x-ndjson`: the changes that would make it
+/// again, one to a line.
 #[utoipa::path(
     get,
     path = "/v1/export",
+    params(ExportQuery),
     responses(
         (
             status = OK,
@@ -29,9 +37,22 @@ use super::auth::Caller;
 pub(super) async fn export(
     State(api): Shared,
     caller: Caller,
+    Query(ExportQuery { store }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
     let position = [(POSITION_HEADER, pin.position().0)];
+    if let Some(store) = store {
+        let store = pin.store(&store).cloned().ok_or_else(|| problem_of(Unanswerable::NoStore))?;
+        let file = api.exports.start(move |pipe| {
+            let mut file = BufWriter::with_capacity(BUFFER_BYTES, pipe);
+            for change in pin.export(&store) {
+                serde_json::to_writer(&mut file, &change)?;
+                file.write_all(b"\n")?;
+            }
+            file.flush()
+        })?;
+        return Ok(([(CONTENT_TYPE, "application/x-ndjson")], position, file));
+    }
     let file = api.exports.start(move |pipe| {
         let mut file = GrantsWriter::new(pipe)?;
         pin.each_grant(|subject, action, resource| file.write(subject, action, resource))?;

@@ -4,11 +4,13 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
-    AccessPage, Explanation, Grant, HoldersQuery, Impact, ImpactRequest, NamesPage, NamesQuery,
-    PermissionsQuery, Problem, Profile, ProfileQuery,
+    AccessPage, ExplainQuery, Explanation, HoldersQuery, Impact, ImpactRequest, NamesPage,
+    NamesQuery, PermissionsQuery, Problem, ProblemKind, Profile, ProfileQuery,
 };
 use inforce_http::{Failures, Query};
-use inforce_ledger::Pin;
+use inforce_index::relate::{Scope, Unanswerable};
+use inforce_ledger::{Pin, problem_of};
+use inforce_model::{Given, Tuple};
 use inforce_rights::Need;
 
 use super::auth::Caller;
@@ -45,18 +47,42 @@ pub(super) async fn holders(
 }
 
 /// Say why a check is allowed or denied
+///
+/// With a `store`, the reason is the tuples that prove it, or the exclusion that denies it.
 #[utoipa::path(
     get,
     path = "/v1/explain",
-    params(Grant),
+    params(ExplainQuery),
     responses((status = OK, description = "The decision, and why.", body = Explanation), Failures)
 )]
 pub(super) async fn explain(
     State(api): Shared,
     caller: Caller,
-    Query(check): Query<Grant>,
+    Query(check): Query<ExplainQuery>,
 ) -> Result<Json<Explanation>, Problem> {
-    answer(&api, &caller, move |pin| pin.explain(&check)).await
+    let context = check.context.as_deref().unwrap_or("{}").parse();
+    let context = context.map_err(|why| Problem::new(ProblemKind::BadRequest, why))?;
+    let given = Given { context, ..Given::default() };
+    let explain = move |pin: &Pin| match under_model(&check)? {
+        Some((scope, question)) => pin.explain_in(Scope { given: Some(&given), ..scope }, question),
+        None => Ok(pin.explain(&check.names())),
+    };
+    answer(&api, &caller, explain).await?.0.map(Json).map_err(problem_of)
+}
+
+/// The check as a model takes it, unless it is one of grants.
+pub(super) fn under_model(
+    check: &ExplainQuery,
+) -> Result<Option<(Scope<'_>, Tuple<'_>)>, Unanswerable> {
+    let model = check.model.as_deref();
+    match check.store.as_deref() {
+        Some(store) => Ok(Some((
+            Scope { model, ..Scope::new(store) },
+            Tuple::parse(&check.subject, &check.action, &check.resource)?,
+        ))),
+        None if model.is_some() => Err(Unanswerable::NoStore),
+        None => Ok(None),
+    }
 }
 
 /// List the names that start with a prefix, or hold some text

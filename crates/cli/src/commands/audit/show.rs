@@ -116,6 +116,10 @@ pub(crate) fn change(change: &Change) -> String {
         Change::CreateStore { name, id, .. } => {
             format!("store create {}{}", harmless(name), with_id(id))
         }
+        Change::BindGroups { store, relation: Some(relation) } => {
+            format!("store bind {} {}", harmless(store), harmless(relation))
+        }
+        Change::BindGroups { store, relation: None } => format!("store unbind {}", harmless(store)),
         Change::DeleteStore { store } => format!("store delete {}", harmless(store)),
         Change::WriteModel { store, id, .. } => {
             format!("model write {}{}", harmless(store), with_id(id))

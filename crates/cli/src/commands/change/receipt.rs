@@ -1,6 +1,6 @@
 //! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
 
-use inforce_api::{Because, Change, ChangesReply, Finding, Receipt};
+use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Receipt};
 
 use crate::commands::audit::show;
 use crate::commands::query::{chains, spell};
@@ -47,10 +47,22 @@ pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> 
     let bare = |&index: &u32| Finding::bare(index);
     warnings.add("removed nothing", receipt.unchanged.iter().filter(removes).map(bare));
     warnings.add("the access remains another way", receipt.still_allowed.iter().cloned());
-    warnings.add("the subject stays locked out", receipt.still_denied.iter().cloned());
+    // Only a finding under a model names its check.
+    let denied = |under_model| {
+        receipt.still_denied.iter().filter(move |it| it.check.is_some() == under_model)
+    };
+    warnings.add("the subject stays locked out", denied(false).cloned());
+    warnings.add("the access is still denied", denied(true).cloned());
+    let lifted =
+        |is_found| receipt.now_allowed.iter().filter(move |it| it.check.is_some() == is_found);
+    warnings.add("this lifted a block, and so gave access", lifted(true).cloned());
+    warnings.add("this may have lifted a block", lifted(false).cloned());
     let nobody = "reached nobody: that name has no grant, group or member";
     warnings.add(nobody, receipt.reached_nobody.iter().map(bare));
-    warnings.add("too large to follow to the end", receipt.unchecked.iter().map(bare));
+    warnings.add(
+        "too large to follow to the end, or it depends on a condition",
+        receipt.unchecked.iter().map(bare),
+    );
     warnings.lines
 }
 
@@ -77,6 +89,10 @@ fn path(Finding { check, because, .. }: &Finding) -> String {
         }
         (_, Some(Because::Suspended { suspended, .. })) => {
             format!(", since {} is suspended", harmless(suspended))
+        }
+        (Some(check @ Grant { subject, action, resource }), Some(because)) => {
+            let [user, relation, object] = [subject, action, resource].map(|it| harmless(it));
+            format!(": {user} {relation} {object}{}", chains(check, because))
         }
         _ => String::new(),
     }

@@ -1,12 +1,13 @@
-//! Validates a grants file, and splits it into batches.
+//! Validates a grants file or a file of changes, and splits it into batches.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use inforce_api::{Change, GrantsReader, MAX_REQUEST_BYTES};
+use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
 /// Far below what a request may hold, so that a revocation never waits long behind a batch.
@@ -16,9 +17,16 @@ const BATCH_GRANTS: usize = 20_000;
 const BATCH_NAME_BYTES: usize = 8 << 20;
 const _: () = assert!(6 * BATCH_NAME_BYTES + 100 * BATCH_GRANTS < MAX_REQUEST_BYTES);
 
-/// A file whose every row is a grant.
+/// What a byte of context counts as, since a request may hold less of that.
+const CONTEXT_WEIGHT: usize = BATCH_NAME_BYTES / MAX_CONDITION_BYTES + 1;
+
+/// A change, and the bytes of its names or its line.
+type Row = Result<(Change, usize)>;
+
+/// A file whose every row is a grant, or whose every line is a change.
 pub(crate) struct Source {
     file: File,
+    pub(super) has_changes: bool,
     grants: u64,
     digest: blake3::Hash,
 }
@@ -34,11 +42,17 @@ impl Source {
     pub(super) fn check(path: &Path, bar: &ProgressBar) -> Result<Self> {
         let mut file = open_seekable(path)?;
         bar.set_length(file.metadata()?.len());
+        let has_changes = BufReader::new(&file).fill_buf()?.starts_with(b"{");
+        file.rewind()?;
         let mut digesting = Digesting(bar.wrap_read(&file), blake3::Hasher::new());
-        let grants = GrantsReader::new(&mut digesting)?.pass_over(u64::MAX)?;
+        let grants = if has_changes {
+            changes(&mut digesting).try_fold(0, |rows, row| row.map(|_| rows + 1))?
+        } else {
+            GrantsReader::new(&mut digesting)?.pass_over(u64::MAX)?
+        };
         let digest = digesting.1.finalize();
         file.rewind()?;
-        Ok(Self { file, grants, digest })
+        Ok(Self { file, has_changes, grants, digest })
     }
 
     pub(super) fn grants(&self) -> u64 {
@@ -55,25 +69,55 @@ impl Source {
         let (sender, batches) = mpsc::channel(1);
         std::thread::spawn(move || {
             let deliver = |batch| Ok(sender.blocking_send(Ok(batch))?);
-            if let Err(error) = cut(self.file, skipped, deliver) {
+            if let Err(error) = self.rows(skipped).and_then(|rows| cut(rows, skipped, deliver)) {
                 // Unless the import has stopped listening, for a reason of its own.
                 let _ = sender.blocking_send(Err(error));
             }
         });
         batches
     }
+
+    fn rows(self, skipped: u64) -> Result<Box<dyn Iterator<Item = Row>>> {
+        if self.has_changes {
+            return Ok(Box::new(changes(self.file).skip(skipped.try_into()?)));
+        }
+        let mut grants = GrantsReader::new(self.file)?;
+        grants.pass_over(skipped)?;
+        Ok(Box::new(grants.map(|grant| {
+            let grant = grant?;
+            let bytes = grant.subject.len() + grant.action.len() + grant.resource.len();
+            Ok((grant.grant(), bytes))
+        })))
+    }
 }
 
-fn cut(file: File, skipped: u64, deliver: impl Fn(Batch) -> Result<()>) -> Result<()> {
-    let mut rows = GrantsReader::new(file)?;
-    let mut end = rows.pass_over(skipped)?;
+fn changes(file: impl Read) -> impl Iterator<Item = Row> {
+    (1_u64..).zip(BufReader::new(file).lines()).map(|(number, line)| {
+        let line = line?;
+        let change = serde_json::from_str(&line).with_context(|| format!("line {number}"))?;
+        let context = match &change {
+            Change::WriteTuple { condition: Some(it), .. } => condition_bytes(&it.context),
+            _ => 0,
+        };
+        Ok((change, line.len() + CONTEXT_WEIGHT * context))
+    })
+}
+
+fn cut(
+    rows: impl Iterator<Item = Row>,
+    mut end: u64,
+    deliver: impl Fn(Batch) -> Result<()>,
+) -> Result<()> {
+    let stands_alone = |change: &Change| Op::from(change).stands_alone();
     let mut rows = rows.peekable();
-    while rows.peek().is_some() {
-        let (mut changes, mut bytes) = (Vec::new(), 0);
-        while bytes < BATCH_NAME_BYTES && changes.len() < BATCH_GRANTS {
-            let Some(grant) = rows.next().transpose()? else { break };
-            bytes += grant.subject.len() + grant.action.len() + grant.resource.len();
-            changes.push(grant.grant());
+    while let Some((first, mut bytes)) = rows.next().transpose()? {
+        let mut changes = vec![first];
+        let is_shared = !stands_alone(&changes[0]);
+        while is_shared && bytes < BATCH_NAME_BYTES && changes.len() < BATCH_GRANTS {
+            let next = rows.next_if(|row| !row.as_ref().is_ok_and(|it| stands_alone(&it.0)));
+            let Some((change, more)) = next.transpose()? else { break };
+            bytes += more;
+            changes.push(change);
         }
         end += changes.len() as u64;
         deliver(Batch { changes, end })?;

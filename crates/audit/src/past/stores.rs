@@ -1,0 +1,175 @@
+//! Point-in-time checks under a model: the store, the model and the tuples of that time.
+
+use std::collections::BTreeSet;
+
+use inforce_api::{Explanation, FactKind, Timestamp, unix_ms};
+use inforce_index::relate::{Scope, Unanswerable};
+use inforce_ledger::{Fact, Op, Pin, TupleKey};
+use inforce_model::{Label, Plan, Tuple};
+use inforce_protocol::Position;
+
+use super::{MAX_STARTS, apply, ledger_of};
+use crate::bloom::Probe;
+use crate::{ReadError, Reader};
+
+/// A model that answered, and its store.
+struct PastModel {
+    store: String,
+    id: String,
+    json: String,
+    plan: Plan,
+}
+
+impl PastModel {
+    /// The label of a tuple, if that is of this store and the model reads it.
+    fn label(&self, tuple: &Fact<&str>) -> Option<&Label> {
+        let name = tuple.action.strip_prefix(&self.store)?.strip_prefix(':')?;
+        self.plan
+            .label(name)
+            .filter(|_| tuple.kind == FactKind::Tuple)
+            .map(|it| &self.plan.labels[it])
+    }
+}
+
+impl Reader {
+    /// Answers `question` as of `at`, by the store and the model that `scope` meant then.
+    pub fn explain_at_in(
+        &self,
+        scope: Scope<'_>,
+        question: Tuple<'_>,
+        at: Timestamp,
+        present: &Pin,
+    ) -> Result<Explanation, ReadError> {
+        let position = self.position_at(unix_ms(at), present.position())?;
+        let model = self.model_at(position, scope, present)?;
+        let [user, object] =
+            [question.user.object, question.object].map(|it| it.subject().to_owned());
+        let upward = |name: &String| {
+            [FactKind::Membership, FactKind::Suspension].map(|it| (it, name.clone())).to_vec()
+        };
+        let onward = |it: &Fact<String>| {
+            if it.kind == FactKind::Membership { upward(&it.to) } else { Vec::new() }
+        };
+        let (lock_outs, is_whole) = self.walk(position, upward(&user), present, onward)?;
+        if !is_whole {
+            return Err(Unanswerable::TooComplex.into());
+        }
+        let tuples = self.tuples_at(position, &model, [user, object], present)?;
+
+        let (mut ledger, store) = (ledger_of(&lock_outs)?, model.store.as_str());
+        apply(
+            &mut ledger,
+            vec![Op::CreateStore { name: store, id: Some(store), allow_same_name: true }],
+        )?;
+        apply(
+            &mut ledger,
+            vec![Op::WriteModel { store, definition: &model.json, id: Some(&model.id) }],
+        )?;
+        let spelled = Vec::from_iter(tuples.iter().filter_map(|fact| {
+            let Tuple { user, relation, object } =
+                Tuple::of_label(&model.label(&fact.borrowed())?.name, &fact.from, &fact.to)?;
+            Some((user.to_string(), relation, object.to_string()))
+        }));
+        let writes = spelled.iter().map(|(user, relation, object)| {
+            let tuple = TupleKey { store, user, relation, object };
+            Op::WriteTuple {
+                tuple,
+                model: None,
+                expires_unix_ms: None,
+                strict: false,
+                condition: None,
+            }
+        });
+        let writes = Vec::from_iter(writes);
+        // Leaving a misspelled tuple out could lose a block.
+        writes
+            .iter()
+            .filter_map(Op::tuple)
+            .try_for_each(|it| it.parse().map(drop))
+            .map_err(Unanswerable::from)?;
+        apply(&mut ledger, writes)?;
+        let explanation = ledger.pin().explain_in(Scope::new(store), question)?;
+        Ok(Explanation { position, ..explanation })
+    }
+
+    fn model_at(
+        &self,
+        position: Position,
+        scope: Scope<'_>,
+        present: &Pin,
+    ) -> Result<PastModel, ReadError> {
+        let facts =
+            |kind, from: &str| self.facts_at(position, [(kind, from.to_owned())].into(), present);
+        let store =
+            facts(FactKind::Store, scope.store)?.pop_first().ok_or(Unanswerable::NoStore)?.to;
+        let models = facts(FactKind::Model, &store)?.into_iter();
+        let models = models.filter(|it| scope.model.is_none_or(|id| it.to == id));
+        let model =
+            models.max_by_key(|it| it.action.parse::<u64>().ok()).ok_or(Unanswerable::NoModel)?;
+        // By the whole fact, since an id can be used again once its model is retired.
+        let still_answers = present.facts(FactKind::Model, &store).any(|it| it == model);
+        let json = match present.store(&store).and_then(|it| it.model(Some(&model.to))) {
+            Some(answering) if still_answers => answering.json().to_owned(),
+            _ => self.definition(&model, position)?,
+        };
+        let plan = Plan::compile(&json).expect("a valid model stays valid");
+        Ok(PastModel { store, id: model.to, json, plan })
+    }
+
+    /// The JSON of a retired model, from the record that wrote it.
+    fn definition(&self, model: &Fact<String>, through: Position) -> Result<String, ReadError> {
+        let metas = self.metas(Position::ZERO, through).rev();
+        for meta in metas.filter(|meta| self.filter(meta)(Probe::of(&model.to))) {
+            for linked in self.segment(meta)?.between(Position::ZERO, through).iter().rev() {
+                let record = linked.record();
+                if let [Op::WriteModel { definition, .. }] = record.request.changes[..]
+                    && record.implied.contains(&(model.borrowed(), true))
+                {
+                    return Ok(definition.to_owned());
+                }
+            }
+        }
+        Err(ReadError::Trimmed(self.trail.trimmed().position))
+    }
+
+    /// Every tuple that a check could come to from `object`: the user's own, and on each object its
+    /// usersets, wildcards and links.
+    fn tuples_at(
+        &self,
+        position: Position,
+        model: &PastModel,
+        [user, object]: [String; 2],
+        present: &Pin,
+    ) -> Result<Vec<Fact<String>>, ReadError> {
+        let leads_on = |tuple: &Fact<&str>| {
+            let is_plain =
+                |it: &Label| !it.name.rsplit('@').next().is_some_and(|it| it.contains(['#', ':']));
+            model.label(tuple).is_some_and(|label| label.is_mirrored || !is_plain(label))
+        };
+        let (mut walked, mut objects, mut tuples) =
+            (BTreeSet::new(), BTreeSet::from([object]), Vec::new());
+        while !objects.is_empty() {
+            if walked.len() + objects.len() > MAX_STARTS {
+                return Err(Unanswerable::TooComplex.into());
+            }
+            let is_wanted = |tuple: &Fact<&str>| objects.contains(tuple.to) && leads_on(tuple);
+            let now = objects
+                .iter()
+                .flat_map(|it| present.facts_on(it))
+                .filter(|it| is_wanted(&it.borrowed()));
+            let probes = Vec::from_iter(objects.iter().map(|it| Probe::of(it)));
+            let found =
+                self.undo(now.collect(), [position, present.position()], &probes, is_wanted)?;
+            walked.append(&mut objects);
+            objects
+                .extend(found.iter().map(|it| it.from.clone()).filter(|it| !walked.contains(it)));
+            tuples.extend(found);
+        }
+        let own = self.facts_at(position, [(FactKind::Tuple, user)].into(), present)?;
+        tuples.extend(own.into_iter().filter(|it| walked.contains(&it.to)));
+        let may_have_condition = |it: &Fact<String>| {
+            model.label(&it.borrowed()).is_some_and(|it| !it.conditions.is_empty())
+        };
+        if tuples.iter().any(may_have_condition) { Err(ReadError::Conditional) } else { Ok(tuples) }
+    }
+}

@@ -1,0 +1,319 @@
+//! All that works for grants works for a store: SCIM, reasons, scoped rights, the past, and export.
+
+use std::fs;
+use std::time::Duration;
+
+use inforce_api::Timestamp;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::harness::{Cluster, eventually, http, inforce, reply};
+use crate::scim::patch;
+
+/// A patient's readers are those who treat them, unless `blocks` and they are blocked.
+fn model(blocks: bool) -> Value {
+    let computed = |relation| json!({"computedUserset": {"relation": relation}});
+    let kinds = json!([{"type": "user"}, {"type": "user", "wildcard": {}}, {"type": "group", "relation": "member"}]);
+    let (this, admits) = (json!({"this": {}}), json!({"directly_related_user_types": kinds}));
+    let but = json!({"difference": {"base": computed("treats"), "subtract": computed("blocked")}});
+    json!({"schema_version": "1.1", "type_definitions": [
+        {"type": "user"},
+        {"type": "group", "relations": {"member": this}, "metadata": {"relations": {"member": admits}}},
+        {"type": "patient",
+         "relations": {"treats": this, "blocked": this, "reader": if blocks { but } else { computed("treats") }},
+         "metadata": {"relations": {"treats": admits, "blocked": admits}}},
+    ]})
+}
+
+impl Cluster {
+    /// Creates the store `h`, with these tuples.
+    pub(crate) async fn hospital(&self, tuples: &[&str]) {
+        self.inforce("store create h").run().await.succeeded();
+        self.write_model(true).await;
+        for tuple in tuples {
+            self.inforce(&format!("grant {tuple} --store h")).run().await.succeeded();
+        }
+    }
+
+    async fn write_model(&self, blocks: bool) -> String {
+        fs::write(self.dir().join("model.json"), model(blocks).to_string()).unwrap();
+        let reply = self.inforce("model write h model.json --json").run().await.json();
+        reply["created"].as_str().unwrap().to_owned()
+    }
+
+    /// What a worker answers.
+    pub(crate) async fn reads(&self, user: &str, patient: u32) -> bool {
+        let check =
+            format!("check user:{user} reader patient:{patient} --store h --wait 30s --cache");
+        let ran = inforce(&check).arg(&self.server(0).cache).run().await;
+        assert!(matches!(ran.code, Some(0 | 1)), "{ran:?}");
+        ran.code == Some(0)
+    }
+
+    /// The lines of the store's export.
+    pub(crate) async fn export_store(&self) -> Vec<String> {
+        let text = self.inforce("export --store h").run().await.succeeded();
+        let mut lines = Vec::from_iter(text.lines().map(String::from));
+        lines.sort();
+        lines
+    }
+}
+
+fn rename(attribute: &str, name: &str) -> Value {
+    json!({"op": "replace", "path": attribute, "value": name})
+}
+
+#[tokio::test]
+async fn no_rename_and_no_offboarding_by_the_provider_lifts_a_block() {
+    let cluster = Cluster::start(1).await;
+    let tuples = [
+        "user:* treats patient:1",
+        "user:ana blocked patient:1",
+        "user:ana treats patient:2 --expires 1d",
+    ];
+    cluster.hospital(&tuples).await;
+    let provider = cluster.provider();
+    let (ana, _) = provider.create("Users", json!({"userName": "ana"})).await;
+    provider.patch(&ana, rename("userName", "anna")).await;
+    assert!(!cluster.reads("anna", 1).await && cluster.reads("anna", 2).await);
+    let export = cluster.export_store().await.join("\n");
+    assert!(!export.contains("user:ana") && export.contains("expires_at"), "{export}");
+    for name in ["*", "anna b", "anna#member"] {
+        let (status, reply) =
+            provider.send(Method::PATCH, &ana, patch(rename("userName", name))).await;
+        assert!(status == 409 && reply.to_string().contains("cannot move"), "{name}: {reply}");
+    }
+
+    // Nor does a user who is called `*` own the wildcards.
+    let (star, _) = provider.create("Users", json!({"userName": "*"})).await;
+    assert_eq!(provider.send(Method::DELETE, &star, Value::Null).await.0, 204);
+    assert!(cluster.reads("stranger", 1).await);
+
+    for active in [false, true] {
+        provider.patch(&ana, json!({"op": "replace", "path": "active", "value": active})).await;
+        assert_eq!(
+            (cluster.reads("anna", 1).await, cluster.reads("anna", 2).await),
+            (false, active)
+        );
+    }
+    assert_eq!(provider.send(Method::DELETE, &ana, Value::Null).await.0, 204);
+    provider.create("Users", json!({"userName": "anna", "active": true})).await;
+    assert!(!cluster.reads("anna", 1).await && !cluster.reads("anna", 2).await);
+}
+
+#[tokio::test]
+async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
+    let cluster = Cluster::start(1).await;
+    cluster.hospital(&["user:* treats patient:1"]).await;
+    let provider = cluster.provider();
+    let (ana, ana_id) = provider.create("Users", json!({"userName": "ana"})).await;
+    let (bo, bo_id) = provider.create("Users", json!({"userName": "bo"})).await;
+    let (firm, _) = provider
+        .create("Groups", json!({"displayName": "firm", "members": [{"value": ana_id}]}))
+        .await;
+    cluster.inforce("store bind h member").run().await.succeeded();
+    let is_copied =
+        async || cluster.inforce("store list").run().await.succeeded().contains("follows");
+    eventually("the memberships are copied", is_copied).await;
+    for tuple in ["blocked patient:1", "treats patient:2"] {
+        cluster
+            .inforce(&format!("grant group:firm#member {tuple} --store h"))
+            .run()
+            .await
+            .succeeded();
+    }
+    let reads = async |user| [cluster.reads(user, 1).await, cluster.reads(user, 2).await];
+    assert_eq!([reads("ana").await, reads("bo").await], [[false, true], [true, false]]);
+    for (op, expected) in
+        [("add", [false, true]), ("remove", [true, false]), ("add", [false, true])]
+    {
+        provider
+            .patch(&firm, json!({"op": op, "path": "members", "value": [{"value": bo_id}]}))
+            .await;
+        assert_eq!(reads("bo").await, expected);
+    }
+    provider.patch(&ana, rename("userName", "anna")).await;
+    provider.patch(&firm, rename("displayName", "agency")).await;
+    assert_eq!(reads("anna").await, [false, true]);
+    let export = cluster.export_store().await.join("\n");
+    assert!(!export.contains("user:ana") && !export.contains("group:firm"), "{export}");
+
+    cluster.inforce("suspend group/agency").run().await.ended(0, "locks out 2 people");
+    assert_eq!(reads("anna").await, [false, false]);
+    cluster.inforce("resume group/agency").run().await.succeeded();
+
+    // The membership that `bo` leaves behind would give the next `bo` the agency's patients.
+    assert_eq!(provider.send(Method::DELETE, &bo, Value::Null).await.0, 204);
+    let (status, reply) =
+        provider.send(Method::POST, "Users", json!({"userName": "bo", "active": true})).await;
+    assert!(status == 409 && reply.to_string().contains("last holder"), "{reply}");
+    assert_eq!(provider.send(Method::DELETE, &firm, Value::Null).await.0, 204);
+    assert_eq!(reads("anna").await, [false, false]);
+    let (status, _) = provider.send(Method::POST, "Groups", json!({"displayName": "agency"})).await;
+    assert_eq!(status, 409);
+}
+
+#[tokio::test]
+async fn reasons_and_receipts_name_the_tuples() {
+    let cluster = Cluster::start(0).await;
+    let tuples = [
+        "user:ana member group:ward",
+        "group:ward#member treats patient:1",
+        "user:ana treats patient:1",
+    ];
+    cluster.hospital(&tuples).await;
+    let run = async |line: &str| cluster.inforce(&format!("{line} --store h")).run().await;
+    run("revoke user:ana treats patient:1")
+        .await
+        .ended(3, "\n  group:ward#member treats patient:1");
+    run("explain user:ana reader patient:1").await.ended(0, "\n  user:ana member group:ward");
+    run("explain user:bo reader patient:1").await.ended(0, "user:bo is not in patient:1#treats");
+    run("explain user:bo owner patient:1").await.ended(2, "does not define this relation");
+    run("grant user:ana blocked patient:1").await.succeeded();
+    run("grant user:ana treats patient:1").await.ended(0, "the access is still denied");
+
+    let path = "/v1/explain?subject=user:ana&action=reader&resource=patient:1&store=";
+    let (_, mut explanation) = reply(cluster.http(1, Method::GET, &format!("{path}h"))).await;
+    assert!(
+        explanation["because"]["model"].take().is_string() && explanation["decision"] == "deny"
+    );
+    let block = json!({"user": "user:ana", "relation": "blocked", "object": "patient:1"});
+    assert_eq!(
+        explanation["because"],
+        json!({"kind": "excluded", "model": null, "by": "patient:1#reader", "tuples": [block]})
+    );
+    assert_eq!(reply(cluster.http(1, Method::GET, &format!("{path}other"))).await.0, 404);
+    run("revoke user:ana blocked patient:1 --dry-run")
+        .await
+        .ended(0, "lifted a block, and so gave access");
+}
+
+#[tokio::test]
+async fn a_scoped_administrator_changes_only_their_relations_and_learns_nothing_else() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&["user:ana blocked patient:1", "user:* treats patient:1"]).await;
+    cluster.inforce("store create other").run().await.succeeded();
+    let maria = cluster.appoint("maria", "--change-under tuples:h:patient#treats").await;
+    let owner = cluster.appoint("owner", "--change-under tuples:h:*").await;
+    let post = async |token: &str, change: Value| {
+        let request = json!({"id": inforce_api::RequestId::random(), "changes": [change]});
+        let url = format!("{}/v1/changes", cluster.nodes()[0].url);
+        reply(http(Method::POST, url).bearer_auth(token).json(&request)).await
+    };
+    let tuple = |op, store, relation| json!({"op": op, "store": store, "user": "user:ana", "relation": relation, "object": "patient:1"});
+    for (op, user) in [("write_tuple", "user:ana"), ("delete_tuple", "user:bo")] {
+        let mut change = tuple(op, "h", "treats");
+        change["user"] = user.into();
+        let (status, receipt) = post(&maria, change).await;
+        assert_eq!(
+            (status, &receipt["redacted"], &receipt["still_denied"]),
+            (200, &json!(true), &json!([]))
+        );
+        assert!(!receipt.to_string().contains("patient"), "{receipt}");
+    }
+    let refusal = post(&maria, tuple("delete_tuple", "h", "blocked")).await;
+    assert_eq!(refusal.0, 403);
+    let definition = model(false);
+    for change in [
+        tuple("write_tuple", "other", "treats"),
+        tuple("write_tuple", "missing", "treats"),
+        json!({"op": "write_model", "store": "h", "definition": definition}),
+        json!({"op": "bind_groups", "store": "h", "relation": "member"}),
+        json!({"op": "delete_store", "store": "h"}),
+    ] {
+        for token in [&maria, &owner] {
+            let (status, problem) = post(token, change.clone()).await;
+            assert_eq!((status, &problem["detail"]), (403, &refusal.1["detail"]));
+        }
+    }
+    let (status, receipt) = post(&owner, tuple("delete_tuple", "h", "blocked")).await;
+    assert_eq!(
+        (status, &receipt["changed"], &receipt["now_allowed"]),
+        (200, &json!(1), &Value::Null)
+    );
+    for path in [
+        "/v1/export?store=h",
+        "/v1/explain?subject=user:ana&action=reader&resource=patient:1&store=h",
+    ] {
+        assert_eq!(cluster.status_for(&maria, Method::GET, path).await, 403);
+    }
+}
+
+#[tokio::test]
+async fn the_past_is_answered_by_the_store_the_model_and_the_tuples_of_that_time() {
+    let cluster = Cluster::start(0).await;
+    let mut moments = Vec::new();
+    let mut note = async |words: &'static str| {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        moments.push((Timestamp::now(), words));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    };
+    let run = async |line: &str| cluster.inforce(line).run().await.succeeded();
+    note("no such store").await;
+    cluster.hospital(&["user:ana member group:ward", "group:ward#member member group:all"]).await;
+    note("no tuples prove it").await;
+    run("grant group:all#member treats patient:1 --store h").await;
+    note("\n  group:ward#member member group:all").await;
+    run("grant group:ward#member blocked patient:1 --store h").await;
+    note("patient:1#reader excludes it").await;
+    let first = cluster.inforce("model show h --json").run().await.json()["id"].take();
+    crate::backups::seal_a_segment(&cluster).await;
+    cluster.write_model(false).await;
+    run(&format!("model retire h {}", first.as_str().unwrap())).await;
+    note("allowed at").await;
+    run("join ana firm").await;
+    run("suspend firm").await;
+    note("firm is suspended").await;
+    run("resume firm").await;
+    run("store delete h").await;
+    note("no such store").await;
+    crate::backups::seal_a_segment(&cluster).await;
+    cluster.hospital(&["user:ana treats patient:1"]).await;
+    note("\n  user:ana treats patient:1").await;
+    for (at, words) in moments {
+        let ran = cluster
+            .inforce(&format!("audit explain user:ana reader patient:1 --store h --at {at}"))
+            .run()
+            .await;
+        assert!(ran.stdout.contains(words) || ran.stderr.contains(words), "{words:?}: {ran:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_is_exported_and_imported_whole_and_watched() {
+    let (old, new) = tokio::join!(Cluster::start(0), Cluster::start(1));
+    old.hospital(&[
+        "user:* treats patient:1",
+        "user:ana blocked patient:1",
+        "user:bo treats patient:2 --expires 1d",
+    ])
+    .await;
+    old.write_model(true).await;
+    old.inforce("store bind h member").run().await.succeeded();
+    let many = (0..25_000).map(|n| {
+        json!({"op": "write_tuple", "store": "h", "user": format!("user:{n}"), "relation": "treats", "object": "patient:3"})
+    });
+    old.write(many.map(|it| serde_json::from_value(it).unwrap())).await;
+    let export = old.inforce("export --store h").run().await.succeeded();
+    assert!(
+        export.lines().nth(3).unwrap().contains(r#""relation":"blocked""#),
+        "blocks come first"
+    );
+    new.inforce("import -").feed(&format!("{export}{{}}\n")).await.ended(2, "line 25008");
+    new.inforce("import -").feed(&export).await.ended(0, "changes in force");
+    assert!(new.export_store().await == old.export_store().await);
+    assert!(!new.reads("ana", 1).await && new.reads("bo", 2).await && new.reads("24999", 3).await);
+    new.inforce("import -").feed(&export).await.ended(1, "that id is in use");
+
+    let mut watch = old.inforce("watch --after 0").spawn();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    for words in [
+        "store create h as 0",
+        "model write h as 0",
+        "grant user:bo treats patient:2 --store h until",
+        "store bind h member",
+    ] {
+        while !lines.next_line().await.unwrap().expect(words).contains(words) {}
+    }
+}

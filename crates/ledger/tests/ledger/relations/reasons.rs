@@ -1,0 +1,213 @@
+//! Explanations and receipts under a model, and stores that follow the directory.
+
+use inforce_api::{Because, Change, Finding, HeldTuple, Receipt, WriteRequest};
+use inforce_index::relate::Scope;
+use inforce_ledger::{Hazard, Request};
+use serde_json::{Value, json};
+
+use super::naive::Model;
+use super::{Node, change, tuple};
+
+const HOSPITAL: [&str; 8] = [
+    "group#member: [user,group#member]",
+    "patient#treats: [user,group#member]",
+    "patient#clinician: [user:*,group#member]",
+    "patient#blocked: [user,group#member]",
+    "patient#reader: treats and clinician but blocked",
+    "chart#patient: [patient]",
+    "chart#author: [user]",
+    "chart#reader: author or reader/patient",
+];
+
+fn hospital(tuples: &[&str]) -> Node {
+    let mut node = Node::new();
+    node.model(&Model::parse(&HOSPITAL).json()).unwrap();
+    node.write(tuples).unwrap();
+    node
+}
+
+fn spelled(tuples: &[HeldTuple]) -> Vec<String> {
+    tuples.iter().map(|it| format!("{} {} {}", it.user, it.relation, it.object)).collect()
+}
+
+fn words(because: &Because) -> String {
+    match because {
+        Because::Related { tuples, .. } => spelled(tuples).join(", "),
+        Because::Excluded { by, tuples, .. } => format!("{by}: {}", spelled(tuples).join(", ")),
+        Because::NotRelated { lacks, .. } => format!("lacks {}", lacks.join(", ")),
+        Because::Suspended { suspended, .. } => format!("{suspended} is suspended"),
+        other => panic!("{other:?}"),
+    }
+}
+
+impl Node {
+    fn explain(&self, question: &str) -> String {
+        words(&self.ledger.pin().explain_in(Scope::new("s"), tuple(question)).unwrap().because)
+    }
+
+    fn receipt(&mut self, changes: Value) -> Receipt {
+        let request =
+            WriteRequest::new(serde_json::from_value::<Vec<Change>>(changes.clone()).unwrap());
+        let ops = Request::new(&request, "root").changes;
+        let receipt = self.ledger.baseline(&ops).receipt(&ops, self.now_ms);
+        self.send(changes).unwrap();
+        receipt
+    }
+
+    /// All that the receipt of one change warns of.
+    fn warnings(&mut self, change: Value) -> Vec<String> {
+        let receipt = self.receipt(json!([change]));
+        assert_eq!(receipt.unchecked, [0; 0]);
+        let lists = [
+            ("allowed", receipt.still_allowed),
+            ("denied", receipt.still_denied),
+            ("lifted", receipt.now_allowed),
+        ];
+        let line =
+            |list, it: Finding| format!("{list} {}", it.because.as_ref().map_or("?".into(), words));
+        lists
+            .into_iter()
+            .flat_map(|(list, all)| all.into_iter().map(move |it| line(list, it)))
+            .collect()
+    }
+
+    fn bind(&mut self) {
+        self.send(json!([{"op": "bind_groups", "store": "s", "relation": "member"}])).unwrap();
+    }
+}
+
+fn membership(op: &str, subject: &str, group: &str) -> Value {
+    json!({"op": op, "subject": subject, "group": group})
+}
+
+#[test]
+fn a_reason_is_a_proof_or_the_exclusion_or_what_is_lacking() {
+    let mut node = hospital(&[
+        "user:ana member group:ward",
+        "group:ward#member member group:nurses",
+        "group:nurses#member clinician patient:1",
+        "patient:1 patient chart:1",
+    ]);
+    let chart = "user:ana reader chart:1";
+    assert_eq!(node.explain(chart), "lacks chart:1#author, patient:1#treats");
+    assert_eq!(node.explain("user:new reader chart:new"), "lacks chart:new#author");
+    node.write(["user:ana treats patient:1"]).unwrap();
+    assert_eq!(
+        node.explain(chart),
+        "user:ana treats patient:1, user:ana member group:ward, group:ward#member member group:nurses, \
+         group:nurses#member clinician patient:1, patient:1 patient chart:1"
+    );
+    node.write(["group:ward#member blocked patient:1"]).unwrap();
+    assert_eq!(
+        node.explain(chart),
+        "patient:1#reader: user:ana member group:ward, group:ward#member blocked patient:1, patient:1 patient chart:1"
+    );
+    node.send(json!([membership("join", "ana", "firm"), {"op": "suspend", "subject": "firm"}]))
+        .unwrap();
+    assert_eq!(node.explain(chart), "firm is suspended");
+}
+
+#[test]
+fn a_receipt_says_what_a_tuple_left_as_it_was_and_what_its_removal_gave() {
+    let mut node = hospital(&["user:ana member group:ward"]);
+    let [write, delete] = ["write_tuple", "delete_tuple"].map(|op| move |tuple| change(op, tuple));
+    let (treats, block) = ("user:ana treats patient:1", "user:ana blocked patient:1");
+    assert_eq!(node.warnings(write(treats)), ["denied lacks patient:1#clinician"]);
+    node.write(["user:* clinician patient:1", "group:ward#member treats patient:1"]).unwrap();
+    let by_ward = "user:ana member group:ward, group:ward#member treats patient:1";
+    let found = node.warnings(delete(treats));
+    assert!(found.len() == 1 && found[0].starts_with(&format!("allowed {by_ward}")), "{found:?}");
+    assert_eq!(node.warnings(write(block)), [""; 0]);
+    assert_eq!(node.warnings(write(treats)), [format!("denied patient:1#reader: {block}")]);
+    assert_eq!(
+        node.warnings(delete(block)),
+        [format!("lifted {treats}, user:* clinician patient:1")]
+    );
+    assert_eq!(node.warnings(delete(block)), [""; 0]);
+
+    // A membership of a group that can be blocked is spared, and so is the access that it gives.
+    let found = node.warnings(json!({"op": "revoke_all", "subject": "ana"}));
+    assert!(
+        found.len() == 1 && found[0].starts_with("allowed user:ana member group:ward"),
+        "{found:?}"
+    );
+    assert_eq!(node.warnings(delete("user:ana member group:ward")), ["lifted ?"]);
+    node.send(json!([{"op": "suspend", "subject": "ana"}])).unwrap();
+    assert_eq!(node.warnings(write(treats)), ["denied ana is suspended"]);
+}
+
+#[test]
+fn a_receipt_sees_the_links_of_its_own_request_and_says_where_it_stopped() {
+    let mut node = hospital(&[
+        "user:ana treats patient:1",
+        "user:* clinician patient:1",
+        "user:ana author chart:1",
+    ]);
+    let changes = [
+        change("delete_tuple", "user:ana author chart:1"),
+        change("write_tuple", "patient:1 patient chart:1"),
+    ];
+    assert_eq!(node.receipt(changes.into()).still_allowed.len(), 1);
+    let burst = (0..20_000).map(|n| change("write_tuple", &format!("user:{n} treats patient:2")));
+    let Receipt { changed, still_denied, unchecked, .. } = node.receipt(burst.collect());
+    assert_eq!((changed, still_denied.len() + unchecked.len()), (20_000, 20_000));
+    assert!(still_denied.len() > 500 && unchecked.len() > 10_000, "{}", still_denied.len());
+    println!("{} of 20,000 were checked", still_denied.len());
+}
+
+#[test]
+fn a_bound_relation_follows_old_and_new_memberships() {
+    let mut node = hospital(&["group:all#member treats patient:1"]);
+    let old = (0..12_000).map(|n| membership("join", &format!("u{n}"), "group/Ward 4"));
+    node.send(
+        old.chain([
+            membership("join", "group/Ward 4", "group/all"),
+            membership("join", "cy", "all"),
+        ])
+        .collect(),
+    )
+    .unwrap();
+    let unfit = json!([{"op": "bind_groups", "store": "s", "relation": "owner"}]);
+    assert_eq!(node.send(unfit), Err(Hazard::CannotBind));
+    node.bind();
+    node.send(json!([
+        membership("leave", "u11000", "group/Ward 4"),
+        membership("join", "new", "group/all")
+    ]))
+    .unwrap();
+    while node.ledger.needs_sweep() {
+        node.sweep();
+        node.restart();
+    }
+    let treats =
+        |node: &Node, user: &str| node.check(&format!("user:{user} treats patient:1")).unwrap();
+    assert_eq!(Vec::from_iter((0..12_000).filter(|n| !treats(&node, &format!("u{n}")))), [11_000]);
+    assert!(node.sweeps > 2 && treats(&node, "new") && !treats(&node, "cy"));
+    node.send(json!([membership("leave", "group/Ward 4", "group/all")])).unwrap();
+    assert!(!treats(&node, "u1"));
+    node.send(json!([{"op": "bind_groups", "store": "s"}])).unwrap();
+    node.send(json!([membership("leave", "new", "group/all")])).unwrap();
+    assert!(treats(&node, "new"));
+}
+
+#[test]
+fn emptying_a_group_takes_it_out_of_its_bound_parents_unless_that_could_lift_a_block() {
+    for (model, is_spared) in [(&HOSPITAL[..2], false), (&HOSPITAL[..], true)] {
+        let mut node = Node::new();
+        node.model(&Model::parse(model).json()).unwrap();
+        node.bind();
+        let empty = |subject| json!({"op": "revoke_all", "subject": subject});
+        let joins =
+            [("ana", "group/a"), ("bo", "group/b"), ("cy", "group/c"), ("group/a", "group/all")];
+        node.send(joins.map(|(member, group)| membership("join", member, group)).into()).unwrap();
+        let (late, leave) =
+            (membership("join", "group/b", "group/all"), membership("leave", "cy", "group/c"));
+        node.send(json!([empty("group/a"), late, empty("group/b"), empty("group/c"), leave]))
+            .unwrap();
+        for question in
+            ["user:ana member group:all", "user:bo member group:all", "user:cy member group:c"]
+        {
+            assert_eq!(node.check(question), Ok(is_spared), "{question}");
+        }
+    }
+}
