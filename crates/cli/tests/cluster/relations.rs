@@ -132,7 +132,7 @@ async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
         json!({"computedUserset": {"relation": "x"}});
     let tuple = json!({"op": "write_tuple", "store": id, "user": "user:*", "relation": "treats", "object": "patient:1"});
     let mut conditional = tuple.clone();
-    conditional["condition"] = json!({"name": "on_shift"});
+    (conditional["user"], conditional["condition"]) = ("user:ana".into(), json!({"name": "shift"}));
     let cases = [
         (
             json!({"op": "write_model", "store": id, "definition": broken}),

@@ -132,7 +132,7 @@ impl History {
 impl History {
     fn add_conditions(&mut self, kinds: &mut Vec<String>) {
         let choices: [&[&str]; 6] =
-            [&[""], &[""], &[""], &["+low"], &["", "+low"], &["+low", "+divides"]];
+            [&[""], &[""], &["+divides"], &["+low"], &["", "+low"], &["+low", "+divides"]];
         for kind in std::mem::take(kinds) {
             kinds.extend(
                 choices.choose(&mut self.random).unwrap().iter().map(|it| format!("{kind}{it}")),
