@@ -142,8 +142,8 @@ async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
         (tuple, "invalid_tuple", "does not admit this kind of user"),
         (conditional, "invalid_tuple", "with this condition"),
     ];
-    for (change, kind, words) in cases {
-        let (status, problem) = post(2, kind, change).await;
+    for (nth, (change, kind, words)) in cases.into_iter().enumerate() {
+        let (status, problem) = post(2, &format!("unfit {nth}"), change).await;
         assert_eq!((status, problem["type"].as_str()), (400, Some(kind)));
         assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
     }
