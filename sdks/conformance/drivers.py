@@ -10,7 +10,8 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
     receipt dry|real BEARER URL S        as JSON, the receipt of: revoke S read ward/4,
-                                         suspend S/firm, join S/new S/firm, suspend S/nobody
+                                         suspend S/firm, join S/new S/firm, suspend S/nobody.
+                                         In a store, of: delete_tuple S blocked patient:17
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took

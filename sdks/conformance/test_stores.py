@@ -9,6 +9,7 @@ from cluster import grant
 from drivers import driving
 from test_checks import LONG_MS
 from test_fake import CENTURY_MS
+from test_writes import plain
 
 MODEL = json.loads(Path(__file__).with_name("hospital.json").read_text())
 PATIENT = "patient:17"
@@ -18,7 +19,7 @@ class Hospital:
     """A new store with the model, which a driver both writes to and checks."""
 
     def __init__(self, sdk, urls, bearer):
-        self.sdk, self._admin, self.name = sdk, (urls, bearer), f"hospital-{uuid.uuid4().hex}"
+        self.sdk, self.admin, self.name = sdk, (urls, bearer), f"hospital-{uuid.uuid4().hex}"
         self.nurse = uuid.uuid4().hex
         self.user = f"user:{self.nurse}"
         sdk.store(self.name)
@@ -28,7 +29,7 @@ class Hospital:
         (self.model,) = self.write("write_model", json.dumps(MODEL))
 
     def attempt(self, op, s="", a="", r=""):
-        return self.sdk.write(*self._admin, uuid.uuid4().hex, {**grant(s, a, r), "op": op})
+        return self.sdk.write(*self.admin, uuid.uuid4().hex, {**grant(s, a, r), "op": op})
 
     def write(self, *change):
         """The ids that it created."""
@@ -134,6 +135,17 @@ def test_a_context_and_a_contextual_tuple_count_for_their_own_handle(hospital):
     assert hospital.ask("reader") == "unanswerable invalid_tuple"
     not_unicode = ("store", hospital.name, "", "4", "user:a~", "cleared", PATIENT)
     assert hospital.sdk.ask(*not_unicode) == "bad_argument bad_setting"
+
+
+def test_a_receipt_says_that_a_block_was_lifted(hospital):
+    hospital.relate("treats", "tuple_until")
+    hospital.relate("blocked")
+    (urls, bearer), user = hospital.admin, hospital.user
+    receipt = json.loads(hospital.sdk.ask("receipt", "real", bearer, urls[0], user))
+    (lifted,) = plain(receipt)["nowallowed"]
+    treats = {"user": user, "relation": "treats", "object": PATIENT}
+    proof = [{**treats, "expiresat": "2100-01-01T00:00:00Z"}]
+    assert lifted["because"] == {"kind": "related", "model": hospital.model, "tuples": proof}
 
 
 def test_in_the_fake_a_tuple_expires_and_a_store_refuses_with_its_cache(bare_argv):

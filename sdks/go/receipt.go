@@ -20,6 +20,8 @@ type Receipt struct {
 	StillAllowed []Finding `json:"still_allowed"`
 	// StillDenied has each grant, join or resume whose subject a suspension still locks out.
 	StillDenied []Finding `json:"still_denied"`
+	// NowAllowed has each removal of a tuple that gave access, because the tuple was a block.
+	NowAllowed []Finding `json:"now_allowed"`
 	// PeopleReached is how many people the write's suspensions lock out.
 	PeopleReached int `json:"people_reached"`
 	// ReachedNobody has each suspension of a name that has no grant, group or member.
@@ -35,22 +37,35 @@ type Receipt struct {
 // Finding is a change that did not have the effect that it suggests.
 type Finding struct {
 	Change int `json:"change"`
-	// Check is a check that is still allowed, or nil.
+	// Check is the check that Because is about, or nil.
 	Check *Question `json:"check"`
 	// Because is nil if the receipt is redacted, or past about 1,000 paths.
 	Because *Path `json:"because"`
 }
 
 // Path leads from a check to the Grant that allows it, or to the Suspended subject that denies it.
+// Under a Model, it has the Tuples that prove the check or its exclusion.
 type Path struct {
-	// Kind is "granted" or "suspended".
+	// Kind is "granted" or "suspended", or under a model "related", "excluded" or "not_related".
 	Kind      string     `json:"kind"`
 	Grant     *HeldGrant `json:"grant"`
 	Suspended string     `json:"suspended"`
 	// Groups, Roles and Parents are the chains above the check's names, nearest first.
-	Groups  []string `json:"groups"`
-	Roles   []string `json:"roles"`
-	Parents []string `json:"parents"`
+	Groups  []string    `json:"groups"`
+	Roles   []string    `json:"roles"`
+	Parents []string    `json:"parents"`
+	Model   string      `json:"model"`
+	Tuples  []HeldTuple `json:"tuples"`
+	// By is the relation that excludes, and Lacks is where a tuple was sought, as object#relation.
+	By    string   `json:"by"`
+	Lacks []string `json:"lacks"`
+}
+
+// HeldTuple is a tuple as it was written.
+type HeldTuple struct {
+	User, Relation, Object string
+	Condition              *Condition
+	ExpiresAt              *time.Time `json:"expires_at"`
 }
 
 // HeldGrant is a grant's names, and its expiry if it has one.

@@ -143,6 +143,7 @@ typedef struct {
     size_t changed, unchanged;
     size_t still_allowed;  /* Revocations after which the subject has the access another way. */
     size_t still_denied;   /* Grants, joins and resumes that a suspension still overrides. */
+    size_t now_allowed;    /* Removals of a tuple that gave access, because it was a block. */
     size_t people_reached; /* The people whom the write's suspensions lock out. */
     size_t reached_nobody; /* Suspensions of a name that has no grant, group or member. */
     size_t unchecked;      /* Changes that a bound kept the node from following to the end. */

@@ -155,6 +155,11 @@ static void receipt(void) {
              "{\"op\":\"join\",\"subject\":\"%1$s/new\",\"group\":\"%1$s/firm\"},"
              "{\"op\":\"suspend\",\"subject\":\"%1$s/nobody\"}]}",
              words[4].bytes, is(words[1], "dry") ? "true" : "false");
+    if (*store)
+        snprintf(body, sizeof body,
+                 "{\"id\":\"%1$s\",\"changes\":[{\"op\":\"delete_tuple\",\"store\":\"%2$.99s\","
+                 "\"user\":\"%1$s\",\"relation\":\"blocked\",\"object\":\"patient:17\"}]}",
+                 words[4].bytes, store);
     inforce_findings it;
     inforce_text request = inforce_text_of(body);
     if (INFORCE_OK != (is(words[3], "fake") ? inforce_fake_write(fake, request, NULL, &it, NULL)
@@ -162,7 +167,7 @@ static void receipt(void) {
         return;
     bool counted = !it.unavailable && it.changed == 3 && it.unchanged == 1 && it.still_allowed == 1 &&
                    it.still_denied == 1 && it.people_reached == 2 && it.reached_nobody == 1 && !it.unchecked;
-    fputs(counted ? it.json : "the counts are wrong", stdout);
+    fputs((*store ? it.now_allowed == 1 : counted) ? it.json : "the counts are wrong", stdout);
     inforce_free_findings(&it);
 }
 

@@ -144,12 +144,16 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 
 func receipt(dryRun bool, config inforce.AdminConfig, s string) string {
 	admin, _ := newAdmin(config)
-	receipt, err := admin.Write(context.Background(), inforce.Request{DryRun: dryRun, Changes: []inforce.Change{
+	made := []inforce.Change{
 		inforce.Revoke(s, "read", "ward/4"),
 		inforce.Suspend(s + "/firm"),
 		inforce.Join(s+"/new", s+"/firm"),
 		inforce.Suspend(s + "/nobody"),
-	}})
+	}
+	if store != "" {
+		made = []inforce.Change{inforce.DeleteTuple(store, s, "blocked", "patient:17")}
+	}
+	receipt, err := admin.Write(context.Background(), inforce.Request{DryRun: dryRun, Changes: made})
 	if err != nil {
 		return failure(err)
 	}

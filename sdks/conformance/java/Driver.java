@@ -136,7 +136,7 @@ final class Driver {
     return "in_force " + receipt.position() + " " + receipt.token() + " " + created;
   }
 
-  static String receipt(List<String> words) throws InterruptedException {
+  String receipt(List<String> words) throws InterruptedException {
     var admin = admin(words.get(3), words.get(2), Duration.ofSeconds(30));
     String s = words.get(4);
     Change[] made = {
@@ -145,6 +145,9 @@ final class Driver {
       Change.join(s + "/new", s + "/firm"),
       Change.suspend(s + "/nobody")
     };
+    if (store != null) {
+      made = new Change[] {Change.deleteTuple(store, s, "blocked", "patient:17")};
+    }
     boolean dry = words.get(1).equals("dry");
     return new Gson().toJson(dry ? admin.dryRun(List.of(made)) : admin.write(made));
   }

@@ -47,8 +47,9 @@ const commands = {
       change.join(`${s}/new`, `${s}/firm`),
       change.suspend(`${s}/nobody`),
     ];
+    const unblock = [change.deleteTuple(store, s, "blocked", "patient:17")];
     const admin = url === "fake" ? fake.admin : new Admin([url], bearer);
-    return JSON.stringify(await admin.write(made, { dryRun: mode === "dry" }));
+    return JSON.stringify(await admin.write(store ? unblock : made, { dryRun: mode === "dry" }));
   },
 
   fake(method, s, a, r) {

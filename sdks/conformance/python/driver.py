@@ -87,6 +87,8 @@ def receipt(mode: str, bearer: str, url: str, s: str) -> str:
         change.join(f"{s}/new", f"{s}/firm"),
         change.suspend(f"{s}/nobody"),
     ]
+    if store:
+        made = [change.delete_tuple(store, s, "blocked", "patient:17")]
     writing = admin(url, bearer, 30).write_async(made, dry_run=mode == "dry")
     return json.dumps(dataclasses.asdict(asyncio.run(writing)))
 

@@ -102,12 +102,13 @@ function receipt(status, reply) {
   throw new Error(`status ${status}`);
 }
 
-// No key of a reply is a user's name, so all of them can be respelt.
+// Only a context has keys that a user chose, so all the others can be respelt.
 function camelCased(value) {
   if (Array.isArray(value)) return value.map(camelCased);
   if (value === null || typeof value !== "object") return value;
   const respelt = (key) => key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-  return Object.fromEntries(Object.entries(value).map(([key, it]) => [respelt(key), camelCased(it)]));
+  const entry = ([key, it]) => [respelt(key), key === "context" ? it : camelCased(it)];
+  return Object.fromEntries(Object.entries(value).map(entry));
 }
 
 function secure(text) {

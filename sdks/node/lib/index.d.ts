@@ -41,12 +41,7 @@ export interface StoreOptions {
   /** Values for the parameters of conditions. */
   context?: object;
   /** Tuples that count for this handle alone. */
-  contextualTuples?: readonly {
-    user: string;
-    relation: string;
-    object: string;
-    condition?: { name: string; context?: object };
-  }[];
+  contextualTuples?: readonly Tuple[];
 }
 
 /**
@@ -171,6 +166,8 @@ export interface Findings {
   readonly stillAllowed: readonly Finding[];
   /** Each grant, join or resume whose subject a suspension still locks out. */
   readonly stillDenied: readonly Finding[];
+  /** Each removal of a tuple that gave access, because the tuple was a block. */
+  readonly nowAllowed?: readonly Finding[];
   /** How many people the write's suspensions lock out, if it has any. */
   readonly peopleReached?: number;
   /** Each suspension of a name that has no grant, group or member. */
@@ -184,7 +181,7 @@ export interface Findings {
 /** A change that did not have the effect that it suggests. */
 export interface Finding {
   readonly change: number;
-  /** A check that is still allowed. */
+  /** The check that `because` is about. */
   readonly check?: Names;
   /** The path, unless it is redacted or past about 1,000 paths. Each list is a chain, nearest first. */
   readonly because?:
@@ -195,8 +192,21 @@ export interface Finding {
         readonly roles: readonly string[];
         readonly parents: readonly string[];
       }
-    | { readonly kind: "suspended"; readonly suspended: string; readonly groups: readonly string[] };
+    | { readonly kind: "suspended"; readonly suspended: string; readonly groups: readonly string[] }
+    | { readonly kind: "related"; readonly model: string; readonly tuples: readonly HeldTuple[] }
+    | { readonly kind: "excluded"; readonly model: string; readonly by: string; readonly tuples: readonly HeldTuple[] }
+    | { readonly kind: "not_related"; readonly model: string; readonly lacks: readonly string[] };
 }
+
+/** Gives a user a relation on an object, while its condition holds if it has one. */
+export interface Tuple {
+  readonly user: string;
+  readonly relation: string;
+  readonly object: string;
+  readonly condition?: { readonly name: string; readonly context?: object };
+}
+
+export type HeldTuple = Tuple & { readonly expiresAt?: string };
 
 /** The names of a grant or a check. */
 export interface Names {

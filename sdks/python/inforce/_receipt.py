@@ -11,7 +11,7 @@ class Finding:
 
     change: int
     check: dict[str, str] | None = None
-    """The subject, action and resource of a check that is still allowed."""
+    """The subject, action and resource of the check that `because` is about."""
     because: dict[str, Any] | None = None
     """The path, as `/v1/explain` gives it. None if redacted, or past about 1,000 paths."""
 
@@ -33,6 +33,8 @@ class Receipt:
     """Each revocation after which its subject has the access another way."""
     still_denied: Sequence[Finding] = ()
     """Each grant, join or resume whose subject a suspension still locks out."""
+    now_allowed: Sequence[Finding] = ()
+    """Each removal of a tuple that gave access, because the tuple was a block."""
     people_reached: int = 0
     """How many people the write's suspensions lock out."""
     reached_nobody: Sequence[int] = ()
@@ -47,7 +49,7 @@ class Receipt:
 
 def read_receipt(reply: dict[str, Any]) -> Receipt:
     known = _known(Receipt, reply)
-    for name in ("still_allowed", "still_denied"):
+    for name in ("still_allowed", "still_denied", "now_allowed"):
         known[name] = [Finding(**_known(Finding, it)) for it in reply.get(name, ())]
     return Receipt(**known)
 

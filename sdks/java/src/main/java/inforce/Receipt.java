@@ -10,6 +10,7 @@ import java.util.List;
  * @param receiptUnavailable the node cannot tell what the write did, and the lists are null
  * @param stillAllowed each revocation after which its subject has the access another way
  * @param stillDenied each grant, join or resume whose subject a suspension still locks out
+ * @param nowAllowed each removal of a tuple that gave access, because the tuple was a block
  * @param peopleReached how many people the write's suspensions lock out
  * @param reachedNobody each suspension of a name that has no grant, group or member
  * @param unchecked the changes that a bound kept the node from following to the end
@@ -26,16 +27,22 @@ public record Receipt(
     List<Integer> unchanged,
     List<Finding> stillAllowed,
     List<Finding> stillDenied,
+    List<Finding> nowAllowed,
     int peopleReached,
     List<Integer> reachedNobody,
     List<Integer> unchecked,
     boolean redacted,
     String created) {
 
+  /** A node leaves {@code nowAllowed} out if it is empty. */
+  public Receipt {
+    nowAllowed = nowAllowed == null && !receiptUnavailable ? List.of() : nowAllowed;
+  }
+
   /**
    * A change that did not have the effect that it suggests.
    *
-   * @param check a check that is still allowed, or null
+   * @param check the check that {@code because} is about, or null
    * @param because null if the receipt is redacted, or past about 1,000 paths
    */
   public record Finding(int change, Question check, Path because) {}
@@ -44,7 +51,10 @@ public record Receipt(
    * Leads from a check to the {@code grant} that allows it, or to the {@code suspended} subject that
    * denies it. The lists are the chains above the check's names, nearest first.
    *
-   * @param kind "granted" or "suspended"
+   * @param kind "granted" or "suspended", or under a model "related", "excluded" or "not_related"
+   * @param tuples those that prove the check, or its exclusion
+   * @param by the relation that excludes, as object#relation
+   * @param lacks where a tuple was sought in vain, in the same form
    */
   public record Path(
       String kind,
@@ -52,7 +62,15 @@ public record Receipt(
       String suspended,
       List<String> groups,
       List<String> roles,
-      List<String> parents) {}
+      List<String> parents,
+      String model,
+      List<HeldTuple> tuples,
+      String by,
+      List<String> lacks) {}
+
+  /** A tuple as it was written. Its condition and its expiry may be null. */
+  public record HeldTuple(
+      String user, String relation, String object, Condition condition, String expiresAt) {}
 
   /** A grant, and its expiry in RFC 3339 unless that is null. */
   public record HeldGrant(String subject, String action, String resource, String expiresAt) {}
