@@ -132,8 +132,10 @@ fn java() -> Result<()> {
     bill("java", "inforce-java")
 }
 
+/// Go links every `.syso` file that it finds, so none may be left from an earlier build.
 fn go() -> Result<()> {
-    archive("inforce-go", "go -C sdks/go generate; cp -r sdks/go/. $to")?;
+    sh("rm -f sdks/go/*.syso && go -C sdks/go generate")?;
+    archive("inforce-go", "cp -r sdks/go/. $to")?;
     bill("go", "inforce-c")
 }
 
