@@ -53,6 +53,7 @@ and trials that preceded the project, and is not in this repository.
 | [Packages](packages.md) | How does inforce get onto a machine without Rust, and how do the tests leave a machine as they found it? |
 | [The fake](the-fake.md) | How does a unit test get the real evaluator, with no cluster and on any system? |
 | [Operating](operating.md) | How do you test deployment files that you cannot deploy? |
+| [Operating](operating.md) | How do you test deployment files, and the pages that operators follow? |
 
 | testing and measuring | asks |
 | --- | --- |

@@ -40,6 +40,25 @@ took the setgid bit off the region's folder. Each failed its test.
 - **`init` is not applied with the other manifests**, or a tool that keeps applying them would answer the
   loss of every disk with an empty cluster.
 
+## From 14 steps to 6
+
+A newcomer needed 14 steps to deploy, and met 3 errors in the documents. Most steps made keys and settings, or mended their ownership.
+
+| option | what came of it |
+| --- | --- |
+| Keep the steps, and test the prose | Not built. It leaves 3 kinds of certificate, 2 secrets and 2 sample files to be made and edited by hand. |
+| A command that logs in to each machine | Not built. Every hospital has its own tool for that. |
+| **`inforce setup` writes one directory for each kind of machine**, and `rsync` copies them | Kept. The https ports use the members' own certificates, so a first check needs no second authority. A second run keeps keys and edits, so it also serves to replace a node. |
+
+The price is that a client must reach a server's https port as `NAME.cache.inforce`, since a node's issuer can sign no other name.
+
+**The test types the pages into a shell.** It boots 9 Debian systems over one read-only root, each with its own systemd and network namespace. It follows the deployment
+page, and then every block of the runbook, `nodes.md` and `certificates.md`, with the disasters that they presume in between. A block that nobody runs fails the test. It took 44 s on a busy machine.
+The operator's system enters the others' namespaces in place of `ssh`, so no daemon listens. That works only because their PID namespaces lie beneath its own.
+
+Running the pages found one bug: `cert revoke --publish` refused a `ca` that came from the config file, because the parser's `requires` overlooks defaults.
+Writing them out showed that the units gave an agent no writable place for its certificate, so it could not have enrolled, and that the Kubernetes nodes lacked their issuers.
+
 ## Left open
 
 A restarting agent's workers refuse until its successor has loaded. [Versions](versions.md) has how releases run side by side.

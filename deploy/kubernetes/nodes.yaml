@@ -79,8 +79,9 @@ spec:
           args:
             - |
               ln -sf /etc/inforce/all/ca.pem /etc/inforce/all/crl.pem /etc/inforce/tls/
-              ln -sf "/etc/inforce/all/$HOSTNAME.cert.pem" /etc/inforce/tls/cert.pem
-              ln -sf "/etc/inforce/all/$HOSTNAME.key.pem" /etc/inforce/tls/key.pem
+              for file in cert key issuer issuer-key; do
+                ln -sf "/etc/inforce/all/$HOSTNAME.$file.pem" /etc/inforce/tls/$file.pem
+              done
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -44,7 +44,8 @@ spec:
           args:
             - agent
             - --json
-            - --tls=/etc/inforce/tls
+            - --tls=/var/lib/inforce/tls
+            - --enrol-token-file=/etc/inforce/machine/enrol.token
             - --data=/var/lib/inforce
             - --cache=/run/inforce/cache
             - --node=$(NODES)
@@ -79,15 +80,15 @@ spec:
           volumeMounts:
             - {name: region, mountPath: /run/inforce}
             - {name: data, mountPath: /var/lib/inforce}
-            - {name: tls, mountPath: /etc/inforce/tls, readOnly: true}
+            - {name: token, mountPath: /etc/inforce/machine, readOnly: true}
             - {name: api, mountPath: /etc/inforce/api, readOnly: true}
       volumes:
         - name: region
           hostPath: {path: /dev/shm/inforce, type: DirectoryOrCreate}
         - name: data
           hostPath: {path: /var/lib/inforce-agent, type: DirectoryOrCreate}
-        # Each machine has a certificate of its own, since nodes tell servers apart by it.
-        - name: tls
-          hostPath: {path: /etc/inforce/tls, type: Directory}
+        # Each machine enrols with a token of its own, since nodes tell servers apart by their names.
+        - name: token
+          hostPath: {path: /etc/inforce, type: Directory}
         - name: api
           secret: {secretName: agent-api, defaultMode: 0440}

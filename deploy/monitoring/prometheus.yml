@@ -1,4 +1,5 @@
-# nodes.yml and agents.yml list the targets, as in: [{targets: ["node-1.example:7401"]}]
+# nodes.yml and agents.yml list the targets, as in [{targets: ["node-1:7401"]}] and
+# [{targets: ["web-1.cache.inforce:7402"]}]. https-ca.pem is a copy of cluster/operator/ca.pem.
 # Any other discovery will do, so long as the jobs keep these names. Scraping needs no token.
 global:
   scrape_interval: 15s

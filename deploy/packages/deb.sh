@@ -15,7 +15,6 @@ cp -r --no-preserve=mode "$systemd"/units/. "$root/lib/systemd/system"
 find "$root/lib" -type f -exec sed -i s,/usr/local/bin/,/usr/bin/,g {} +
 install -D -m 644 "$systemd/sysusers.conf" "$root/usr/lib/sysusers.d/inforce.conf"
 install -D -m 644 "$systemd/tmpfiles.conf" "$root/usr/lib/tmpfiles.d/inforce.conf"
-install -D -m 644 -t "$root/usr/share/inforce" "$systemd"/*.toml
 install -D -m 644 "$here/../../LICENSE" "$root/usr/share/doc/inforce/copyright"
 
 install -D -t "$root/DEBIAN" "$here/debian/postinst" "$here/debian/prerm"

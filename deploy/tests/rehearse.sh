@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs the Debian package as deploy/README.md says, and runs every unit under systemd.
+# Installs the Debian package, and tries each unit's sandbox, restarts and alarms under systemd.
 #
 # It changes the machine that it runs on, so boot.sh gives it one of its own.
 set -Eeuo pipefail
@@ -25,7 +25,7 @@ main_pid() { systemctl show --value --property MainPID "inforce-$1"; }
 step "a new machine, which knows the node's name only from DNS"
 eventually systemctl is-system-running --wait
 dnsmasq --no-resolv --local=/example/ --host-record=node-1.example,127.0.0.1
-echo "127.0.0.1 localhost" >/etc/hosts
+echo "127.0.0.1 localhost web-1.cache.inforce" >/etc/hosts
 echo "nameserver 127.0.0.1" >/etc/resolv.conf
 
 step "installing, which enables nothing"
@@ -36,30 +36,16 @@ systemd-analyze verify --man=no /lib/systemd/system/inforce-*.{service,timer} &>
 [[ ! -s verify.log ]]
 systemd-analyze security --offline=yes --threshold=25 inforce-{node,agent}.service &>security.log
 
-step "certificates and settings, for one machine that is both a node and a server"
-{
-    inforce cert init --ca ca
-    inforce cert issue operator admin --ca ca --out operator
-    inforce cert issue node node-1 --ca ca --out /etc/inforce/tls
-    inforce cert issue cache web-1 --ca ca --out /etc/inforce/agent-tls
-    mkdir /etc/inforce/https
-    openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=rehearsal \
-        -addext subjectAltName=DNS:node-1.example -addext basicConstraints=CA:false \
-        -keyout /etc/inforce/https/key.pem -out /etc/inforce/https/cert.pem
-} &>certificates.log
-cp /etc/inforce/https/{cert,ca}.pem
-for token in root checks; do openssl rand -hex 32 >/etc/inforce/$token.token; done
-for file in {node,server}.toml; do
-    sed -E '/^ +"node-[2-5]=/d; s/, "https:[^]]*//' "/usr/share/inforce/$file" >/etc/inforce/$file
-done
-sed -i s,inforce/tls,inforce/agent-tls, /etc/inforce/server.toml
-share_with_inforce() { chgrp -R inforce /etc/inforce && chmod -R g+rX,o= /etc/inforce; }
-share_with_inforce
-
-step "a node and an agent"
-admin() { inforce --config /etc/inforce/node.toml "$@" --token-file /etc/inforce/root.token >>admin.log; }
-systemctl --quiet enable --now inforce-node inforce-agent
-eventually inforce init --config /etc/inforce/node.toml --tls operator
+step "a node and an agent, on one machine"
+inforce setup cluster node-1=node-1.example >setup.log
+put() { rsync -a --chown=inforce: "$@" /etc/inforce; }
+admin() { inforce --config cluster/operator.toml "$@" >>admin.log; }
+put cluster/{nodes,node-1,servers,upkeep}/
+systemctl --quiet enable --now inforce-node
+admin init
+admin cert tokens web-1 --out .
+mv web-1.token enrol.token && put enrol.token
+systemctl --quiet enable --now inforce-agent
 admin grant ana read ward/4
 
 step "only the workers' group reads the region, and only the agent writes it"
@@ -69,7 +55,8 @@ eventually as nurse $check
 refused "permission denied" as stranger $check
 refused "Permission denied" as nurse tee -a $region </dev/null
 refused "Permission denied" as nurse rm -f $region
-refused "Permission denied" as nurse cat /etc/inforce/agent-tls/key.pem
+refused "Permission denied" as nurse cat /var/lib/inforce-agent/tls/key.pem
+refused "Permission denied" as nurse cat /etc/inforce/checks.token
 refused "Permission denied" as nurse ls /var/lib/inforce-agent
 chmod o+x /dev/shm/inforce
 refused "permission denied" as stranger $check
@@ -99,10 +86,10 @@ eventually as nurse $check
 
 step "the doctor, the probe, retention, a backup and the archive"
 admin admin appoint upkeep --read --operate
-admin admin issue-token upkeep --out /etc/inforce/upkeep.token
+admin admin issue-token upkeep --out upkeep.token
 admin admin appoint probe --change-under inforce-probe
-admin admin issue-token probe --out /etc/inforce/probe.token
-share_with_inforce
+admin admin issue-token probe --out probe.token
+put {upkeep,probe}.token
 as inforce inforce doctor --config /etc/inforce/server.toml &>doctor.log
 mkdir tight && mount -t tmpfs -o size=570m tight tight && fallocate -l 300M tight/cache
 refused "room for the region" inforce doctor --cache tight/cache
@@ -124,12 +111,11 @@ refused "Job for inforce-trim.service failed" systemctl start inforce-trim
 eventually journalctl --priority alert --grep "inforce-trim.service has failed"
 
 step "Prometheus, over https"
-cp "$deploy"/monitoring/*.yml . && cp /etc/inforce/https/ca.pem https-ca.pem
+cp "$deploy"/monitoring/*.yml . && cp cluster/operator/ca.pem https-ca.pem
 echo '[{targets: ["node-1.example:7401"]}]' >nodes.yml
-echo '[{targets: ["node-1.example:7402"]}]' >agents.yml
+echo '[{targets: ["web-1.cache.inforce:7402"]}]' >agents.yml
 promtool check config prometheus.yml >promtool.log
 sed -i s/15s/1s/ prometheus.yml
-systemctl stop prometheus
 prometheus --config.file=prometheus.yml --storage.tsdb.path=samples &>prometheus.log &
 both_are_up() { promtool query instant http://localhost:9090 "sum(up)" | grep "=> 2 "; }
 eventually both_are_up

@@ -42,7 +42,7 @@ def test_a_container_gets_past_its_flags_and_names_only_mounted_paths(pod):
 
     without_files = [arg.replace("=/", "=/nonexistent/") for arg in args]
     ran = subprocess.run([BINARY, *without_files], capture_output=True, text=True, timeout=60)
-    assert "/nonexistent/etc/inforce/tls/cert.pem" in ran.stderr
+    assert re.search(r"/nonexistent/etc/inforce/(tls/cert.pem|machine/enrol.token)", ran.stderr)
 
 
 @pytest.mark.parametrize("alert", ALERTS, ids=lambda it: it["alert"])

@@ -10,6 +10,7 @@ use crate::needs::{self, GO, IP, JAVA, NODE, Need, OPENSSL, ROOT};
 use crate::sdks::{self, MAVEN, SUITE};
 use crate::shell::{sh, sudo};
 use crate::stages::Stage;
+use crate::standards;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const DIST: &str = "target/dist";
@@ -17,7 +18,7 @@ const DIST: &str = "target/dist";
 const WORK: &str = "target/packaging";
 /// With a directory of its own, its build waits for no other, and replaces nobody's binary.
 const BINARY: &str = "target/static/release/inforce";
-const DEBIAN: &str = "target/tools/debian-12.tar";
+const DEBIAN: &str = "target/tools/machine.tar";
 
 const NEEDS: &[Need] = &[
     Need::Machine {
@@ -50,8 +51,14 @@ pub(crate) const SDKS: Stage =
 
 pub(crate) const SERVERS: Stage = Stage {
     needs: CONTAINERS_NEED,
-    build: || bootstrap_debian().and_then(|()| build_once()),
+    build: build_machines,
     ..Stage::new("packages-servers", test_servers)
+};
+
+pub(crate) const PAGES: Stage = Stage {
+    needs: CONTAINERS_NEED,
+    build: || build_machines().and_then(|()| standards::build()),
+    ..Stage::new("deploy-pages", test_pages)
 };
 
 pub(crate) fn run() -> Result<()> {
@@ -161,12 +168,16 @@ fn bill(language: &str, package: &str) -> Result<()> {
     sh(&format!("deploy/packages/sbom.sh {package} >{DIST}/inforce-{language}-{VERSION}.cdx.json"))
 }
 
+fn build_machines() -> Result<()> {
+    bootstrap_debian().and_then(|()| build_once())
+}
+
 fn bootstrap_debian() -> Result<()> {
     sh(&format!(
         "test -e {DEBIAN} && exit
         mkdir -p target/tools
         {}mmdebstrap --quiet --variant=essential \
-            --include=systemd,openssl,dnsmasq-base,prometheus bookworm >{DEBIAN}.part
+            --include=apt,systemd,rsync,iproute2,dnsmasq-base,prometheus bookworm >{DEBIAN}.part
         mv {DEBIAN}.part {DEBIAN}",
         sudo()?
     ))
@@ -183,5 +194,13 @@ fn test_sdks() -> Result<()> {
 fn test_servers() -> Result<()> {
     let sudo = sudo()?;
     sh(&format!("{sudo}deploy/packages/test-image.sh {DIST}/*-oci.tar"))?;
-    sh(&format!("{sudo}deploy/tests/boot.sh {DEBIAN} deploy/tests/rehearse.sh"))
+    sh(&format!("{sudo}deploy/tests/boot.sh {DEBIAN} /media/deploy/tests/rehearse.sh"))
+}
+
+fn test_pages() -> Result<()> {
+    sh(&format!(
+        "BOOT='{}deploy/tests/boot.sh {DEBIAN}' {}",
+        sudo()?,
+        standards::ignored("deployment::the_operators_pages_work_as_printed")
+    ))
 }

@@ -37,6 +37,7 @@ pub(crate) const GROUPS: &[Group] = &[
         stages: &[
             standards::OPENAPI,
             deploy::ALERTS,
+            dist::PAGES,
             standards::SCIM,
             standards::NGINX,
             standards::ENVOY,

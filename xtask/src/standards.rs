@@ -38,11 +38,14 @@ pub(crate) fn build() -> Result<()> {
     sh("cargo test --quiet --workspace --test cluster --no-run")
 }
 
-/// A name that matches no test would pass, hence the count.
 fn run(test: &str) -> Result<()> {
-    sh(&format!(
-        "PATH=\"$PWD/{VENV}/bin:$PATH\" \
-         cargo test --workspace --test cluster -- --ignored --exact outside::{test} \
+    sh(&format!("PATH=\"$PWD/{VENV}/bin:$PATH\" {}", ignored(&format!("outside::{test}"))))
+}
+
+/// The line that runs one ignored cluster test. A name that matches none would pass, hence the count.
+pub(crate) fn ignored(test: &str) -> String {
+    format!(
+        "cargo test --workspace --test cluster -- --ignored --exact {test} \
          | awk '{{ print }} / 1 passed/ {{ passed = 1 }} END {{ exit !passed }}'"
-    ))
+    )
 }

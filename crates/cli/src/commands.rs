@@ -23,6 +23,7 @@ mod release;
 mod restore;
 mod roster;
 mod seal;
+mod setup;
 mod skip;
 mod status;
 mod store;
@@ -61,6 +62,7 @@ pub(crate) enum Command {
     Status(status::Args),
     Doctor(doctor::Args),
     Probe(probe::Args),
+    Setup(setup::Args),
     Init(init::Args),
     Node(node::Args),
     Agent(agent::Args),
@@ -99,6 +101,7 @@ impl Command {
             Self::Check(args) => return check::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
+            Self::Setup(args) => setup::run(args, output)?,
             Self::Init(args) => block_on(init::run(args, output))?,
             Self::Roster(command) => block_on(roster::run(command, output))?,
             Self::Drain(args) => block_on(roster::drain(args, output))?,

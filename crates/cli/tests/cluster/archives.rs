@@ -125,18 +125,11 @@ async fn the_restore_in_the_runbook_prints_what_it_shows_and_lets_nobody_back_in
     // The runbook's operator repeats this one, which the archive has missed.
     cluster.inforce("suspend bo").run().await.succeeded();
 
-    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
-    let variables = [
-        ("PATH", format!("{}:/usr/bin:/bin", Path::new(BINARY).parent().unwrap().display())),
-        ("INFORCE_CLUSTER", cluster.dir().display().to_string()),
-        ("INFORCE_TLS", cluster.operator_tls().display().to_string()),
-        ("INFORCE_PEER", peers.join(",")),
-    ];
     let runbook = include_str!("../../../../docs/runbook.md");
     let section = runbook.split("\n## ").find(|it| it.starts_with("A restore\n")).unwrap();
     let restoring = async {
         cluster.lose_every_disk();
-        Transcript::of(section).replay(cluster.dir(), &variables).await;
+        Transcript::of(section).replay(&mut cluster.shell()).await;
     };
     cluster.never_allows(&[reader("ana"), reader("bo")], restoring).await;
     assert_eq!(cluster.worker(0).check_waiting(&reader("cy")).await, Allow);

@@ -2,11 +2,13 @@
 
 mod command;
 mod load;
+mod shell;
 mod transcript;
 mod worker;
 
 use std::num::NonZero;
 use std::ops::Deref;
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -20,7 +22,8 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
-pub(crate) use self::transcript::Transcript;
+pub(crate) use self::shell::Shell;
+pub(crate) use self::transcript::{Page, Transcript};
 pub(crate) use self::worker::{Answer, Worker};
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_inforce");
@@ -83,6 +86,18 @@ impl Cluster {
     /// A command, split at spaces, that runs in this cluster's directory and talks to it.
     pub(crate) fn inforce(&self, line: &str) -> Inforce {
         inforce(line).env("INFORCE_CLUSTER", self.dir()).within(self.dir())
+    }
+
+    /// A shell in this cluster's directory, whose commands talk to it as its operator.
+    pub(crate) fn shell(&self) -> Shell {
+        let peers: Vec<_> = self.node_addresses().iter().map(ToString::to_string).collect();
+        let variables = [
+            ("PATH", format!("{}:/usr/bin:/bin", Path::new(BINARY).parent().unwrap().display())),
+            ("INFORCE_CLUSTER", self.dir().display().to_string()),
+            ("INFORCE_TLS", self.operator_tls().display().to_string()),
+            ("INFORCE_PEER", peers.join(",")),
+        ];
+        Shell::local(self.dir(), &variables)
     }
 
     /// A new worker process on the server at this index in `servers()`.

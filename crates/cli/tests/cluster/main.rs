@@ -14,6 +14,7 @@ mod break_glass;
 mod certificates;
 mod command_line;
 mod decision_log;
+mod deployment;
 mod diagnosis;
 mod directories;
 mod disks;

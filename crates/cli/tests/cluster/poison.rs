@@ -12,7 +12,7 @@ use inforce_local::Node;
 use inforce_log::{Committed, Config, Founding, Log, Machine, WriteSnapshot};
 use tokio::net::TcpListener;
 
-use crate::harness::{Answer, Cluster, eventually, reader};
+use crate::harness::{Answer, Cluster, Page, eventually, reader};
 
 /// Stands for a release that writes entries which this one does not know.
 struct Stranger;
@@ -95,10 +95,11 @@ async fn an_entry_that_crashes_every_node_is_named_skipped_and_audited() {
     let operate = async {
         let position = || cluster.nodes().iter().find_map(|node| advised(node));
         eventually("a node names the entry", async || position().is_some()).await;
-        let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
-        let line = format!("skip {} --peer {} --tls", position().unwrap(), peers.join(","));
-        let skip = cluster.inforce(&line).arg(cluster.operator_tls()).run().await;
-        skip.ended(0, "It was never acknowledged");
+        let runbook = include_str!("../../../../docs/runbook.md");
+        let runbook = runbook.replace("81234", &position().unwrap().to_string());
+        let skip = Page::of(&runbook).take("An entry that crashes every node");
+        let said = skip.replay(&mut cluster.shell()).await;
+        assert!(said.contains("It was never acknowledged"), "{said}");
         position().unwrap()
     };
     let position = tokio::select! {

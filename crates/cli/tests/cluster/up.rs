@@ -12,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, Ran, Transcript, Worker, eventually, inforce, reader, turn};
+use crate::harness::{Cluster, Ran, Shell, Transcript, Worker, eventually, inforce, reader, turn};
 
 struct Up {
     child: Child,
@@ -79,7 +79,9 @@ async fn the_tour_that_it_prints_works_as_printed() {
 async fn the_tour_in_the_readme_prints_what_it_shows() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
     let up = Up::start(home.path(), "--lease 1s").await;
-    Transcript::of(include_str!("../../../../README.md")).replay(home.path(), &[]).await;
+    Transcript::of(include_str!("../../../../README.md"))
+        .replay(&mut Shell::local(home.path(), &[]))
+        .await;
     up.end(Signal::INT).await;
 }
 

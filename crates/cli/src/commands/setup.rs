@@ -1,0 +1,147 @@
+//! `inforce setup`: the keys and settings of a deployment, laid out as its machines want them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use inforce_link::{Authority, CA_FILE, CERT_FILE, Identity};
+use inforce_protocol::NodeName;
+use serde_json::json;
+use toml_edit::{Array, DocumentMut, value};
+
+use crate::failure::BadInput;
+use crate::output::Output;
+
+/// The ports that the samples listen on.
+const LINK_PORT: u16 = 7400;
+const HTTP_PORT: u16 = 7401;
+
+/// Each file of settings, and the sample that it starts from.
+const SETTINGS: [(&str, &str); 3] = [
+    ("nodes/node.toml", include_str!("../../../../deploy/systemd/node.toml")),
+    ("servers/server.toml", include_str!("../../../../deploy/systemd/server.toml")),
+    ("upkeep/upkeep.toml", include_str!("../../../../deploy/systemd/upkeep.toml")),
+];
+const OPERATOR_SETTINGS: &str = "operator.toml";
+const ROOT_TOKEN: &str = "nodes/root.token";
+const CHECKS_TOKEN: &str = "servers/checks.token";
+
+/// Write the keys and settings for a cluster on machines of its own
+///
+/// Copy the contents of nodes/ and of NAME/ to a node's /etc/inforce, servers/ to a server's, and
+/// upkeep/ to that of the machine that takes backups. operator.toml is your own --config. Run it
+/// again when the nodes change: it keeps every key and every edit, and rewrites the addresses.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  inforce setup cluster node-{1..5}
+  inforce setup cluster node-1=10.0.0.1 node-2=10.0.0.2 node-3=db7.example")]
+pub(crate) struct Args {
+    /// Where to write. It will hold the authority's key and the root token.
+    dir: PathBuf,
+    /// Every node: its name, and its host's name or address if that differs.
+    #[arg(value_name = "NAME[=HOST]", required = true)]
+    nodes: Vec<Node>,
+}
+
+#[derive(Clone)]
+struct Node {
+    name: NodeName,
+    host: String,
+}
+
+impl FromStr for Node {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, host) = text.split_once('=').unwrap_or((text, text));
+        let is_host = !host.is_empty() && host.matches(':').count() != 1;
+        ensure!(is_host, "give a host with no port: nodes use {LINK_PORT} and {HTTP_PORT}");
+        Ok(Self { name: name.parse()?, host: host.into() })
+    }
+}
+
+impl Node {
+    fn at(&self, port: u16) -> String {
+        let Self { host, .. } = self;
+        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+}
+
+pub(crate) fn run(Args { dir, nodes }: Args, output: Output) -> Result<()> {
+    let dir = std::path::absolute(dir).context(BadInput)?;
+    write(&dir, &nodes).with_context(|| format!("cannot set up {}", dir.display()))?;
+    let config = dir.join(OPERATOR_SETTINGS);
+    let text = format!("Wrote {}. Your own settings are {}.", dir.display(), config.display());
+    output.show(&json!({"dir": dir, "config": config}), text)
+}
+
+fn write(dir: &Path, nodes: &[Node]) -> Result<()> {
+    for kind in ["nodes", "servers", "upkeep"] {
+        inforce_files::create_dir(&dir.join(kind))?;
+    }
+    issue_missing_certificates(dir, nodes)?;
+    for token in [ROOT_TOKEN, CHECKS_TOKEN].map(|file| dir.join(file)) {
+        if !token.exists() {
+            let [high, low]: [u128; 2] = rand::random();
+            inforce_files::write(&token, format!("{high:032x}{low:032x}\n"))?;
+        }
+    }
+    for (file, sample) in SETTINGS {
+        name_nodes(&dir.join(file), sample, nodes)?;
+    }
+    name_nodes(&dir.join(OPERATOR_SETTINGS), &operator_sample(dir), nodes)
+}
+
+fn issue_missing_certificates(dir: &Path, nodes: &[Node]) -> Result<()> {
+    let ca = dir.join("ca");
+    let authority = if ca.exists() { Authority::open(&ca) } else { Authority::create(&ca) }?;
+    let issue = |identity: Identity, hosts: &[String], tls: PathBuf| {
+        if tls.join(CERT_FILE).exists() {
+            return Ok(());
+        }
+        authority.issue_for_hosts(&identity, hosts, Authority::DEFAULT_LIFETIME, &tls)
+    };
+    issue("admin.operator.inforce".parse()?, &[], dir.join("operator"))?;
+    for Node { name, host } in nodes {
+        let tls = dir.join(name.as_str()).join("tls");
+        issue(Identity::Node(*name), std::slice::from_ref(host), tls)?;
+    }
+    let trusted = fs::read(dir.join("operator").join(CA_FILE))?;
+    Ok(inforce_files::write(&dir.join("upkeep").join(CA_FILE), trusted)?)
+}
+
+fn operator_sample(dir: &Path) -> String {
+    let mut settings = DocumentMut::new();
+    let paths = [
+        ("ca", "ca"),
+        ("tls", "operator"),
+        ("ca-file", "operator/ca.pem"),
+        ("token-file", ROOT_TOKEN),
+    ];
+    for (key, path) in paths {
+        settings[key] = value(dir.join(path).display().to_string());
+    }
+    format!("{settings}peer = []\nurl = []\n")
+}
+
+/// Puts the nodes in each list of addresses that `file` has, or else that `sample` has.
+fn name_nodes(file: &Path, sample: &str, nodes: &[Node]) -> Result<()> {
+    let text = if file.exists() { fs::read_to_string(file)? } else { sample.to_owned() };
+    let mut settings: DocumentMut = text.parse().with_context(|| file.display().to_string())?;
+    let peers: Array = nodes.iter().map(|it| format!("{}={}", it.name, it.at(LINK_PORT))).collect();
+    let urls: Array = nodes.iter().map(|it| format!("https://{}", it.at(HTTP_PORT))).collect();
+    replace_lists(settings.as_table_mut(), &peers, &urls);
+    Ok(inforce_files::write(file, settings.to_string())?)
+}
+
+fn replace_lists(table: &mut toml_edit::Table, peers: &Array, urls: &Array) {
+    for (key, item) in table.iter_mut() {
+        match (key.get(), item.as_table_mut()) {
+            (_, Some(inner)) => replace_lists(inner, peers, urls),
+            ("peer" | "node", None) => *item = value(peers.clone()),
+            ("url", None) => *item = value(urls.clone()),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! `inforce setup`, and the operator's pages, followed to the letter on new Debian machines.
+
+use std::time::Duration;
+use std::{env, fs};
+
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::harness::{Page, Shell, inforce};
+
+/// The deployment page's machines, and the one that later replaces a node.
+const HOSTS: &str = "node-1 node-2 node-3 node-4 node-5 node-6 web-1 web-2";
+
+const PATIENCE: Duration = Duration::from_mins(10);
+
+/// What the test's own commands, between those of the pages, may call.
+const HELPERS: &str = r#"
+eventually() { for _ in {1..300}; do "$@" &>/tmp/last && return; sleep 0.2; done; cat /tmp/last; false; }
+answers() { ssh $1 inforce check $2 read ward/4 --config /etc/inforce/server.toml | grep "^$3"; }
+everywhere() { for server in web-{1,2}; do eventually answers $server $1 $2; done; }
+pids() { for host in node-{1..5} web-{1,2}; do ssh $host "systemctl show --value -p MainPID 'inforce-[na]*'"; done | grep .; }
+"#;
+
+#[tokio::test]
+#[ignore = "needs root and the packages: `cargo xtask test deploy-pages` runs it"]
+async fn the_operators_pages_work_as_printed() {
+    let mut runbook = Page::of(include_str!("../../../../docs/runbook.md"));
+    let mut nodes = Page::of(include_str!("../../../../docs/nodes.md"));
+    let mut certificates = Page::of(include_str!("../../../../docs/certificates.md"));
+    let mut admin = boot().await;
+
+    Page::of(include_str!("../../../../deploy/README.md")).whole().replay(&mut admin).await;
+    admin.run("inforce grant bo read ward/4; inforce grant cy read ward/4").await;
+    runbook.take("Runbook").replay(&mut admin).await;
+    admin.run("ip route add 10.20.0.0/16 via 10.10.0.1").await;
+    runbook.take("A network that loses packets").replay(&mut admin).await;
+    nodes.take("Backups").replay(&mut admin).await;
+    rotate_keys(&mut admin, &mut certificates).await;
+    restart_everything(&mut admin, &mut runbook, &mut nodes).await;
+    lose_every_disk(&mut admin, &mut runbook).await;
+    lose_two_nodes(&mut admin, &mut nodes).await;
+    admin.run("everywhere cy allow; inforce revoke cy read ward/4; everywhere cy deny").await;
+    admin.run("ssh web-1 systemctl is-active inforce-probe").await;
+    admin.exit().await;
+
+    // Only a test's own log can write such an entry, so poison.rs runs this section.
+    runbook.take("An entry that crashes every node");
+    [runbook, nodes, certificates].iter().for_each(Page::assert_nothing_is_left);
+}
+
+/// A shell on the operator's machine, in a directory that holds the packages.
+async fn boot() -> Shell {
+    let boot = env::var("BOOT").expect("BOOT is the start of a command line for boot.sh");
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("{boot} bash {HOSTS}")]);
+    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    let mut admin = Shell::start(command.current_dir(root), PATIENCE);
+    admin.run(HELPERS).await;
+    let booted = "systemctl is-system-running --wait";
+    admin.run(&format!("for host in {HOSTS}; do eventually ssh $host {booted}; done")).await;
+    admin.run(&format!("eventually {booted}; cd; cp /media/dist/*.deb .")).await;
+    admin
+}
+
+async fn rotate_keys(admin: &mut Shell, certificates: &mut Page<'_>) {
+    let keys = "ssh node-5 cat /etc/inforce/tls/key.pem | cksum
+        ssh web-2 cat /var/lib/inforce-agent/tls/key.pem | cksum";
+    let before = admin.run(keys).await;
+    certificates.take("Certificates").replay(admin).await;
+    certificates.take("Enrolling servers").replay(admin).await;
+    assert_all_differ(&before, &admin.run(keys).await);
+    admin.run("everywhere cy allow").await;
+}
+
+async fn restart_everything(admin: &mut Shell, runbook: &mut Page<'_>, nodes: &mut Page<'_>) {
+    nodes.take("Restarting").replay(admin).await;
+    let before = admin.run("pids").await;
+    runbook.take("An upgrade").replay(admin).await;
+    assert_all_differ(&before, &admin.run("pids").await);
+    admin.run("everywhere cy allow").await;
+}
+
+async fn lose_every_disk(admin: &mut Shell, runbook: &mut Page<'_>) {
+    // The archive misses the suspension that the runbook's operator has to repeat.
+    let disaster = "systemctl stop inforce-archive inforce-backup.timer inforce-backup
+        inforce suspend bo
+        for node in node-{1..5}; do ssh $node systemctl stop inforce-node; done
+        for node in node-{1..5}; do
+          ssh $node 'rm -r /var/lib/inforce/*; systemctl start inforce-node'
+        done";
+    admin.run(disaster).await;
+    runbook.take("A restore").replay(admin).await;
+    admin.run("everywhere bo deny; everywhere cy allow; systemctl is-active inforce-archive").await;
+}
+
+/// Two machines die, and a third reboots, which empties its /run.
+async fn lose_two_nodes(admin: &mut Shell, nodes: &mut Page<'_>) {
+    let disaster = "for node in node-{3..5}; do ssh $node systemctl stop inforce-node; done
+        ssh node-3 'rm /run/inforce-node/*; systemctl start inforce-node'
+        is_advised() { inforce status 2>&1 | grep 'inforce excuse'; }
+        eventually is_advised";
+    admin.run(disaster).await;
+    nodes.take("A node that waits").replay(admin).await;
+    admin.run("everywhere cy allow; ssh node-4 systemctl start inforce-node").await;
+    let said = nodes.take("Adding, removing and replacing").replay(admin).await;
+    assert!(said.contains("The roster is node-1, node-2, node-3, node-4, node-6."), "{said}");
+}
+
+#[track_caller]
+fn assert_all_differ(before: &str, after: &str) {
+    let differ = before.lines().zip(after.lines()).filter(|(before, after)| before != after);
+    assert_eq!(differ.count(), before.lines().count().max(1), "{before}\n{after}");
+}
+
+#[tokio::test]
+async fn setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit() {
+    let home = TempDir::new().unwrap();
+    let setup = async |nodes| inforce(&format!("setup . {nodes}")).within(home.path()).run().await;
+    let read = |file| fs::read_to_string(home.path().join(file)).unwrap();
+    let secrets =
+        || ["ca/ca.pem", "operator/key.pem", "a/tls/key.pem", "nodes/root.token"].map(read);
+    setup("a b").await.succeeded();
+    let (before, edit) = (secrets(), "# Ours.\ncaches-per-server = 9\n");
+    fs::write(home.path().join("nodes/node.toml"), read("nodes/node.toml") + edit).unwrap();
+
+    setup("a c=::1").await.succeeded();
+    assert_eq!(secrets(), before);
+    assert!(read("nodes/node.toml").ends_with(edit));
+    for file in ["nodes/node.toml", "servers/server.toml", "operator.toml"] {
+        let settings = read(file);
+        assert!(settings.contains(r#"["a=a:7400", "c=[::1]:7400"]"#), "{settings}");
+        assert!(settings.contains(r#"["https://a:7401", "https://[::1]:7401"]"#), "{settings}");
+    }
+    setup("a=10.0.0.1:7400").await.ended(2, "no port");
+}
