@@ -252,3 +252,5 @@ Each test fails without its fix.
 | A check that was paused while its region was freed died of SIGBUS if the tmpfs was full. | The fault maps zeroes over a freed region, and the check refuses. | `a_reader_outlives_its_region_being_freed_on_a_full_file_system` in `crates/worker/tests/worker/namespaces.rs` |
 | A provider's rename left a user's tuples under the old name, and so shed a patient's block. | A rename moves every tuple, and is refused if one cannot spell the new name. | `no_rename_and_no_offboarding_by_the_provider_lifts_a_block` in `crates/cli/tests/cluster/stores.rs` |
 | What was shared with a group's members outlived the provider's deleting that group, and the provider could take over a store's group by its name. | A deletion takes the tuples that cannot deny, and the name needs a hand-over. | `a_bound_store_follows_the_providers_groups_and_keeps_their_blocks` in `crates/cli/tests/cluster/stores.rs` |
+| Prometheus could verify no enrolled server's certificate: its issuer's name was outside the issuer's own name constraint. | The name is `NODE.issuer.cache.inforce`. | "Prometheus, over https" in `deploy/tests/rehearse.sh` |
+| `cert revoke --publish` refused a `ca` from the config file. | The command checks for it, and not the parser. | `the_operators_pages_work_as_printed` in `crates/cli/tests/cluster/deployment.rs` |

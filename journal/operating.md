@@ -50,13 +50,14 @@ A newcomer needed 14 steps to deploy, and met 3 errors in the documents. Most st
 | A command that logs in to each machine | Not built. Every hospital has its own tool for that. |
 | **`inforce setup` writes one directory for each kind of machine**, and `rsync` copies them | Kept. The https ports use the members' own certificates, so a first check needs no second authority. A second run keeps keys and edits, so it also serves to replace a node. |
 
-The price is that a client must reach a server's https port as `NAME.cache.inforce`, since a node's issuer can sign no other name.
+The price is that a client must expect a name under `cache.inforce` at a server's https port, since a node's issuer can sign no other.
 
 **The test types the pages into a shell.** It boots 9 Debian systems over one read-only root, each with its own systemd and network namespace. It follows the deployment
 page, and then every block of the runbook, `nodes.md` and `certificates.md`, with the disasters that they presume in between. A block that nobody runs fails the test. It took 44 s on a busy machine.
 The operator's system enters the others' namespaces in place of `ssh`, so no daemon listens. That works only because their PID namespaces lie beneath its own.
 
-Running the pages found one bug: `cert revoke --publish` refused a `ca` that came from the config file, because the parser's `requires` overlooks defaults.
+Running it all found 2 bugs. `cert revoke --publish` refused a `ca` that came from the config file, because the parser's `requires` overlooks defaults.
+Prometheus refused every enrolled server, because Go holds an intermediate authority's own name to its name constraint, which our TLS library does not.
 Writing them out showed that the units gave an agent no writable place for its certificate, so it could not have enrolled, and that the Kubernetes nodes lacked their issuers.
 
 ## Left open

@@ -1,6 +1,6 @@
-# nodes.yml and agents.yml list the targets, as in [{targets: ["node-1:7401"]}] and
-# [{targets: ["web-1.cache.inforce:7402"]}]. https-ca.pem is a copy of cluster/operator/ca.pem.
+# nodes.yml and agents.yml list the targets, as in: [{targets: ["node-1:7401"]}]
 # Any other discovery will do, so long as the jobs keep these names. Scraping needs no token.
+# https-ca.pem is a copy of cluster/operator/ca.pem.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -15,5 +15,6 @@ scrape_configs:
 
   - job_name: inforce-agent
     scheme: https
-    tls_config: {ca_file: https-ca.pem}
+    # Every enrolled server's certificate has this name.
+    tls_config: {ca_file: https-ca.pem, server_name: cache.inforce}
     file_sd_configs: [{files: [agents.yml]}]

@@ -25,7 +25,7 @@ main_pid() { systemctl show --value --property MainPID "inforce-$1"; }
 step "a new machine, which knows the node's name only from DNS"
 eventually systemctl is-system-running --wait
 dnsmasq --no-resolv --local=/example/ --host-record=node-1.example,127.0.0.1
-echo "127.0.0.1 localhost web-1.cache.inforce" >/etc/hosts
+echo "127.0.0.1 localhost" >/etc/hosts
 echo "nameserver 127.0.0.1" >/etc/resolv.conf
 
 step "installing, which enables nothing"
@@ -113,7 +113,7 @@ eventually journalctl --priority alert --grep "inforce-trim.service has failed"
 step "Prometheus, over https"
 cp "$deploy"/monitoring/*.yml . && cp cluster/operator/ca.pem https-ca.pem
 echo '[{targets: ["node-1.example:7401"]}]' >nodes.yml
-echo '[{targets: ["web-1.cache.inforce:7402"]}]' >agents.yml
+echo '[{targets: ["node-1.example:7402"]}]' >agents.yml
 promtool check config prometheus.yml >promtool.log
 sed -i s/15s/1s/ prometheus.yml
 prometheus --config.file=prometheus.yml --storage.tsdb.path=samples &>prometheus.log &

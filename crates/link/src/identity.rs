@@ -17,6 +17,7 @@ pub enum Identity {
     /// A server that has only an enrolment token, which it may trade for a certificate.
     Enrolling(CacheName),
     /// The key with which a node signs servers' certificates. It may open no link.
+    /// Go holds an authority to its own name constraint, so this name is under `cache.inforce`.
     Issuer(NodeName),
 }
 
@@ -52,7 +53,7 @@ impl fmt::Display for Identity {
             Self::Cache(name) => write!(f, "{name}.cache.inforce"),
             Self::Operator(name) => write!(f, "{name}.operator.inforce"),
             Self::Enrolling(name) => write!(f, "{name}.enrolling.cache.inforce"),
-            Self::Issuer(name) => write!(f, "{name}.issuer.inforce"),
+            Self::Issuer(name) => write!(f, "{name}.issuer.cache.inforce"),
         }
     }
 }
@@ -65,7 +66,7 @@ impl FromStr for Identity {
             Some((name, "node.inforce")) => name.parse().map(Self::Node).ok(),
             Some((name, "cache.inforce")) => name.parse().map(Self::Cache).ok(),
             Some((name, "enrolling.cache.inforce")) => name.parse().map(Self::Enrolling).ok(),
-            Some((name, "issuer.inforce")) => name.parse().map(Self::Issuer).ok(),
+            Some((name, "issuer.cache.inforce")) => name.parse().map(Self::Issuer).ok(),
             Some((name, "operator.inforce")) => {
                 name.parse::<NodeName>().map(|_| Self::Operator(name.to_owned())).ok()
             }
