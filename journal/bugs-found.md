@@ -254,3 +254,4 @@ Each test fails without its fix.
 | What was shared with a group's members outlived the provider's deleting that group, and the provider could take over a store's group by its name. | A deletion takes the tuples that cannot deny, and the name needs a hand-over. | `a_bound_store_follows_the_providers_groups_and_keeps_their_blocks` in `crates/cli/tests/cluster/stores.rs` |
 | Prometheus could verify no enrolled server's certificate: its issuer's name was outside the issuer's own name constraint. | The name is `NODE.issuer.cache.inforce`. | "Prometheus, over https" in `deploy/tests/rehearse.sh` |
 | `cert revoke --publish` refused a `ca` from the config file. | The command checks for it, and not the parser. | `the_operators_pages_work_as_printed` in `crates/cli/tests/cluster/deployment.rs` |
+| Where groups can be blocked, the members of any deleted group kept the access of its parents. | Its tuples are spared only if a block reaches through it. | `a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_it` in `crates/cli/tests/cluster/stores.rs` |

@@ -51,6 +51,8 @@ A worker from before this change refuses, as `damaged`, a check whose subject ha
 
 None of these was built but the last. One conflict has no good answer: a tuple that both grants and denies, at an offboarding. It stays, the receipt says so,
 and the provider cannot give its name to anybody else until an administrator has looked.
+The label alone was too coarse for a deleted group: once any group can be blocked, every membership can deny, so its members kept all that its parents gave.
+A deletion therefore first searches upwards from that group for a real block, and spares nothing if there is none.
 
 ## Reasons, receipts and the past
 
@@ -59,6 +61,7 @@ and the provider cannot give its name to anybody else until an administrator has
   a burst's reply waits for its receipt: of 20,000 tuples that 2 relations read, it checks 724 and lists the rest as unchecked.
 - The study had the evaluator name the records that it lacks, and repeat. That takes a pass over the trail for each record. The past instead takes all that lies
   below the object, a level at a time. Which store had a name, and which models answered, are facts in the trail like any other, so the same undoing finds them.
+  So are the labels that may have conditions. Asking the model of that time was wrong: it ignores a tuple with a condition that only an earlier model admitted.
 - A scope for tuples is a spelling within `change_under`, because a new field in `Rights` would change the format of every old appointment.
 
 ## How we know

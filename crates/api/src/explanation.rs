@@ -1,7 +1,7 @@
 //! The reply of `GET /v1/explain`: why a check is allowed or denied.
 
 use inforce_protocol::Position;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Grant, HeldGrant, Name, StoreName, Timestamp, TupleCondition, Ulid, Verdict};
@@ -124,7 +124,13 @@ pub struct HeldTuple {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
     /// The condition under which it counts.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "condition")]
     #[schema(value_type = Option<Object>)]
     pub condition: Option<TupleCondition>,
+}
+
+/// A context is read from JSON text, which a tagged enum such as [`Because`] no longer has.
+fn condition<'de, D: Deserializer<'de>>(from: D) -> Result<Option<TupleCondition>, D::Error> {
+    let text = serde_json::Value::deserialize(from)?.to_string();
+    serde_json::from_str(&text).map_err(serde::de::Error::custom)
 }

@@ -43,6 +43,8 @@ pub enum FactKind {
     Store,
     /// A store's id, the number of models that the cluster had had before, and the id of a model that answers.
     Model,
+    /// A store's id, and a label such as `doc#viewer@user` whose tuples may have conditions.
+    Conditional,
 }
 
 /// A request that is about the service itself.

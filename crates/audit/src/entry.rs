@@ -113,7 +113,9 @@ fn fact_matches(fact: &Fact<&str>, query: &AuditQuery, groups: &Groups<'_>) -> b
         FactKind::Grant | FactKind::Tuple => names_match(query, &[holder], &[to]),
         FactKind::Membership | FactKind::Suspension => names_match(query, &[holder, to], &[]),
         FactKind::Parent => names_match(query, &[], &[from, to]),
-        FactKind::Role | FactKind::Store | FactKind::Model => names_match(query, &[], &[]),
+        FactKind::Role | FactKind::Store | FactKind::Model | FactKind::Conditional => {
+            names_match(query, &[], &[])
+        }
     }
 }
 

@@ -190,8 +190,12 @@ impl Pin {
         let home = KINDS.into_iter().find(|it| it.0 == kind);
         let edges =
             home.and_then(|(_, relation, space)| Some(view.edges(relation, view.id(space, from)?)));
-        let of_stores =
-            self.stores.facts(from).into_iter().filter(|it| it.kind == kind && it.from == from);
+        let of_stores = home
+            .is_none()
+            .then(|| self.stores.facts(from))
+            .into_iter()
+            .flatten()
+            .filter(|it| it.kind == kind && it.from == from);
         edges.into_iter().flatten().map(|edge| self.fact(edge)).chain(Vec::from_iter(of_stores))
     }
 

@@ -10,6 +10,7 @@ pub(crate) mod proof;
 mod queries;
 mod sweep;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
@@ -95,9 +96,12 @@ pub struct Model {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Label {
     pub(crate) store: String,
+    pub(crate) name: String,
     pub(crate) mirror: Mirror,
     /// Set for good by any model under which it can deny, since that model may come back.
     pub(crate) can_deny: bool,
+    /// Likewise, if it can deny on its own object.
+    pub(crate) denies_at_home: bool,
     /// By the last model that had it.
     pub(crate) can_grant: bool,
     /// Set for good by any model that admits a condition on it.
@@ -130,10 +134,11 @@ impl Stores {
         self.by_id.get(self.by_name.get(store).map_or(store, String::as_str))
     }
 
-    /// What the audit trail says of that store: what it answers to, and by which models.
-    pub(crate) fn facts(&self, store: &str) -> Vec<Fact<String>> {
-        let Some(Store { id, name, answers_to_name, models, .. }) = self.find(store) else {
-            return Vec::new();
+    /// What the audit trail says of that store: what it answers to, by which models, and which
+    /// of its tuples may have conditions.
+    pub(crate) fn facts(&self, store: &str) -> BTreeSet<Fact<String>> {
+        let Some(Store { id, name, answers_to_name, models, labels, .. }) = self.find(store) else {
+            return BTreeSet::new();
         };
         let names = [id].into_iter().chain(answers_to_name.then_some(name));
         let names = names.map(|from| {
@@ -143,7 +148,17 @@ impl Stores {
             let (action, to) = (model.nth.to_string(), model.id.clone());
             Fact { kind: FactKind::Model, from: id.clone(), action, to }
         });
-        names.chain(models).collect()
+        let conditional = labels.iter().map(|id| &self.labels[id]).filter(|it| it.has_conditions);
+        let conditional = conditional.map(|label| {
+            Fact {
+                kind: FactKind::Conditional,
+                from: id.as_str(),
+                action: "",
+                to: label.name.as_str(),
+            }
+            .owned()
+        });
+        names.chain(models).chain(conditional).collect()
     }
 
     /// Whether there is nothing to keep, as in every cluster that has only grants.
@@ -172,6 +187,14 @@ impl Stores {
     /// Whether removing `edge` could give somebody access.
     pub(crate) fn can_deny(&self, edge: Edge) -> bool {
         edge.relation.holds_tuples() && self.labels[&edge.to.0].can_deny
+    }
+}
+
+impl Label {
+    /// Whether its tuples just put one group within another, and deny nothing by themselves.
+    fn only_nests(&self) -> bool {
+        !self.denies_at_home
+            && self.name.split_once('@').is_some_and(|(outer, inner)| outer == inner)
     }
 }
 

@@ -66,6 +66,8 @@ pub struct Label {
     pub can_deny: bool,
     /// Whether such a tuple can give a permission: a relation that no exclusion subtracts.
     pub can_grant: bool,
+    /// Whether it can deny a check on its own object, without a userset or a link that leads to it.
+    pub denies_at_home: bool,
 }
 
 impl Plan {

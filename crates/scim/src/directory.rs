@@ -390,10 +390,12 @@ impl Directory {
 
     fn delete(&mut self, id: Id, entry: LogEntry, access: &mut Access<'_>) -> Result<(), Error> {
         let record = self.take(id).ok_or(Error::NotFound)?;
-        access.delete_tuples(&record.subject);
-        access.vacate(&record.subject)?;
         match id.kind {
-            Kind::User => self.deactivate(&record.subject, entry, access)?,
+            Kind::User => {
+                access.delete_tuples(&record.subject, true);
+                access.vacate(&record.subject)?;
+                self.deactivate(&record.subject, entry, access)?;
+            }
             Kind::Group => access.disband(&record.subject)?,
         }
         self.unlink(id);

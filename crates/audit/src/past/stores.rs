@@ -18,6 +18,8 @@ struct PastModel {
     id: String,
     json: String,
     plan: Plan,
+    /// The labels whose tuples may have had conditions, even ones that this model does not admit.
+    conditional: BTreeSet<String>,
 }
 
 impl PastModel {
@@ -113,7 +115,9 @@ impl Reader {
             _ => self.definition(&model, position)?,
         };
         let plan = Plan::compile(&json).expect("a valid model stays valid");
-        Ok(PastModel { store, id: model.to, json, plan })
+        let conditional =
+            facts(FactKind::Conditional, &store)?.into_iter().map(|it| it.to).collect();
+        Ok(PastModel { store, id: model.to, json, plan, conditional })
     }
 
     /// The JSON of a retired model, from the record that wrote it.
@@ -168,7 +172,7 @@ impl Reader {
         let own = self.facts_at(position, [(FactKind::Tuple, user)].into(), present)?;
         tuples.extend(own.into_iter().filter(|it| walked.contains(&it.to)));
         let may_have_condition = |it: &Fact<String>| {
-            model.label(&it.borrowed()).is_some_and(|it| !it.conditions.is_empty())
+            model.label(&it.borrowed()).is_some_and(|it| model.conditional.contains(&it.name))
         };
         if tuples.iter().any(may_have_condition) { Err(ReadError::Conditional) } else { Ok(tuples) }
     }

@@ -155,6 +155,77 @@ async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
 }
 
 #[tokio::test]
+async fn a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_it() {
+    let cluster = Cluster::start(1).await;
+    cluster
+        .hospital(&[
+            "user:* treats patient:1",
+            "group:barred#member blocked patient:1",
+            "group:staff#member treats patient:2",
+        ])
+        .await;
+    cluster.inforce("store bind h member").run().await.succeeded();
+    let provider = cluster.provider();
+    for (user, parent, after) in [("ana", "staff", [true, false]), ("bo", "barred", [false, false])]
+    {
+        let (_, id) = provider.create("Users", json!({"userName": user})).await;
+        let team = json!({"displayName": format!("Team {user}"), "members": [{"value": id}]});
+        let (team, _) = provider.create("Groups", team).await;
+        let join = cluster
+            .inforce("join")
+            .arg(format!("group/Team {user}"))
+            .arg(format!("group/{parent}"));
+        join.run().await.succeeded();
+        assert_eq!(
+            [cluster.reads(user, 1).await, cluster.reads(user, 2).await],
+            [parent == "staff"; 2]
+        );
+        assert_eq!(provider.send(Method::DELETE, &team, Value::Null).await.0, 204);
+        assert_eq!([cluster.reads(user, 1).await, cluster.reads(user, 2).await], after);
+    }
+}
+
+#[tokio::test]
+async fn a_condition_moves_with_its_tuple_and_is_never_guessed_at() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&["user:* treats patient:1"]).await;
+    let mut definition = model(true);
+    definition["conditions"] = json!({"late": {"name": "late", "expression": "hour > from", "parameters": {
+        "hour": {"type_name": "TYPE_NAME_INT"}, "from": {"type_name": "TYPE_NAME_INT"}}}});
+    definition["type_definitions"][2]["metadata"]["relations"]["blocked"] =
+        json!({"directly_related_user_types": [{"type": "user", "condition": "late"}]});
+    let apply = async |change: Value| {
+        cluster.inforce("apply - --json").feed(&change.to_string()).await.json()
+    };
+    apply(json!({"op": "write_model", "store": "h", "definition": definition})).await;
+    for from in [17, 18] {
+        let receipt = apply(json!({"op": "write_tuple", "store": "h", "user": "user:ana", "relation": "blocked", "object": "patient:1",
+                                   "condition": {"name": "late", "context": {"from": from}}})).await;
+        assert_eq!((&receipt["changed"], &receipt["unchecked"]), (&json!(1), &json!([0])));
+    }
+    let (ana, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
+    cluster.provider().patch(&ana, rename("userName", "anna")).await;
+
+    let (export, before) =
+        (cluster.inforce("export --store h").run().await.succeeded(), cluster.export_store().await);
+    let other = Cluster::start(0).await;
+    other.inforce("import -").feed(&export).await.succeeded();
+    assert_eq!(other.export_store().await, before);
+    let check = "explain user:anna reader patient:1 --store h";
+    let explain =
+        async |context| other.inforce(&format!("{check} --context {context}")).run().await;
+    explain(r#"{"hour":19}"#).await.ended(0, "user:anna blocked patient:1 if late");
+    explain(r#"{"hour":18}"#).await.ended(0, "allowed at");
+    explain("{}").await.ended(2, "hour");
+
+    // This model ignores the block, which the trail cannot tell from one without a condition.
+    cluster.write_model(true).await;
+    cluster.inforce(check).run().await.ended(0, "allowed at");
+    let ran = cluster.inforce(&format!("audit {check} --at {}", Timestamp::now())).run().await;
+    assert!(ran.code != Some(0) && ran.stderr.contains("condition"), "{ran:?}");
+}
+
+#[tokio::test]
 async fn reasons_and_receipts_name_the_tuples() {
     let cluster = Cluster::start(0).await;
     let tuples = [

@@ -35,8 +35,8 @@ impl Batch<'_> {
             _ => unreachable!("{op:?} does not stand alone"),
         }
         let after = self.stores.facts(store);
-        let removed = before.iter().filter(|it| !after.contains(it)).map(|it| (it.clone(), false));
-        let added = after.iter().filter(|it| !before.contains(it)).map(|it| (it.clone(), true));
+        let removed = before.difference(&after).map(|it| (it.clone(), false));
+        let added = after.difference(&before).map(|it| (it.clone(), true));
         self.restructured = Some(removed.chain(added).collect());
         self.changes += 1;
     }
@@ -129,6 +129,7 @@ impl Batch<'_> {
         let label = &mut self.stores.labels[&id];
         label.can_grant = wanted.can_grant;
         label.can_deny |= wanted.can_deny;
+        label.denies_at_home |= wanted.denies_at_home;
         label.has_conditions |= !wanted.conditions.is_empty();
         if wanted.is_mirrored {
             // The model was refused until the label had no tuple left to copy.
@@ -141,7 +142,10 @@ impl Batch<'_> {
         let id = self.built_id(Space::Action, &plan::label_name(&store.id, name));
         if store.labels.insert(id.0).is_none() {
             self.fill(id, [plan::ANCHOR]);
-            self.stores.labels.insert(id.0, Label { store: store.id.clone(), ..Label::default() });
+            self.stores.labels.insert(
+                id.0,
+                Label { store: store.id.clone(), name: name.to_owned(), ..Label::default() },
+            );
         }
         id.0
     }

@@ -20,9 +20,11 @@ pub(super) fn lower(mut graph: Graph, conditions: BTreeMap<String, String>) -> P
 /// Any relation can be checked, so a label can deny if any reaches it through an odd number of
 /// exclusions.
 fn mark_labels(Graph { rules, labels, .. }: &mut Graph) {
-    let reached = walk(rules, 0..rules.len(), |label, negated| labels[label].can_deny |= negated);
+    let reached =
+        walk(rules, 0..rules.len(), true, |label, negated| labels[label].can_deny |= negated);
     let permissions = (0..rules.len()).filter(|&place| !reached[place][1]);
-    walk(rules, permissions, |label, negated| labels[label].can_grant |= !negated);
+    walk(rules, permissions, true, |label, negated| labels[label].can_grant |= !negated);
+    walk(rules, 0..rules.len(), false, |label, negated| labels[label].denies_at_home |= negated);
 }
 
 /// Visits the labels that `starts` lead to, and says whether each is under an odd number of
@@ -30,6 +32,7 @@ fn mark_labels(Graph { rules, labels, .. }: &mut Graph) {
 fn walk(
     rules: &[Rule],
     starts: impl Iterator<Item = usize>,
+    follows_tuples: bool,
     mut visit: impl FnMut(usize, bool),
 ) -> Vec<[bool; 2]> {
     let mut unvisited = Vec::from_iter(starts.map(|place| (place, false)));
@@ -39,6 +42,7 @@ fn walk(
             rules[place].each_leaf(negated, &mut |leaf, negated| {
                 let (label, target) = references(leaf);
                 label.into_iter().for_each(|label| visit(label, negated));
+                let target = target.filter(|_| follows_tuples || label.is_none());
                 unvisited.extend(target.map(|target| (target, negated)));
             });
         }

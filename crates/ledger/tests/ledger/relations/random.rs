@@ -120,6 +120,7 @@ impl History {
                                 self.tuples
                             );
                             counts[usize::from(!expected)] += 1;
+                            self.node.check_reason(id, &question, &self.tuples);
                         }
                     }
                 }

@@ -1,5 +1,7 @@
 //! Explanations and receipts under a model, and stores that follow the directory.
 
+use std::collections::BTreeSet;
+
 use inforce_api::{Because, Change, Finding, HeldTuple, Receipt, WriteRequest};
 use inforce_index::relate::Scope;
 use inforce_ledger::{Hazard, Request};
@@ -43,6 +45,24 @@ fn words(because: &Because) -> String {
 impl Node {
     fn explain(&self, question: &str) -> String {
         words(&self.ledger.pin().explain_in(Scope::new("s"), tuple(question)).unwrap().because)
+    }
+
+    /// A proof, or that of an exclusion, has only stored tuples, and leads to the question's object.
+    pub(super) fn check_reason(&self, model: &str, question: &str, stored: &BTreeSet<String>) {
+        let (scope, asked) = (Scope { model: Some(model), ..Scope::new("s") }, tuple(question));
+        let because = self.ledger.pin().explain_in(scope, asked).unwrap().because;
+        if let Because::Related { tuples, .. } | Because::Excluded { tuples, .. } = &because {
+            assert!(
+                spelled(tuples).iter().all(|it| stored.contains(it)),
+                "{question}: {because:?}"
+            );
+            let starts = |it: &HeldTuple| it.user == asked.user.to_string() || it.user == "user:*";
+            let ends = |it: &HeldTuple| it.object == asked.object.to_string();
+            // A userset is in itself without a tuple.
+            let is_whole = asked.user.relation.is_some()
+                || (tuples.iter().any(starts) && tuples.iter().any(ends));
+            assert!(is_whole, "{question}: {because:?}");
+        }
     }
 
     fn receipt(&mut self, changes: Value) -> Receipt {
