@@ -18,13 +18,13 @@ mod source;
 pub mod text;
 mod truth;
 
-use inforce_model::{ContextualTuple, Failure, Given, Malformed, Object, Parameter, Step, Tuple};
+use inforce_model::{ContextualTuple, Failure, Given, Malformed, Parameter, Step, Tuple};
 
 pub use self::conditions::{Conditions, Terms};
 use self::machine::{Asker, Machine};
 pub use self::machine::{MAX_DEPTH, MAX_VISITS};
 pub use self::overlay::Overlay;
-pub use self::source::Source;
+pub use self::source::{Lookup, Source};
 pub use self::truth::Truth;
 use crate::walk::Reached;
 use crate::{Damaged, Edge, Id, Relation, Space};
@@ -225,13 +225,19 @@ fn evaluate<S: Source>(
     spent: &mut usize,
 ) -> Result<bool, Stop> {
     let Tuple { user, relation, object } = question;
-    let names = [user.object, object].map(Object::subject);
-    let [holder, target] = source.find_subjects([&names[0], &names[1]])?;
+    let (mut user_name, mut object_name) = Default::default();
+    user.object.spell_subject(&mut user_name);
+    object.spell_subject(&mut object_name);
+    // The plan is found while the two subjects are on their way from memory.
+    let mut subjects = source.look_up([&user_name, &object_name])?;
     let chosen @ plan::Chosen { number: model, .. } = plan::choose(source, scope)?;
+    source.advance(&mut subjects)?;
     let definition = plan::definition(source, model, object.kind, Some(relation))?;
+    source.advance(&mut subjects)?;
     let definition = definition.ok_or(Unanswerable::UnknownRelation)?;
     let kind = plan::definition(source, model, user.object.kind, user.relation)?;
     let kind = kind.ok_or(Unanswerable::UnknownUser)?.0;
+    let (holder, target) = (source.finish(&subjects, 0)?, source.finish(&subjects, 1)?);
 
     let holder = holder.filter(|_| !user.is_wildcard());
     if let Some(suspended) = holder.map(|it| suspension(source, it)).transpose()?.flatten() {
@@ -240,8 +246,8 @@ fn evaluate<S: Source>(
     }
     // Names that the source lacks get ids that nothing has, so that they can still be compared.
     let object_id = target.map_or(Id(u32::MAX), |it| it.0);
-    let stranger = if user.object == object { object_id } else { Id(u32::MAX - 1) };
-    let (id, record) = (holder.map_or(stranger, |it| it.0), holder.map(|it| it.1));
+    let stranger = || if user.object == object { object_id } else { Id(u32::MAX - 1) };
+    let (id, record) = (holder.map_or_else(stranger, |it| it.0), holder.map(|it| it.1));
     let mut conditions = Conditions::under(chosen, scope);
     let truth = Machine::new(source, recorder, &mut conditions, Asker { id, record, kind })
         .run((object_id, target.map(|it| it.1)), definition)?;

@@ -13,6 +13,24 @@ const MAX_OBJECT_BYTES: usize = 1024;
 const USER: &str = "user";
 const WILDCARD: &str = "*";
 
+/// What each byte is to the spelling of a tuple, as bits.
+const MARKS: [u8; 256] = {
+    let (mut marks, mut byte) = ([0; 256], 0);
+    while byte < marks.len() {
+        marks[byte] = match byte as u8 {
+            ..=b' ' | 0x7f | b'#' | b':' => SEPARATOR,
+            b'@' => AT,
+            0x80.. => BEYOND_ASCII,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    marks
+};
+const SEPARATOR: u8 = 1;
+const AT: u8 = 2;
+const BEYOND_ASCII: u8 = 4;
+
 /// A part of a tuple that is misspelled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain them")]
@@ -53,6 +71,7 @@ pub struct Tuple<'a> {
 }
 
 /// The name of an object among the subjects, built without allocating.
+#[derive(Default)]
 pub struct SubjectName(ArrayString<MAX_OBJECT_BYTES>);
 
 impl Deref for SubjectName {
@@ -67,8 +86,8 @@ impl Deref for SubjectName {
 impl<'a> Object<'a> {
     #[inline]
     fn parse(text: &'a str) -> Option<Self> {
-        let (kind, id) = text.split_once(':')?;
-        let is_valid = is_type(kind) && is_word(id, b"#:") && text.len() <= MAX_OBJECT_BYTES;
+        let (kind, id) = split(text, b':')?;
+        let is_valid = is_type(kind) && is_word(id, 0) && text.len() <= MAX_OBJECT_BYTES;
         is_valid.then_some(Self { kind, id })
     }
 
@@ -76,13 +95,19 @@ impl<'a> Object<'a> {
     /// `ward/4`. That is how a suspension reaches every model.
     #[inline]
     pub fn subject(self) -> SubjectName {
-        let mut name = ArrayString::new();
-        if self.kind != USER || self.id.contains('/') {
+        let mut name = SubjectName::default();
+        self.spell_subject(&mut name);
+        name
+    }
+
+    /// The same, into an empty name. Moving a name copies all of its 1,024 bytes.
+    #[inline]
+    pub fn spell_subject(self, SubjectName(name): &mut SubjectName) {
+        if self.kind != USER || self.id.bytes().fold(false, |any, byte| any | (byte == b'/')) {
             name.push_str(self.kind);
             name.push('/');
         }
         name.push_str(self.id);
-        SubjectName(name)
     }
 
     /// The object of this type that is this [`subject`](Self::subject).
@@ -96,10 +121,13 @@ impl<'a> User<'a> {
     /// Checks the spelling.
     #[inline]
     pub fn parse(text: &'a str) -> Result<Self, Malformed> {
-        let (object, relation) = text.split_once('#').map_or((text, None), |(o, r)| (o, Some(r)));
+        if let Some(object) = Object::parse(text) {
+            return Ok(Self { object, relation: None });
+        }
+        let (object, relation) = split(text, b'#').ok_or(Malformed::User)?;
         let object = Object::parse(object).ok_or(Malformed::User)?;
-        let is_valid = relation.is_none_or(|it| is_relation(it) && !object.id.contains(WILDCARD));
-        is_valid.then_some(Self { object, relation }).ok_or(Malformed::User)
+        let is_valid = is_relation(relation) && !object.id.contains(WILDCARD);
+        is_valid.then_some(Self { object, relation: Some(relation) }).ok_or(Malformed::User)
     }
 
     /// Whether it stands for everybody of its type.
@@ -155,20 +183,28 @@ impl fmt::Display for User<'_> {
 
 #[inline]
 pub(crate) fn is_type(text: &str) -> bool {
-    text.len() <= MAX_TYPE_BYTES && is_word(text, b"#:@")
+    text.len() <= MAX_TYPE_BYTES && is_word(text, AT)
 }
 
 #[inline]
 pub(crate) fn is_relation(text: &str) -> bool {
-    text.len() <= MAX_RELATION_BYTES && is_word(text, b"#:@")
+    text.len() <= MAX_RELATION_BYTES && is_word(text, AT)
 }
 
+/// Whether `text` has no control character, space, `#` or `:`, and none of the `banned` marks.
 #[inline]
-fn is_word(text: &str, separators: &[u8]) -> bool {
-    let is_bad = |byte: u8| byte <= b' ' || byte == 0x7f || separators.contains(&byte);
+fn is_word(text: &str, banned: u8) -> bool {
+    let marks = text.bytes().fold(0, |marks, byte| marks | MARKS[usize::from(byte)]);
     !text.is_empty()
-        && !text.bytes().fold(false, |any, byte| any | is_bad(byte))
-        && (text.is_ascii() || !text.contains(char::is_control))
+        && marks & (SEPARATOR | banned) == 0
+        && (marks & BEYOND_ASCII == 0 || !text.contains(char::is_control))
+}
+
+/// `str::split_once`, without the set-up that pays only on long texts.
+#[inline]
+fn split(text: &str, separator: u8) -> Option<(&str, &str)> {
+    let at = text.bytes().position(|byte| byte == separator)?;
+    Some((&text[..at], &text[at + 1..]))
 }
 
 #[cfg(test)]

@@ -9,8 +9,6 @@
 //! and it never needs cleaning. A name that is found has been proved by its record. Only one that
 //! is *not* found rests on the table, so only then are the [buckets](super::bucket) verified.
 
-use std::hash::Hasher;
-
 use siphasher::sip::SipHasher13;
 
 use super::bucket::{BUCKET_WORDS, Bucket, Contents};
@@ -27,9 +25,7 @@ pub(crate) struct Hash(u32);
 impl Hash {
     #[inline]
     pub(crate) fn of(region: &Region, name: &[u8]) -> Self {
-        let mut hasher = SipHasher13::new_with_key(&region.label.hash_key);
-        hasher.write(name);
-        Self(hasher.finish() as u32)
+        Self(SipHasher13::new_with_key(&region.label.hash_key).hash(name) as u32)
     }
 }
 
@@ -69,6 +65,12 @@ impl<'a> Names<'a> {
     #[inline]
     pub(crate) fn prefetch(self, region: &Region, hash: Hash) {
         region.mapping.prefetch(self.extent.at as usize + self.home(hash) * BUCKET_WORDS);
+    }
+
+    /// The id that a name with this hash most likely has, if it has any. It is good only to prefetch.
+    #[inline]
+    pub(crate) fn guess(self, hash: Hash) -> Id {
+        self.find(hash, |id| Ok(Some(id))).ok().flatten().unwrap_or_default()
     }
 
     /// Offers `confirm` each id that a name with this hash may have, until it accepts one.

@@ -25,6 +25,8 @@ use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 
 /// Starts the name of every record here.
 pub const RESERVED: char = '\0';
+const STORE: &str = "\0store ";
+const DEFINITION: &str = "\0def ";
 
 /// An entry is two edges, one for each operand. Their targets hold its number and its code.
 pub const EDGES_PER_ENTRY: u32 = 2;
@@ -85,7 +87,7 @@ pub fn edges(record: Id, entries: impl IntoIterator<Item = Entry>) -> impl Itera
 
 /// The name of a store's record, by its id or by its name.
 pub fn store_name(store: &str) -> RecordName {
-    name(&["\0store ", store])
+    name(&[STORE, store])
 }
 
 /// The name of a model's record.
@@ -95,7 +97,7 @@ pub fn model_name(store: Id, model: &str) -> RecordName {
 
 /// The name of the record of `type` or `type#relation`.
 pub fn definition_name(model: ModelNumber, definition: &str) -> RecordName {
-    name(&["\0def ", &digits(model.0), definition])
+    name(&[DEFINITION, &digits(model.0), definition])
 }
 
 /// The `type` or `type#relation` in a name that [`definition_name`] gave.
@@ -141,7 +143,7 @@ pub fn model(source: &impl Source, scope: Scope<'_>) -> Result<ModelNumber, Stop
 pub(super) fn store_id(source: &impl Source, model: Chosen) -> Result<String, Damaged> {
     let mut name = Vec::new();
     source.copy_name(source.record(Space::Action, model.store)?, &mut name);
-    let id = name.strip_prefix(store_name("").as_bytes()).and_then(|id| str::from_utf8(id).ok());
+    let id = name.strip_prefix(STORE.as_bytes()).and_then(|id| str::from_utf8(id).ok());
     id.map(str::to_owned).ok_or(Damaged)
 }
 
@@ -150,7 +152,7 @@ pub(super) fn choose(
     source: &impl Source,
     Scope { store, model, .. }: Scope<'_>,
 ) -> Result<Chosen, Stop> {
-    let record = source.find(Space::Action, &store_name(store))?.ok_or(Unanswerable::NoStore)?;
+    let record = find(source, &[STORE, store])?.ok_or(Unanswerable::NoStore)?;
     let (flags, [store, newest]) = entry(source, record, 0)?;
     let number = match model {
         Some(id) => match source.find(Space::Action, &model_name(Id(store), id))? {
@@ -172,8 +174,10 @@ pub fn definition<S: Source>(
     kind: &str,
     relation: Option<&str>,
 ) -> Result<Option<(Id, S::Record)>, Damaged> {
-    let [mark, relation] = relation.map_or(["", ""], |relation| ["#", relation]);
-    source.find(Space::Action, &name(&["\0def ", &digits(model.0), kind, mark, relation]))
+    match relation {
+        Some(relation) => find(source, &[DEFINITION, &digits(model.0), kind, "#", relation]),
+        None => find(source, &[DEFINITION, &digits(model.0), kind]),
+    }
 }
 
 /// Step `nth` of a definition.
@@ -185,10 +189,19 @@ pub fn step<S: Source>(source: &S, definition: (Id, S::Record), nth: u32) -> Res
 }
 
 #[inline]
-fn entry<S: Source>(source: &S, (id, record): (Id, S::Record), nth: u32) -> Result<Entry, Damaged> {
-    let half = |half| source.seek(record, first_edge(id, nth, half))?.ok_or(Damaged);
-    let (first, second) = (half(0)?, half(1)?);
+fn entry<S: Source>(source: &S, record: (Id, S::Record), nth: u32) -> Result<Entry, Damaged> {
+    let [first, second] = source.plan_keys(record, nth)?;
     Ok((first.to.0 % (1 << CODE_BITS), [first.action.0, second.action.0]))
+}
+
+/// Finds the edges of an entry as any source can.
+pub(super) fn search<S: Source>(
+    source: &S,
+    (id, record): (Id, S::Record),
+    nth: u32,
+) -> Result<[Edge; 2], Damaged> {
+    let half = |half| source.seek(record, first_edge(id, nth, half))?.ok_or(Damaged);
+    Ok([half(0)?, half(1)?])
 }
 
 #[inline]
@@ -196,19 +209,36 @@ fn first_edge(record: Id, nth: u32, half: u32) -> Edge {
     Edge::link(Relation::Plan, record, Id((nth * EDGES_PER_ENTRY + half) << CODE_BITS))
 }
 
-#[inline]
 fn name(parts: &[&str]) -> RecordName {
     let mut name = RecordName::new();
-    if parts.iter().any(|part| name.try_push_str(part).is_err()) {
-        name.clear();
-    }
+    spell(&mut name, parts);
     name
 }
 
+/// The record among the actions that has this name, which is built in place.
+#[inline(always)]
+fn find<S: Source>(source: &S, parts: &[&str]) -> Result<Option<(Id, S::Record)>, Damaged> {
+    let mut name = RecordName::new();
+    spell(&mut name, parts);
+    source.find(Space::Action, &name)
+}
+
+/// Inlined, so that the parts whose lengths are known are copied without a call.
+#[inline(always)]
+fn spell(name: &mut RecordName, parts: &[&str]) {
+    if parts.iter().map(|part| part.len()).sum::<usize>() <= MAX_NAME_BYTES {
+        for part in parts {
+            name.push_str(part);
+        }
+    }
+}
+
 /// A number of 28 bits as 7 letters, which is quicker than formatting it.
-#[inline]
+#[inline(always)]
 fn digits(number: u32) -> ArrayString<7> {
     let mut digits = ArrayString::new();
-    (0..7).for_each(|nth| digits.push(char::from(b'a' + (number >> (4 * nth) & 0xf) as u8)));
+    for nth in 0..7 {
+        digits.push(char::from(b'a' + (number >> (4 * nth) & 0xf) as u8));
+    }
     digits
 }

@@ -1,10 +1,10 @@
 //! Where the evaluator reads records: a region, or anything else that can stand for one.
 
-use super::Terms;
+use super::{Terms, plan};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::{Damaged, Edge, Id, Space};
+use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// Names, and the sorted edges that leave them, at one position.
 pub trait Source {
@@ -31,10 +31,36 @@ pub trait Source {
         Terms::read(self, tuple)
     }
 
-    /// Finds two subjects, which a source may do faster together.
-    fn find_subjects(&self, names: [&str; 2]) -> Result<[Found<Self>; 2], Damaged> {
-        Ok([self.find(Space::Subject, names[0])?, self.find(Space::Subject, names[1])?])
+    /// The two edges of entry `nth` of a record of the [`plan`].
+    fn plan_keys(&self, record: (Id, Self::Record), nth: u32) -> Result<[Edge; 2], Damaged>
+    where
+        Self: Sized,
+    {
+        plan::search(self, record, nth)
     }
+
+    /// Begins to find two subjects.
+    fn look_up<'n>(&self, names: [&'n str; 2]) -> Result<Lookup<'n>, Damaged> {
+        Ok(Lookup { names, hashes: Default::default(), likely: None })
+    }
+
+    /// Asks for the memory that a lookup needs next. Only its speed depends on this.
+    fn advance(&self, _: &mut Lookup) -> Result<(), Damaged> {
+        Ok(())
+    }
+
+    /// The first or the second of those subjects.
+    fn finish(&self, lookup: &Lookup, nth: usize) -> Result<Found<Self>, Damaged> {
+        self.find(Space::Subject, lookup.names[nth])
+    }
+}
+
+/// Two subjects that are being found. In a region that takes 3 cache misses in a row, which the
+/// two share, and during which their caller can do other work.
+pub struct Lookup<'n> {
+    names: [&'n str; 2],
+    hashes: [Hash; 2],
+    likely: Option<[Id; 2]>,
 }
 
 type Found<S> = Option<(Id, <S as Source>::Record)>;
@@ -69,21 +95,42 @@ impl<'a> Source for State<'a> {
         record.name.copy_to(to);
     }
 
-    /// The two lookups take each of their cache misses together.
+    /// A plan's keys are numbered from zero, so those of a short one need no search.
     #[inline]
-    fn find_subjects(&self, names: [&str; 2]) -> Result<[Found<Self>; 2], Damaged> {
-        let (table, heads) = (self.names(Space::Subject)?, self.heads(Space::Subject)?);
+    fn plan_keys(&self, (id, record): (Id, Stored<'a>), nth: u32) -> Result<[Edge; 2], Damaged> {
+        let root = record.0.set(Relation::Plan)?.ok_or(Damaged)?;
+        let place = (nth * plan::EDGES_PER_ENTRY) as usize;
+        if root.shape.height > 0 || place + 1 >= root.len() {
+            return plan::search(self, (id, record), nth);
+        }
+        Ok([place, place + 1].map(|it| Edge::with_key(Relation::Plan, id, root.key(it))))
+    }
+
+    #[inline]
+    fn look_up<'n>(&self, names: [&'n str; 2]) -> Result<Lookup<'n>, Damaged> {
+        let table = self.names(Space::Subject)?;
         let hashes = names.map(|name| Hash::of(self.region, name.as_bytes()));
         hashes.iter().for_each(|&hash| table.prefetch(self.region, hash));
-        let first = |hash| table.find(hash, |id| Ok(Some(id)));
-        let likely = [first(hashes[0])?, first(hashes[1])?];
-        likely.iter().flatten().for_each(|&id| heads.prefetch(self.region, id));
-        likely.iter().flatten().for_each(|&id| heads.prefetch_record(self.region, id));
-        let found = |nth: usize| {
-            let found = self.find_hashed(Space::Subject, names[nth].as_bytes(), hashes[nth])?;
-            Ok::<_, Damaged>(found.map(|(id, record)| (id, Stored(record))))
-        };
-        Ok([found(0)?, found(1)?])
+        Ok(Lookup { names, hashes, likely: None })
+    }
+
+    #[inline]
+    fn advance(&self, lookup: &mut Lookup) -> Result<(), Damaged> {
+        let (table, heads) = (self.names(Space::Subject)?, self.heads(Space::Subject)?);
+        if let Some(likely) = lookup.likely {
+            likely.iter().for_each(|&id| heads.prefetch_record(self.region, id));
+            return Ok(());
+        }
+        let likely = lookup.hashes.map(|hash| table.guess(hash));
+        likely.iter().for_each(|&id| heads.prefetch(self.region, id));
+        lookup.likely = Some(likely);
+        Ok(())
+    }
+
+    #[inline]
+    fn finish(&self, lookup: &Lookup, nth: usize) -> Result<Found<Self>, Damaged> {
+        let (name, hash) = (lookup.names[nth].as_bytes(), lookup.hashes[nth]);
+        Ok(self.find_hashed(Space::Subject, name, hash)?.map(|(id, record)| (id, Stored(record))))
     }
 }
 
