@@ -225,11 +225,10 @@ fn evaluate<S: Source>(
     spent: &mut usize,
 ) -> Result<bool, Stop> {
     let Tuple { user, relation, object } = question;
-    let (mut user_name, mut object_name) = Default::default();
-    user.object.spell_subject(&mut user_name);
-    object.spell_subject(&mut object_name);
+    let (mut first, mut second) = Default::default();
+    let names = [user.object.subject_in(&mut first), object.subject_in(&mut second)];
     // The plan is found while the two subjects are on their way from memory.
-    let mut subjects = source.look_up([&user_name, &object_name])?;
+    let mut subjects = source.look_up(names)?;
     let chosen @ plan::Chosen { number: model, .. } = plan::choose(source, scope)?;
     source.advance(&mut subjects)?;
     let definition = plan::definition(source, model, object.kind, Some(relation))?;

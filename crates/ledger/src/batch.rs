@@ -94,9 +94,7 @@ impl<'a> Batch<'a> {
     /// Adds changes that the leader appended at `unix_ms`.
     pub(crate) fn extend(&mut self, ops: &[Op<'a>], unix_ms: u64) {
         for ops in ops.chunks(STRIDE) {
-            self.view.prefetch_names(ops.iter().flat_map(Op::costly_names));
-            let ends = Vec::from_iter(ops.iter().filter_map(Op::ends));
-            self.view.prefetch_names(ends.iter().flatten().map(|end| (Space::Subject, &**end)));
+            Op::prefetch(self.view, ops);
             ops.iter().for_each(|op| self.push(op, unix_ms));
         }
     }

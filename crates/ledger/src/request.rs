@@ -3,7 +3,7 @@
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
 use inforce_api::{Change, Must, Name, Precondition, Safeguard, WriteRequest, unix_ms};
-use inforce_index::Space;
+use inforce_index::{Space, View};
 use inforce_model::{Malformed, SubjectName, Tuple};
 use serde::{Deserialize, Serialize};
 
@@ -212,6 +212,13 @@ impl<'a> Op<'a> {
     pub fn ends(&self) -> Option<[SubjectName; 2]> {
         let tuple = self.tuple()?.parse().ok()?;
         Some([tuple.user.object.subject(), tuple.object.subject()])
+    }
+
+    /// Asks for the memory that `ops` will need to find their names and the ends of their tuples.
+    pub(crate) fn prefetch(view: View<'_>, ops: &[Self]) {
+        view.prefetch_names(ops.iter().flat_map(Self::costly_names));
+        let ends = Vec::from_iter(ops.iter().filter_map(Self::ends));
+        view.prefetch_names(ends.iter().flatten().map(|end| (Space::Subject, &**end)));
     }
 
     /// Its subjects and resources, of which there are millions. Actions are few, and always at hand.

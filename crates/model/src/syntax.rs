@@ -70,9 +70,8 @@ pub struct Tuple<'a> {
     pub object: Object<'a>,
 }
 
-/// The name of an object among the subjects, built without allocating.
-#[derive(Default)]
-pub struct SubjectName(ArrayString<MAX_OBJECT_BYTES>);
+/// The name of an object among the subjects.
+pub struct SubjectName(Box<str>);
 
 impl Deref for SubjectName {
     type Target = str;
@@ -95,19 +94,22 @@ impl<'a> Object<'a> {
     /// `ward/4`. That is how a suspension reaches every model.
     #[inline]
     pub fn subject(self) -> SubjectName {
-        let mut name = SubjectName::default();
-        self.spell_subject(&mut name);
-        name
+        SubjectName(self.subject_in(&mut ArrayString::new()).into())
     }
 
-    /// The same, into an empty name. Moving a name copies all of its 1,024 bytes.
+    /// The same without allocating, in an empty `buffer` if it is not just the id.
     #[inline]
-    pub fn spell_subject(self, SubjectName(name): &mut SubjectName) {
-        if self.kind != USER || self.id.bytes().fold(false, |any, byte| any | (byte == b'/')) {
-            name.push_str(self.kind);
-            name.push('/');
+    pub fn subject_in<'b>(self, buffer: &'b mut ArrayString<MAX_OBJECT_BYTES>) -> &'b str
+    where
+        'a: 'b,
+    {
+        if self.kind == USER && !self.id.bytes().fold(false, |any, byte| any | (byte == b'/')) {
+            return self.id;
         }
-        name.push_str(self.id);
+        buffer.push_str(self.kind);
+        buffer.push('/');
+        buffer.push_str(self.id);
+        buffer
     }
 
     /// The object of this type that is this [`subject`](Self::subject).

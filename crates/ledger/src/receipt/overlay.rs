@@ -99,7 +99,7 @@ impl<'a> Overlay<'a> {
         mut each: impl FnMut(Intent, bool),
     ) {
         for ops in ops.chunks(STRIDE) {
-            self.before.prefetch_names(ops.iter().flat_map(Op::costly_names));
+            Op::prefetch(self.before, ops);
             for op in ops {
                 let (intent, changed) = self.push(op, unix_ms);
                 each(intent, changed);
