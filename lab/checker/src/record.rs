@@ -14,6 +14,9 @@ use crate::history::{Event, Handle, Round};
 const EVENTS: &str = "events";
 const ROUNDS: &str = "rounds";
 
+/// The folder for the records of workers from before neighbours, whose [`Handle`] ends at its name.
+pub const BEFORE_NEIGHBOURS: &str = "before-neighbours";
+
 /// Appends records to a new file. A recorder that is killed loses what it had not flushed.
 pub struct Recorder<T> {
     file: BufWriter<File>,
@@ -78,7 +81,12 @@ pub(crate) fn read_rounds(
 ) -> io::Result<()> {
     let bytes = fs::read(path)?;
     let mut decoder = Decoder { rest: &bytes, damage: None };
-    if let Some(handle) = decoder.next() {
+    let handle = if path.parent().is_some_and(|folder| folder.ends_with(BEFORE_NEIGHBOURS)) {
+        decoder.next().map(|(server, name)| Handle { server, name, neighbours: 0 })
+    } else {
+        decoder.next()
+    };
+    if let Some(handle) = handle {
         visit(&handle, &mut std::iter::from_fn(|| decoder.next()));
     }
     decoder.finish(path)

@@ -52,7 +52,7 @@ enum Part {
 /// Runs the command. It fails if a promise was broken, and also if the run proved nothing.
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     match args.part {
-        None => return local::run(&args.trial),
+        None => return local::run(args.trial),
         Some(Part::Judge(args)) => return judge::run(&args),
         Some(Part::Administer(args)) => runtime()?.block_on(remote::administer(args))?,
         Some(Part::Probe(args)) => probe::run(&args)?,

@@ -6,9 +6,14 @@ use anyhow::{Result, ensure};
 use inforce_checker::{RECOVERY_TIME, history::Event};
 use tokio::time::sleep;
 
+use crate::binaries::Build;
 use crate::verify::{flags::Args, nemesis, testbed::Testbed};
 
-pub(crate) fn run(args: &Args) -> Result<ExitCode> {
+pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
+    if args.lease.is_none() {
+        let fixed = Build::find(args.binary.as_deref())?.default_lease();
+        args.lease = fixed.map(TryInto::try_into).transpose()?;
+    }
     ensure!(matches!(args.nodes, 3 | 5), "a cluster has 3 or 5 nodes");
     ensure!(args.servers >= 2 && args.workers >= 1, "it takes two servers, with a worker each");
     let dir = match &args.dir {
@@ -19,7 +24,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     println!("seed {seed}, logs and records in {}", dir.display());
 
-    crate::verify::runtime()?.block_on(perform(args, seed, &dir))?;
+    crate::verify::runtime()?.block_on(perform(&args, seed, &dir))?;
     let verdict = crate::verify::judge::verdict(&dir.join("records"))?;
     if verdict == ExitCode::SUCCESS && args.dir.is_none() {
         fs::remove_dir_all(dir)?;

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::{CacheState, Status};
 use inforce_checker::history::{self, Event, Fault, Reach};
+use inforce_checker::record::BEFORE_NEIGHBOURS;
 use inforce_faults::Network;
 use inforce_local::{Config, Fleet, Process, Server, ServerConfig};
 use inforce_protocol::LeaseLength;
@@ -85,6 +86,7 @@ impl Testbed {
     /// Returns once every server answers.
     pub(crate) async fn set(args: &Args, dir: &Path) -> Result<Self> {
         let Build { inforce, worker } = Build::find(args.binary.as_deref())?;
+        let has_neighbours = worker != inforce;
         let (clock, records) = (Clock::start(), dir.join("records"));
         println!("times count from {:.3}", clock.on_the_wall(history::Moment(0)));
         let event_log = EventLog::create(&records)?;
@@ -109,14 +111,15 @@ impl Testbed {
             args,
             worker,
             fleet: &fleet,
-            records: records.clone(),
+            records: if has_neighbours { records.clone() } else { records.join(BEFORE_NEIGHBOURS) },
             board,
             wire,
             clock,
         };
         let hosts: Vec<_> =
             (0..args.servers).map(|index| probe_flags.host(index)).collect::<Result<_>>()?;
-        let fallback_probes = probe_flags.fallback_probes(&hosts);
+        let fallback_probes =
+            probe_flags.fallback_probes(if has_neighbours { &hosts } else { &[] });
 
         let (layout, lease) = (args.layout, args.lease.map(LeaseLength::get));
         let mut testbed = Self {
