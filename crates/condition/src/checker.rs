@@ -4,13 +4,25 @@
 
 use std::thread;
 
-use cel_core::{CelType, Env, FunctionDecl, OverloadDecl};
+use cel_core::parser::{MacroRegistry, ParseOptions, parse_with_options};
+use cel_core::{CelType, Env, Expr, FunctionDecl, OverloadDecl, SpannedExpr};
 use inforce_model::{Condition, Kind, Type};
 
 use crate::program::Program;
 
 /// The checker's parser has no limit on depth. This holds an expression that is all parentheses.
 const STACK_BYTES: usize = 64 << 20;
+
+/// The macros of standard CEL. The checker knows more, and `optMap` doubles a tree at each use.
+const MACROS: [(&str, usize, bool); 7] = [
+    ("has", 1, false),
+    ("all", 2, true),
+    ("exists", 2, true),
+    ("exists_one", 2, true),
+    ("filter", 2, true),
+    ("map", 2, true),
+    ("map", 3, true),
+];
 
 /// The most of the checker's message that is passed on.
 const MAX_MESSAGE_BYTES: usize = 500;
@@ -44,11 +56,49 @@ fn check_one(condition: Condition<'_>) -> Result<(), String> {
         .with_function(FunctionDecl::new("ipaddress").with_overload(parse))
         .with_function(FunctionDecl::new("in_cidr").with_overload(in_cidr));
     condition.parameters().for_each(|(name, kind)| env.add_variable(name, cel_type(kind)));
-    let checked = env.compile(condition.expression()).map_err(|error| error.to_string())?;
-    match checked.result_type() {
-        Some(CelType::Bool) => Ok(()),
-        _ => Err("it must yield a bool".to_owned()),
+    let tree = parse_tree(condition.expression())?;
+    if !has_only_literal_keys(&tree) {
+        return Err("the keys of a map must be literals".to_owned());
     }
+    let checked = env.check(&tree);
+    match (checked.errors.first(), checked.get_type(tree.id)) {
+        (Some(error), _) => Err(error.to_string()),
+        (None, Some(CelType::Bool)) => Ok(()),
+        (None, _) => Err("it must yield a bool".to_owned()),
+    }
+}
+
+fn parse_tree(expression: &str) -> Result<SpannedExpr, String> {
+    let (all, mut macros) = (MacroRegistry::standard(), MacroRegistry::new());
+    let standard =
+        MACROS.iter().filter_map(|&(name, count, is_method)| all.lookup(name, count, is_method));
+    standard.for_each(|it| macros.register(it.clone()));
+    let parsed = parse_with_options(expression, ParseOptions::with_macros(macros)).into_result();
+    parsed.map_err(|errors| errors.first().map(ToString::to_string).unwrap_or_default())
+}
+
+/// With a variable as a key, each `map` could double the size of a type, and the time to check it.
+fn has_only_literal_keys(tree: &SpannedExpr) -> bool {
+    let is_literal =
+        |it: &Expr| matches!(it, Expr::String(_) | Expr::Int(_) | Expr::UInt(_) | Expr::Bool(_));
+    let operands: Vec<&SpannedExpr> = match &tree.node {
+        Expr::Map(entries) if entries.iter().all(|it| is_literal(&it.key.node)) => {
+            entries.iter().map(|it| &it.value).collect()
+        }
+        Expr::Map(_) | Expr::Struct { .. } => return false,
+        Expr::List(items) => items.iter().map(|it| &it.expr).collect(),
+        Expr::Unary { expr, .. }
+        | Expr::Member { expr, .. }
+        | Expr::MemberTestOnly { expr, .. } => vec![expr],
+        Expr::Binary { left, right, .. } | Expr::Index { expr: left, index: right, .. } => {
+            vec![left, right]
+        }
+        Expr::Ternary { cond, then_expr, else_expr } => vec![cond, then_expr, else_expr],
+        Expr::Call { expr, args } => args.iter().chain([&**expr]).collect(),
+        Expr::Comprehension(it) => vec![&it.iter_range, &it.loop_step],
+        _ => Vec::new(),
+    };
+    operands.into_iter().all(has_only_literal_keys)
 }
 
 fn cel_type(kind: Type<'_>) -> CelType {

@@ -10,7 +10,7 @@ use inforce_model::{Condition, Failure, Parameter};
 
 use crate::budget::{self, BYTES_PER_UNIT, Spent, spend};
 use crate::functions::environment;
-use crate::program::Program;
+use crate::program::{Program, with_stack};
 use crate::values::{Values, convert};
 
 /// A thread forgets all its programs when it has this many.
@@ -48,7 +48,8 @@ impl<'a> Evaluator<'a> {
     /// Every parameter needs a value, even one that the expression would not reach.
     pub fn holds(&mut self, condition: Condition<'_>, own: &str) -> Result<bool, Failure> {
         let mut left = self.left;
-        let guarded = || catch_unwind(AssertUnwindSafe(|| self.evaluate(condition, own)));
+        let evaluate = || with_stack(|| self.evaluate(condition, own));
+        let guarded = || catch_unwind(AssertUnwindSafe(evaluate));
         let outcome = budget::draw_on(&mut left, guarded);
         self.left = left;
         left.ok_or(Failure::TooCostly)?;

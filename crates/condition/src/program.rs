@@ -11,8 +11,18 @@ use cel::parser::PrattParser;
 use crate::budget::BYTES_PER_UNIT;
 use crate::functions::{LOOP, WEIGH};
 
+const NO_MESSAGES: &str = "there are no message types";
+
 /// The library parses and evaluates recursively, on the caller's stack.
 const MAX_DEPTH: u16 = 32;
+
+/// The deepest expression takes up to 384 KiB of that, and a thread of musl's has 128.
+const STACK_BYTES: usize = 512 << 10;
+
+/// Runs `work` on this stack if it has room for any program, or else on a new one.
+pub(crate) fn with_stack<T>(work: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(STACK_BYTES, 2 * STACK_BYTES, work)
+}
 
 pub(crate) struct Program {
     pub(crate) tree: IdedExpr,
@@ -51,11 +61,8 @@ fn meter(node: &mut IdedExpr, depth: u16) -> Result<usize, String> {
         Expr::List(list) => meter_all(&mut list.elements, depth)?,
         Expr::Map(map) => {
             let values = map.entries.iter_mut().map(|entry| match &mut entry.expr {
-                // With a variable as a key, each `map` could double the size of a type.
-                EntryExpr::MapEntry(it) if matches!(it.key.expr, Expr::Literal(_)) => {
-                    meter_all([&mut it.key, &mut it.value], depth)
-                }
-                _ => Err("the keys of a map must be literals".to_owned()),
+                EntryExpr::MapEntry(it) => meter_all([&mut it.key, &mut it.value], depth),
+                EntryExpr::StructField(_) => Err(NO_MESSAGES.to_owned()),
             });
             values.sum::<Result<_, _>>()?
         }
@@ -66,7 +73,7 @@ fn meter(node: &mut IdedExpr, depth: u16) -> Result<usize, String> {
             wrap(&mut it.iter_range, LOOP, Some(IdedExpr { id: 0, expr: each }));
             rest
         }
-        Expr::Struct(_) | Expr::Unspecified => return Err("there are no message types".into()),
+        Expr::Struct(_) | Expr::Unspecified => return Err(NO_MESSAGES.to_owned()),
     };
     if is_weighed {
         wrap(node, WEIGH, None);

@@ -14,8 +14,8 @@ use crate::relate::{self, Scope, Stop, Unanswerable};
 use crate::walk::{Reached, Walk, visit_all};
 use crate::{Edge, Id, Relation, Space};
 
-/// The units of work after which a call evaluates no further model: those of 10 of the costliest checks.
-const MAX_SPENT: usize = 1_000_000;
+/// The units of work after which a call evaluates no further model: those of 4 of the costliest checks.
+const MAX_SPENT: usize = 400_000;
 
 /// May this subject do this action on this resource?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
