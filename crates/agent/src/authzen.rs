@@ -1,5 +1,7 @@
 //! OpenID AuthZEN 1.0: evaluations and discovery. The searches are on the nodes.
 
+mod stores;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -21,6 +23,9 @@ pub(crate) fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(evaluation))
         .routes(routes!(evaluations))
         .routes(routes!(configuration))
+        .routes(routes!(stores::evaluation))
+        .routes(routes!(stores::evaluations))
+        .routes(routes!(stores::configuration))
         .layer(middleware::from_fn(echo_request_id))
 }
 
@@ -57,12 +62,12 @@ async fn evaluations(
 ) -> Result<Json<Decisions>, Problem> {
     expect_json(&headers)?;
     let (request, _memory) = api.bodies.json(body).await?;
-    let Evaluations { subject, action, resource, evaluations, options } = request;
-    let defaults = Evaluation { subject, action, resource };
+    let Evaluations { subject, action, resource, context, evaluations, options } = request;
+    let defaults = Evaluation { subject, action, resource, context };
     if evaluations.is_empty() {
         return Ok(Json(Decisions::One(evaluate(&api, &defaults).await?)));
     }
-    let checks = evaluations.iter().map(|it| defaults.check_item(it)).collect();
+    let checks = evaluations.iter().map(|it| Evaluation::of_item(it)?.check(&defaults)).collect();
     let evaluations = evaluate_all(&api, checks, options.evaluations_semantic).await?;
     Ok(Json(Decisions::Many { evaluations }))
 }
@@ -77,15 +82,19 @@ async fn configuration(
     State(api): Shared,
     BaseUrl(here): BaseUrl,
 ) -> Json<BTreeMap<String, String>> {
-    let evaluations = ["evaluation", "evaluations"]
-        .map(|it| (format!("access_{it}_endpoint"), format!("{here}/access/v1/{it}")));
     let searches = api.search_url.iter().flat_map(|url| {
         let url = url.trim_end_matches('/');
         ["subject", "resource", "action"]
             .map(|it| (format!("search_{it}_endpoint"), format!("{url}/access/v1/search/{it}")))
     });
-    let identity = ("policy_decision_point".to_owned(), here);
-    Json(searches.chain(evaluations).chain([identity]).collect())
+    Json(searches.chain(endpoints(here)).collect())
+}
+
+/// What discovery says of the decision point at `url`.
+fn endpoints(url: String) -> impl Iterator<Item = (String, String)> {
+    let evaluations = ["evaluation", "evaluations"]
+        .map(|it| (format!("access_{it}_endpoint"), format!("{url}/access/v1/{it}")));
+    evaluations.into_iter().chain([("policy_decision_point".to_owned(), url)])
 }
 
 async fn evaluate(api: &Api, evaluation: &Evaluation) -> Result<Decision, Problem> {

@@ -1,15 +1,16 @@
-//! The messages of OpenID AuthZEN 1.0. Unknown fields are ignored, as it demands, and so are
-//! `properties` and `context`: a decision here depends on three names and nothing else.
+//! The messages of OpenID AuthZEN 1.0. Unknown fields are ignored, as it demands. So are
+//! `properties` and `context`, unless a store answers: its conditions read them.
 
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use crate::{Grant, MAX_CHECKS, Name, Problem, ProblemKind, TypedId, bounded};
+use crate::{Check, Grant, MAX_CHECKS, Name, Problem, ProblemKind, TypedId, bounded};
 
 /// A subject or a resource. A search leaves out the id of what it looks for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Entity {
     /// Such as `user` or `ward`. It has no slash.
@@ -17,18 +18,26 @@ pub struct Entity {
     pub kind: String,
     /// Which one.
     pub id: String,
+    /// For a store's conditions, where each is the parameter `subject_KEY` or `resource_KEY`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub properties: Option<Box<RawValue>>,
 }
 
 /// What a subject does.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Action {
     /// An action or a role.
     pub name: String,
+    /// For a store's conditions, where each is the parameter `action_KEY`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub properties: Option<Box<RawValue>>,
 }
 
 /// May this subject do this action to this resource?
-#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Deserialize, ToSchema)]
 pub struct Evaluation {
     /// Who acts.
     pub subject: Option<Entity>,
@@ -36,6 +45,9 @@ pub struct Evaluation {
     pub action: Option<Action>,
     /// What they do it to.
     pub resource: Option<Entity>,
+    /// Parameters for a store's conditions. They override the properties.
+    #[schema(value_type = Option<Object>)]
+    pub context: Option<Box<RawValue>>,
 }
 
 /// Many evaluations, all answered at one position or all refused.
@@ -47,6 +59,9 @@ pub struct Evaluations {
     pub action: Option<Action>,
     /// For the evaluations that have none.
     pub resource: Option<Entity>,
+    /// For the evaluations that have none.
+    #[schema(value_type = Option<Object>)]
+    pub context: Option<Box<RawValue>>,
     /// With none, the request is a single evaluation. A malformed one spoils only itself.
     #[serde(default, deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")]
     #[schema(value_type = Vec<Evaluation>, max_items = 1_000)]
@@ -93,7 +108,7 @@ pub enum Context {
     /// It was made at this position.
     #[schema(value_type = u64)]
     Position(Position),
-    /// One of many evaluations was malformed, which makes it `false`.
+    /// One of many evaluations was malformed or has no answer, which makes it `false`.
     Error {
         /// What its status would have been alone.
         status: u16,
@@ -184,6 +199,14 @@ impl Entity {
         kind.ok_or_else(|| malformed("type", "it is missing"))
     }
 
+    /// The object of a model that it stands for.
+    fn object(&self, what: &str) -> Result<Name, Problem> {
+        if self.kind.contains(':') || self.id.contains('#') {
+            return Err(malformed(what, "a type may have no `:`, and an id no `#`"));
+        }
+        format!("{}:{}", self.kind, self.id).parse().map_err(|error| malformed(what, error))
+    }
+
     fn typed(&self) -> TypedId<'_> {
         TypedId { kind: &self.kind, id: &self.id }
     }
@@ -191,7 +214,7 @@ impl Entity {
 
 impl From<TypedId<'_>> for Found {
     fn from(TypedId { kind, id }: TypedId<'_>) -> Self {
-        Self::Entity(Entity { kind: kind.to_owned(), id: id.to_owned() })
+        Self::Entity(Entity { kind: kind.to_owned(), id: id.to_owned(), properties: None })
     }
 }
 
@@ -203,23 +226,59 @@ impl Action {
 }
 
 impl Evaluation {
-    /// The check that one `item` of a batch stands for, with these as its defaults.
-    pub fn check_item(&self, item: &RawValue) -> Result<Grant, Problem> {
-        let item: Self = serde_json::from_str(item.get()).map_err(|it| malformed("item", it))?;
-        item.check(self)
+    /// Reads one item of a batch.
+    pub fn of_item(item: &RawValue) -> Result<Self, Problem> {
+        serde_json::from_str(item.get()).map_err(|it| malformed("item", it))
     }
 
-    /// The check that it stands for, taking from `defaults` the parts that it lacks.
+    /// The check of grants that it stands for, taking from `defaults` the parts that it lacks.
     pub fn check(&self, defaults: &Self) -> Result<Grant, Problem> {
+        let (subject, action, resource) = self.parts(defaults)?;
+        Ok(Grant {
+            subject: subject.subject()?,
+            action: action.action()?,
+            resource: resource.resource()?,
+        })
+    }
+
+    /// The same under a model, with the context that OpenFGA would give it. It lacks its store.
+    pub fn relation_check(&self, defaults: &Self) -> Result<Check, Problem> {
+        let (subject, action, resource) = self.parts(defaults)?;
+        let sources = [
+            ("subject_", subject.properties.as_deref()),
+            ("resource_", resource.properties.as_deref()),
+            ("action_", action.properties.as_deref()),
+            ("", self.context.as_deref().or(defaults.context.as_deref())),
+        ];
+        let context = merge(sources).map_err(|error| malformed("context and properties", error))?;
+        let (subject, resource) = (subject.object("subject")?, resource.object("resource")?);
+        Ok(Check { context, ..Grant { subject, action: action.action()?, resource }.into() })
+    }
+
+    fn parts<'a>(
+        &'a self,
+        defaults: &'a Self,
+    ) -> Result<(&'a Entity, &'a Action, &'a Entity), Problem> {
         fn given<'a, T>(what: &str, parts: [&'a Option<T>; 2]) -> Result<&'a T, Problem> {
             parts.into_iter().flatten().next().ok_or_else(|| malformed(what, "it is missing"))
         }
-        Ok(Grant {
-            subject: given("subject", [&self.subject, &defaults.subject])?.subject()?,
-            action: given("action", [&self.action, &defaults.action])?.action()?,
-            resource: given("resource", [&self.resource, &defaults.resource])?.resource()?,
-        })
+        Ok((
+            given("subject", [&self.subject, &defaults.subject])?,
+            given("action", [&self.action, &defaults.action])?,
+            given("resource", [&self.resource, &defaults.resource])?,
+        ))
     }
+}
+
+/// One context from JSON objects, each with a prefix for its keys. The last value of a key wins.
+fn merge(sources: [(&str, Option<&RawValue>); 4]) -> serde_json::Result<crate::Context> {
+    let mut merged = Map::new();
+    for (prefix, json) in sources {
+        let bounded: crate::Context = json.map_or("null", RawValue::get).parse()?;
+        let values: Map<String, Value> = serde_json::from_str(&bounded)?;
+        merged.extend(values.into_iter().map(|(key, value)| (format!("{prefix}{key}"), value)));
+    }
+    merged.try_into()
 }
 
 impl Semantic {

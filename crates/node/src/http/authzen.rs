@@ -83,7 +83,8 @@ async fn search_action(State(api): Shared, asked: Asked) -> Result<Json<Results>
     let Asked { caller, search, window } = asked;
     let (subject, resource) = (search.subject.subject()?, search.resource.resource()?);
     answer(&api, &caller, move |pin| {
-        let show = |name: &str| Some(Found::Action(Action { name: name.to_owned() }));
+        let show =
+            |name: &str| Some(Found::Action(Action { name: name.to_owned(), properties: None }));
         window.page(pin, show, |count, wanted| {
             pin.actions_allowed([&subject, &resource], count, wanted)
         })
