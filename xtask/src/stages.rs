@@ -95,7 +95,12 @@ const TIDY: Stage = Stage::lint("tidy", tidy::run);
 const CLIPPY: Stage = Stage {
     needs: &[Need::Machine { what: "clippy", probe: "cargo clippy --version" }],
     ..Stage::lint("clippy", || {
-        sh("cargo clippy --quiet --workspace --all-targets -- --deny warnings")
+        sh("cargo clippy --quiet --workspace --all-targets -- --deny warnings")?;
+        // In the workspace every feature is on. A worker that uses none must build, and without CEL.
+        sh("cargo clippy --quiet --package inforce-worker -- --deny warnings")?;
+        sh(
+            "test -z \"$(cargo tree --package inforce-worker --edges normal | grep inforce-condition)\"",
+        )
     })
 };
 

@@ -78,7 +78,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         }
         (Hazard::TooManyConditions, _) => (
             BadRequest,
-            "a request may write 4 MiB of context, and a condition counts as 128 bytes; split it",
+            "a request may write 4 MiB of context, with about 100 bytes more for each condition and 32 for each value; split it",
         ),
         (Hazard::NoStore, _) => (NotFound, "there is no such store"),
         (Hazard::NoModel, _) => (NotFound, "the store has no model, or none with that id"),

@@ -36,12 +36,13 @@ pub const MAX_STORES: usize = 100_000;
 /// The most models of a store that answer. Writing one more retires the oldest.
 pub const MAX_MODELS: usize = 64;
 
-/// The bytes of context that one request may write, where each condition counts as 128 more.
+/// The [`condition_bytes`] that one request may write.
 pub const MAX_CONDITION_BYTES: usize = 4 << 20;
 
-/// What a tuple's condition counts towards that limit.
-pub const fn condition_bytes(context: &str) -> usize {
-    128 + context.len()
+/// What a tuple's condition counts towards that limit. Judging a value takes far longer than reading
+/// its bytes, so each character that can start one counts as 32 more.
+pub fn condition_bytes(context: &str) -> usize {
+    96 + context.len() + 32 * memchr::memchr3_iter(b',', b'[', b'{', context.as_bytes()).count()
 }
 
 /// The most labels of a store, those of retired models included while they have tuples.

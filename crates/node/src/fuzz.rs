@@ -4,6 +4,7 @@
 
 mod bindings;
 mod cases;
+mod conditions;
 mod requests;
 mod runner;
 mod stores;
@@ -28,6 +29,9 @@ fn fuzz(seeds: Range<u64>, scale: usize) {
         let mut runner = Runner::new();
         stores::fuzz(&mut runner, seed, REQUESTS_PER_SEED, scale);
         println!("stores: {}", runner.summary());
+        let mut runner = Runner::new();
+        conditions::fuzz(&mut runner, seed, REQUESTS_PER_SEED, scale);
+        println!("conditions: {}", runner.summary());
         let mut runner = Runner::new();
         bindings::fuzz(&mut runner, seed, REQUESTS_PER_SEED / 2, scale);
         println!("bindings: {}", runner.summary());

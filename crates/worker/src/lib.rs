@@ -16,6 +16,7 @@
 //! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
 //! If the cache's lease has only just lapsed, the check waits for the renewal: see [`Wait`].
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
+//! With the feature `conditions`, a model's conditions are evaluated. That allocates.
 
 mod cache;
 mod decisions;

@@ -17,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{Cluster, Inforce, Worker, eventually, http, inforce, reader};
 
-const CONFIRMED: &str = "--old-nodes-are-stopped";
+pub(crate) const CONFIRMED: &str = "--old-nodes-are-stopped";
 
 /// Restores into the nodes at these indexes in `nodes()`.
 pub(crate) fn restore(cluster: &Cluster, nodes: std::ops::Range<usize>, rest: &str) -> Inforce {

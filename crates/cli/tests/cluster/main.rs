@@ -13,6 +13,7 @@ mod bad_input;
 mod break_glass;
 mod certificates;
 mod command_line;
+mod conditions;
 mod decision_log;
 mod deployment;
 mod diagnosis;

@@ -102,7 +102,11 @@ fn write_model(runner: &mut Runner, shape: &str) -> bool {
     applied
 }
 
-fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value>) -> bool {
+pub(super) fn send(
+    runner: &mut Runner,
+    what: &str,
+    changes: impl IntoIterator<Item = Value>,
+) -> bool {
     let changes = changes.into_iter().map(|it| serde_json::from_value::<Change>(it).unwrap());
     runner.write(what, &Actor::root(), &WriteRequest::new(changes.collect()))
 }

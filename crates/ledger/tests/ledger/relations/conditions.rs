@@ -1,14 +1,14 @@
 //! Conditions and contextual tuples, case by case.
 
 use inforce_api::{Change, time};
-use inforce_index::relate::Unanswerable;
+use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Space, Writer};
 use inforce_ledger::{Hazard, MAX_CONDITION_BYTES, vet};
 use inforce_model::Parameter;
 use serde_json::{Value, json};
 
 use super::naive::Model;
-use super::{Node, change, given};
+use super::{Node, change, given, tuple};
 
 const NONE: [&str; 0] = [];
 
@@ -160,6 +160,21 @@ fn names(node: &Node) -> usize {
     (0..view.id_limit(Space::Action))
         .filter_map(|id| view.name(Space::Action, inforce_index::Id(id)))
         .count()
+}
+
+#[test]
+fn a_check_that_meets_no_condition_allocates_nothing() {
+    let node =
+        node(&["user:ana reads doc:1", "user:ana reads doc:2+low", "user:bo blocked doc:1+low"]);
+    let (pin, given) = (node.ledger.pin(), given(&json!({"x": 1}), NONE));
+    let scope = Scope { given: Some(&given), ..Scope::new("s") };
+    let check = |question| pin.relates(scope, tuple(question), &mut ());
+    let questions = ["user:ana sees doc:1", "user:cy sees doc:1"].map(tuple);
+    let heap = allocation_counter::measure(|| {
+        assert_eq!(questions.map(|it| pin.relates(scope, it, &mut ())), [Ok(true), Ok(false)]);
+    });
+    assert_eq!(heap.count_total, 0);
+    assert_eq!(check("user:ana sees doc:2"), Ok(true));
 }
 
 #[test]
