@@ -1,10 +1,10 @@
 //! Point-in-time checks under a model: the store, the model and the tuples of that time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_api::{Explanation, FactKind, Timestamp, unix_ms};
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_ledger::{Fact, Op, Pin, TupleKey};
+use inforce_ledger::{Fact, Ledger, Op, Pin, TupleKey};
 use inforce_model::{Label, Plan, Tuple};
 use inforce_protocol::Position;
 
@@ -67,29 +67,7 @@ impl Reader {
             &mut ledger,
             vec![Op::WriteModel { store, definition: &model.json, id: Some(&model.id) }],
         )?;
-        let spelled = Vec::from_iter(tuples.iter().filter_map(|fact| {
-            let Tuple { user, relation, object } =
-                Tuple::of_label(&model.label(&fact.borrowed())?.name, &fact.from, &fact.to)?;
-            Some((user.to_string(), relation, object.to_string()))
-        }));
-        let writes = spelled.iter().map(|(user, relation, object)| {
-            let tuple = TupleKey { store, user, relation, object };
-            Op::WriteTuple {
-                tuple,
-                model: None,
-                expires_unix_ms: None,
-                strict: false,
-                condition: None,
-            }
-        });
-        let writes = Vec::from_iter(writes);
-        // Leaving a misspelled tuple out could lose a block.
-        writes
-            .iter()
-            .filter_map(Op::tuple)
-            .try_for_each(|it| it.parse().map(drop))
-            .map_err(Unanswerable::from)?;
-        apply(&mut ledger, writes)?;
+        write_tuples(&mut ledger, &model, &tuples)?;
         let explanation = ledger.pin().explain_in(Scope::new(store), question)?;
         Ok(Explanation { position, ..explanation })
     }
@@ -176,4 +154,37 @@ impl Reader {
         };
         if tuples.iter().any(may_have_condition) { Err(ReadError::Conditional) } else { Ok(tuples) }
     }
+}
+
+fn write_tuples(
+    ledger: &mut Ledger,
+    model: &PastModel,
+    tuples: &[Fact<String>],
+) -> Result<(), inforce_ledger::Error> {
+    let store = model.store.as_str();
+    let spelled = Vec::from_iter(tuples.iter().filter_map(|fact| {
+        let label = &model.label(&fact.borrowed())?.name;
+        let Tuple { user, relation, object } = Tuple::of_label(label, &fact.from, &fact.to)?;
+        Some((fact, user.to_string(), relation, object.to_string()))
+    }));
+    let (mut writes, mut joins) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (fact, user, relation, object) in &spelled {
+        let tuple = TupleKey { store, user, relation, object };
+        // A group with a space in its name gets its tuples only through a binding.
+        let is_spelled = tuple.parse().is_ok_and(|it| *it.user.object.subject() == *fact.from);
+        if is_spelled {
+            let (model, expires_unix_ms, condition) = Default::default();
+            writes.push(Op::WriteTuple { tuple, model, expires_unix_ms, strict: false, condition });
+        } else {
+            joins
+                .entry(*relation)
+                .or_default()
+                .push(Op::Join { subject: &fact.from, group: &fact.to });
+        }
+    }
+    for (relation, joins) in joins {
+        apply(ledger, vec![Op::BindGroups { store, relation: Some(relation) }])?;
+        apply(ledger, joins)?;
+    }
+    apply(ledger, writes)
 }

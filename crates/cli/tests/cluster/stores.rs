@@ -180,7 +180,16 @@ async fn a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_
             [cluster.reads(user, 1).await, cluster.reads(user, 2).await],
             [parent == "staff"; 2]
         );
+        let past = format!(
+            "audit explain user:{user} member group:{parent} --store h --at {}",
+            Timestamp::now()
+        );
         assert_eq!(provider.send(Method::DELETE, &team, Value::Null).await.0, 204);
+        cluster
+            .inforce(&past)
+            .run()
+            .await
+            .ended(0, &format!("user:{user} member \"group:Team {user}\""));
         assert_eq!([cluster.reads(user, 1).await, cluster.reads(user, 2).await], after);
     }
 }
