@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{Backoff, NodeAddress};
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// One node being down is no reason to wait before trying the next.
 pub(crate) const FAILURES_BEFORE_BACKOFF: u32 = 2;
@@ -14,6 +15,9 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_
 /// A handshake begun during a partition may never finish, and a fresh one will once it has healed.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Enough for a handshake within a continent.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
+
 /// Dials after a backoff that grows with the number of `failures` in a row.
 pub(crate) async fn dial(
     dialer: &Dialer,
@@ -21,13 +25,77 @@ pub(crate) async fn dial(
     purpose: Purpose,
     failures: u32,
 ) -> Result<Link, LinkError> {
-    if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_BACKOFF) {
-        sleep(jittered(BACKOFF.delay(doublings))).await;
-    }
+    pause(failures).await;
     let dialing = timeout(jittered(DIAL_TIMEOUT), dialer.dial(node, purpose));
     dialing.await.unwrap_or(Err(LinkError::TimedOut))
 }
 
+/// Dials for a caller whom any node will do, so that a silent node holds up none of the others.
+#[derive(Default)]
+pub(crate) struct HedgedDials(JoinSet<Result<Link, LinkError>>);
+
+impl HedgedDials {
+    /// Like [`dial`], but waits for only [`HEDGE_AFTER`]. A dial that has not ended by then goes on,
+    /// and a later call may return its link.
+    pub(crate) async fn dial(
+        &mut self,
+        dialer: &Dialer,
+        node: &NodeAddress,
+        purpose: Purpose,
+        failures: u32,
+    ) -> Option<Result<Link, LinkError>> {
+        pause(failures).await;
+        let (dialer, node) = (dialer.clone(), node.clone());
+        self.0.spawn(async move { dial(&dialer, &node, purpose, 0).await });
+        let (deadline, mut last) = (Instant::now() + HEDGE_AFTER, None);
+        while !matches!(last, Some(Ok(_)))
+            && let Ok(Some(ended)) = timeout_at(deadline, self.0.join_next()).await
+        {
+            last = ended.ok();
+        }
+        last
+    }
+}
+
+async fn pause(failures: u32) {
+    if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_BACKOFF) {
+        sleep(jittered(BACKOFF.delay(doublings))).await;
+    }
+}
+
 fn jittered(span: Duration) -> Duration {
     span.mul_f64(rand::random_range(1.0..1.5))
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_link::{Acceptor, Authority, Credentials, Identity};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_node_holds_up_no_other_and_a_slow_one_is_not_given_up() {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = Authority::create(directory.path()).unwrap();
+        let credentials = |identity: Identity| {
+            let tls = directory.path().join(identity.to_string());
+            authority.issue(&identity, Authority::DEFAULT_LIFETIME, &tls).unwrap();
+            Credentials::load(&tls).unwrap()
+        };
+        let listen = async |name: &str| {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let node = format!("{name}={}", listener.local_addr().unwrap());
+            (node.parse::<NodeAddress>().unwrap(), listener)
+        };
+        let ((slow, listener), (silent, _silence)) = (listen("slow").await, listen("silent").await);
+        let acceptor = Acceptor::new(credentials(Identity::Node(slow.name)));
+        let dialer = Dialer::new(credentials(Identity::Cache("web".parse().unwrap())), Vec::new());
+
+        let mut dials = HedgedDials::default();
+        assert!(dials.dial(&dialer, &slow, Purpose::Feed, 0).await.is_none());
+        let _link = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+        let link = dials.dial(&dialer, &silent, Purpose::Feed, 1).await.unwrap().unwrap();
+        assert_eq!(link.peer_certificate().holder, Identity::Node(slow.name));
+    }
 }

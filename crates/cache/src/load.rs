@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use inforce_link::{Dialer, LinkError, Purpose};
+use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{FromFeeder, Head, NodeAddress};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
@@ -18,8 +18,9 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use self::relay::Relay;
 use self::stream::SnapshotStream;
+use crate::backoff::HedgedDials;
 use crate::state::State;
-use crate::{CacheError, Config, backoff};
+use crate::{CacheError, Config};
 
 /// Parts that may wait between the socket and the region.
 const PARTS_AHEAD: usize = 16;
@@ -31,6 +32,8 @@ const LOG_ONE_IN: u32 = 32;
 enum Failure {
     #[error(transparent)]
     Link(#[from] LinkError),
+    #[error("the node has not answered yet")]
+    Silent,
     #[error("the node stalled or sent something else")]
     NoSnapshot,
     #[error(transparent)]
@@ -39,12 +42,15 @@ enum Failure {
 
 /// Tries the nodes in turn until a whole snapshot has come.
 pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<State, CacheError> {
-    let mut relay = open_relay(config);
+    let (mut relay, mut dials) = (open_relay(config), HedgedDials::default());
     let mut nodes = nodes.to_vec();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
         let attempt = async {
-            let frames = ask(&config.dialer, node, relay.as_ref(), failures).await?;
+            let purpose = if relay.is_some() { Purpose::Share } else { Purpose::Feed };
+            let link = dials.dial(&config.dialer, node, purpose, failures).await;
+            let frames = ask(link.ok_or(Failure::Silent)??, &config.dialer, relay.as_ref()).await?;
+            dials = HedgedDials::default();
             let loaded = load(frames, config).await;
             // A peer may have caused a failure, so any retry downloads straight from a node.
             relay = None;
@@ -71,16 +77,11 @@ fn open_relay(config: &Config) -> Option<Relay> {
 }
 
 async fn ask(
+    link: Link,
     dialer: &Dialer,
-    node: &NodeAddress,
     relay: Option<&Relay>,
-    failures: u32,
 ) -> Result<SnapshotStream, Failure> {
-    let dial = |purpose| backoff::dial(dialer, node, purpose, failures);
-    let Some(relay) = relay else {
-        return SnapshotStream::direct(dial(Purpose::Feed).await?).await;
-    };
-    let link = dial(Purpose::Share).await?;
+    let Some(relay) = relay else { return SnapshotStream::direct(link).await };
     let (offer, spooler) = relay.begin();
     SnapshotStream::shared(link, dialer, offer, spooler).await
 }
