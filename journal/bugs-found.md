@@ -58,6 +58,13 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | With the leader frozen for 3 s, one run in four had writes waiting until it thawed, although another led after 0.6 s. A follower answered "unknown", the client failed over to the frozen node, and requests queued for it learned of its silence only a hundred at a time. | When one request finds a node silent, the client moves them all. A node proposes a write once more to the new leader before it says "unknown". | `writes_that_queue_for_a_frozen_node_all_move_on` in `crates/http/tests/client.rs` |
 | In a burst of 200,000, healthy agents lost their leases while waiting for the allocator's lock, which a thread of low priority held. | [An allocator that needs no lock for it.](bursts.md#refusals-that-were-not-the-bursts) | None that is sure to fail: it takes hundreds of agents and ill luck. `inforce-lab bench burst-large` showed it in five runs of seven. |
 
+## By real power loss
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| A cut left servers with torn checkpoints, so they downloaded the state. The nodes' saved ranges were not synced either. | [Both are synced.](starting.md#real-power-loss) | `a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_its_ranges` in `crates/cli/tests/cluster/disks.rs` |
+| A server that had to download waited up to 3 s for the dead node, on each round of the nodes. | It dials the next after 250 ms. | `a_silent_node_holds_up_no_other_and_a_slow_one_is_not_given_up` in `crates/cache/src/backoff.rs` |
+
 ## By the test of another release's disk
 
 | what went wrong | the fix | test |

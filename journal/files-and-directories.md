@@ -9,7 +9,7 @@ of which 3 had a fixed draft name and no sync.
 
 | option | verdict |
 | --- | --- |
-| the `atomic-write-file` crate | Does not give the draft's path, and a backup must be verified before it gets its name. Has no unsynced commit, which a 357 MB checkpoint wants. |
+| the `atomic-write-file` crate | Does not give the draft's path, and a backup must be verified before it gets its name. Has no unsynced commit, which an import's bookmark wants. |
 | a thin layer over `tempfile`, which 4 of the copies used already | Chosen: `inforce-files`. |
 
 Locks are `flock` on the directory itself, which works on a read-only disk and leaves no file for a cleaner to delete.

@@ -50,3 +50,9 @@ The next step would be to load the snapshot while the log is read and repaired, 
 
 The page cache survives these cuts. After a real one, a node first reads 0.6 GB from its disk, and an agent 0.3 GB.
 An agent loads its checkpoint at a low priority. With the machine's load above 100, that 1.1 s of CPU took up to 13 s.
+
+## Real power loss
+
+We had left checkpoints and saved ranges unsynced, since losing one only costs a download. But a power cut hits every machine at once. On separate machines, whose disks dropped
+the unsynced writes of the last minute or so, the servers came back with torn checkpoints or none. A checkpoint is written every few minutes, so a good part of a fleet would download 0.3 GB each, and all of it
+if the cut followed a snapshot. Both files are now synced, on threads that nothing waits for. A killed process keeps the page cache, so no earlier test could have seen this.

@@ -1,8 +1,9 @@
 //! The checkpoint: a copy of the state on local disk, so that a restart fetches only newer log.
 //!
-//! The file is never synced. One checksum covers the head and the state together, so a power cut,
-//! an old disk or a damaged one costs at most a download. With a checksum for each, a new
-//! head over an old state would pass, and the revocations between the two would never be fetched.
+//! One checksum covers the head and the state together, so an old or damaged disk costs at most a
+//! download. With a checksum for each, a new head over an old state would pass, and the revocations
+//! between the two would never be fetched. The file is synced all the same, since a power cut hits
+//! every server at once.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -88,7 +89,7 @@ impl Checkpoints {
         self.postpone();
         let (head, pinned, began) = (head.clone(), writer.pin(), Instant::now());
         self.busy = Some(tokio::spawn(async move {
-            if let Ok(Err(error)) = spawn_blocking(move || write(&file, &head, &pinned)).await {
+            if let Ok(Err(error)) = spawn_blocking(move || write(&file, &head, pinned)).await {
                 tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
             }
             tokio::time::sleep(began.elapsed() * COOLDOWN_FACTOR).await;
@@ -106,16 +107,18 @@ impl Checkpoints {
     }
 }
 
-fn write(file: &Path, head: &Head, state: &Pinned) -> io::Result<()> {
+fn write(file: &Path, head: &Head, state: Pinned) -> io::Result<()> {
     let mut out = Checksummed(BufWriter::new(AtomicFile::create(file)?), Xxh3::new());
     let head = postcard::to_stdvec(head).map_err(io::Error::other)?;
     for field in [&MAGIC[..], &(head.len() as u64).to_le_bytes(), &head] {
         out.write_all(field)?;
     }
     state.write_snapshot(&mut out).map_err(io::Error::other)?;
+    // A pin keeps the writer from reusing memory, so it does not wait for the disk.
+    drop(state);
     let Checksummed(mut out, checksum) = out;
     out.write_all(&checksum.digest().to_le_bytes())?;
-    out.into_inner()?.commit_unsynced()
+    out.into_inner()?.commit()
 }
 
 fn read(file: &Path, path: Option<&Path>) -> io::Result<State> {
@@ -173,7 +176,7 @@ mod tests {
         let mut delta = Delta::default();
         delta.set_name(Space::Subject, Id(0), Some(name));
         writer.apply(&delta.encode(), history.position()).unwrap();
-        write(file, &Head { history, membership: Default::default() }, &writer.pin()).unwrap();
+        write(file, &Head { history, membership: Default::default() }, writer.pin()).unwrap();
         assert!(read(file, None).is_ok());
         let mut head = fs::read(file).unwrap();
         let state = head.split_off(head.windows(8).position(|it| it == b"inforceS").unwrap());

@@ -13,7 +13,7 @@ use inforce_faults::disk::reboot;
 use inforce_local::Node;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::harness::{Cluster, LEASE, eventually, reader};
+use crate::harness::{Answer, Cluster, LEASE, eventually, reader};
 
 async fn start() -> Cluster {
     Cluster::start_with(|config| {
@@ -119,13 +119,45 @@ async fn power_cuts_that_drop_every_unsynced_byte_lose_nothing_acknowledged() {
         for _ in 0..6 {
             nodes.iter().for_each(|node| node.signal(Signal::KILL));
             nodes.iter().for_each(|node| node.kill());
-            dropped += nodes.iter().map(|node| syncs::drop_unsynced(node)).sum::<u64>();
+            dropped += nodes.iter().map(|node| syncs::drop_unsynced(&node.data)).sum::<u64>();
             nodes.iter().for_each(|node| node.start().unwrap());
             load.goes_on().await;
         }
     });
     cuts.await;
     assert!(dropped > 0, "no cut found a write in progress");
+}
+
+/// Otherwise a whole fleet would download the state at once.
+#[tokio::test]
+async fn a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_its_ranges() {
+    let cluster = Cluster::start_with(|config| {
+        (config.servers, config.node_args) = (1, vec!["--snapshot-every=50".into()]);
+    })
+    .await;
+    let (nodes, server) = (cluster.nodes(), cluster.server(0));
+    syncs::watch(&cluster).await;
+    syncs::restart_watched(&cluster, &server, &server.data);
+    eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
+    let downloads = || fs::read_to_string(server.log()).unwrap().matches("downloaded").count();
+    let before = downloads();
+    for _ in 0..60 {
+        cluster.write([]).await;
+    }
+    let has = |node: &Node, name| files(&node.data).iter().any(|file| file.ends_with(name));
+    let saved = async || nodes.iter().all(|node| has(node, "ranges") && has(node, "snapshot"));
+    eventually("there are snapshots", saved).await;
+
+    server.kill();
+    nodes.iter().for_each(|node| node.kill());
+    for data in nodes.iter().map(|node| &node.data).chain([&server.data]) {
+        syncs::drop_unsynced(data);
+    }
+    nodes.iter().for_each(|node| node.start().unwrap());
+    server.start().unwrap();
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Answer::Allow);
+    assert_eq!(downloads(), before, "{}", server.log_tail());
 }
 
 /// After a power cut the nodes are ready one by one, and a write must not wait for the last.
@@ -156,7 +188,7 @@ async fn a_failed_sync_stops_its_node_and_acknowledges_nothing() {
     assert!(working.is_running());
 
     syncs::set_failing(failing, false);
-    syncs::drop_unsynced(failing);
+    syncs::drop_unsynced(&failing.data);
     [failing, down].iter().for_each(|node| node.start().unwrap());
     cluster.client.write(&request).await.unwrap();
     assert!(cluster.export().await.is_empty());

@@ -68,7 +68,7 @@ impl SavedRanges {
         let mut file = AtomicFile::create(&self.directory.join(FILE))?;
         file.write_all(blake3::hash(&body).as_bytes())?;
         file.write_all(&body)?;
-        file.commit_unsynced()
+        file.commit()
     }
 
     /// A window that ends where `history` does, with the ranges that were saved for it. Blocks.

@@ -6,8 +6,8 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use inforce_faults::Wipe;
-use inforce_local::Node;
+use inforce_faults::disk::wipe;
+use inforce_local::{Node, Process};
 
 use super::files;
 use crate::harness::Cluster;
@@ -16,28 +16,33 @@ const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/disks/s
 
 /// Restarts every node, one at a time and with an empty disk, so that all its syncs are seen.
 pub(super) async fn watch(cluster: &Cluster) {
-    let library = cluster.dir().join("syncs.so");
-    let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library).status();
+    let built =
+        Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(library(cluster)).status();
     assert!(built.unwrap().success());
     for (index, node) in cluster.nodes().iter().enumerate() {
-        fs::create_dir(notes(node)).unwrap();
-        let preload = format!("LD_PRELOAD={}", library.display());
-        let prefix = ["env".to_owned(), preload, format!("SYNCS={}", notes(node).display())];
-        node.edit_argv(|argv| drop(argv.splice(..0, prefix)));
-        node.kill();
-        node.wipe().and_then(|()| node.start()).unwrap();
+        restart_watched(cluster, node, &node.data);
         cluster.wait_for_node(index).await.unwrap();
     }
 }
 
+/// Does the same for the member that owns `data`, once [`watch`] has built the library.
+pub(super) fn restart_watched(cluster: &Cluster, member: &Process, data: &Path) {
+    fs::create_dir(notes(data)).unwrap();
+    let preload = format!("LD_PRELOAD={}", library(cluster).display());
+    let prefix = ["env".to_owned(), preload, format!("SYNCS={}", notes(data).display())];
+    member.edit_argv(|argv| drop(argv.splice(..0, prefix)));
+    member.kill();
+    wipe([member], data).and_then(|()| member.start()).unwrap();
+}
+
 pub(super) fn set_failing(node: &Node, failing: bool) {
-    let flag = notes(node).join("fail");
+    let flag = notes(&node.data).join("fail");
     if failing { fs::write(flag, "") } else { fs::remove_file(flag) }.unwrap();
 }
 
 /// Makes the syncs under `directory` hang, or with none lets them go on.
 pub(super) fn set_hanging(node: &Node, dir: Option<&Path>) {
-    let flag = notes(node).join("hang");
+    let flag = notes(&node.data).join("hang");
     match dir {
         Some(dir) => symlink(dir.canonicalize().unwrap(), flag).unwrap(),
         None => fs::remove_file(flag).unwrap(),
@@ -45,22 +50,26 @@ pub(super) fn set_hanging(node: &Node, dir: Option<&Path>) {
 }
 
 pub(super) fn slow_down(node: &Node, milliseconds: usize) {
-    fs::write(notes(node).join("slow"), vec![0; milliseconds]).unwrap();
+    fs::write(notes(&node.data).join("slow"), vec![0; milliseconds]).unwrap();
 }
 
-/// Cuts each of a dead node's files back to what was synced, and returns how many bytes went.
-pub(super) fn drop_unsynced(node: &Node) -> u64 {
+/// Cuts each of a dead member's files back to what was synced, and returns how many bytes went.
+pub(super) fn drop_unsynced(data: &Path) -> u64 {
     let drop_tail = |path: PathBuf| {
         let file = File::options().write(true).open(path).unwrap();
         let now = file.metadata().unwrap();
-        let note = fs::read(notes(node).join(now.ino().to_string())).unwrap_or_default();
+        let note = fs::read(notes(data).join(now.ino().to_string())).unwrap_or_default();
         let synced = note.try_into().map_or(0, u64::from_ne_bytes).min(now.len());
         file.set_len(synced).unwrap();
         now.len() - synced
     };
-    files(&node.data).into_iter().map(drop_tail).sum()
+    files(data).into_iter().map(drop_tail).sum()
 }
 
-fn notes(node: &Node) -> PathBuf {
-    node.data.with_extension("syncs")
+fn library(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join("syncs.so")
+}
+
+fn notes(data: &Path) -> PathBuf {
+    data.with_extension("syncs")
 }
