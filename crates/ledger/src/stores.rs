@@ -6,6 +6,8 @@
 mod binding;
 mod export;
 mod judge;
+mod lists;
+mod pages;
 pub(crate) mod proof;
 mod queries;
 mod sweep;
@@ -24,6 +26,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::binding::Binding;
 pub use self::binding::MAX_BOUND_STORES;
 pub use self::judge::vet;
+pub use self::lists::{Lister, MAX_LISTED, Unlisted, UserIds, UserKind};
+pub use self::pages::{Selection, TupleCursor};
 pub use self::proof::problem_of;
 pub use self::queries::StoredTuple;
 pub(crate) use self::queries::from_user;
@@ -47,6 +51,9 @@ pub fn condition_bytes(context: &str) -> usize {
 
 /// The most labels of a store, those of retired models included while they have tuples.
 pub const MAX_LABELS: usize = 20_000;
+
+/// The relations in which tuples are at home.
+const HOMES: [Relation; 2] = [Relation::Objects, Relation::Usersets];
 
 /// A clone shares everything.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -219,6 +226,11 @@ impl Store {
         }
     }
 
+    /// The models that answer, the newest first.
+    pub fn models(&self) -> impl Iterator<Item = &Model> {
+        self.models.iter().map(Arc::as_ref)
+    }
+
     /// The model that has this id, or else the newest.
     pub fn model(&self, id: Option<&str>) -> Option<&Model> {
         self.models.iter().find(|model| id.is_none_or(|id| model.id == id)).map(Arc::as_ref)
@@ -269,6 +281,12 @@ impl Request<'_> {
         let hash = xxhash_rust::xxh3::xxh3_128(self.id.as_bytes());
         Some(id.map_or_else(|| (u128::from(position.0) << 80 | hash >> 48).into(), ulid))
     }
+}
+
+/// Where the tuples of a label are at home. It is named as [`Tuple::label`] does.
+fn home_of(label: &str) -> Relation {
+    let kind = label.split_once('@').map_or(label, |(_, kind)| kind);
+    HOMES[usize::from(kind.contains(['#', ':']))]
 }
 
 fn ulid(id: &str) -> Ulid {

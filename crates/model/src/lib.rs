@@ -20,4 +20,4 @@ pub use given::{
     Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition,
 };
 pub use step::Step;
-pub use syntax::{Malformed, Object, SubjectName, Tuple, User};
+pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};

@@ -11,7 +11,8 @@ const MAX_RELATION_BYTES: usize = 50;
 const MAX_OBJECT_BYTES: usize = 1024;
 
 const USER: &str = "user";
-const WILDCARD: &str = "*";
+/// The id that stands for everybody of a type.
+pub const WILDCARD: &str = "*";
 
 /// What each byte is to the spelling of a tuple, as bits.
 const MARKS: [u8; 256] = {
@@ -83,8 +84,9 @@ impl Deref for SubjectName {
 }
 
 impl<'a> Object<'a> {
+    /// Checks the spelling. The id may be a wildcard.
     #[inline]
-    fn parse(text: &'a str) -> Option<Self> {
+    pub fn parse(text: &'a str) -> Option<Self> {
         let (kind, id) = split(text, b':')?;
         let is_valid = is_type(kind) && is_word(id, 0) && text.len() <= MAX_OBJECT_BYTES;
         is_valid.then_some(Self { kind, id })

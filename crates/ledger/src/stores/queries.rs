@@ -105,15 +105,19 @@ impl Pin {
         self.stores.find(store)
     }
 
+    /// The stores whose ids come after this one, in that order.
+    pub fn stores_after(&self, id: Option<&str>) -> impl Iterator<Item = &Store> + use<'_> {
+        let after = id.map_or(Unbounded, |id| Excluded(id.to_owned()));
+        self.stores.by_id.range((after, Unbounded)).map(|(_, store)| store)
+    }
+
     /// One page of the stores.
     pub fn stores(&self, StoresQuery { store, after, limit }: &StoresQuery) -> StoresPage {
-        let after = after.as_deref().map_or(Unbounded, Excluded);
-        let all = self.stores.by_id.range::<_, str>((after, Unbounded));
         let groups = |store: &Store| self.stores.bindings.get(&store.id).map(Binding::info);
         let info = |store: &Store| StoreInfo { groups: groups(store), ..store.info() };
         let mut stores: Vec<_> = match store {
             Some(store) => self.store(store).into_iter().map(info).collect(),
-            None => all.take(limit.get() + 1).map(|(_, it)| info(it)).collect(),
+            None => self.stores_after(after.as_deref()).take(limit.get() + 1).map(info).collect(),
         };
         let next = (stores.len() > limit.get()).then(|| stores[limit.get() - 1].id.clone());
         stores.truncate(limit.get());
@@ -255,7 +259,7 @@ impl Pin {
     }
 }
 
-fn unanswerable(stop: Stop) -> Unanswerable {
+pub(super) fn unanswerable(stop: Stop) -> Unanswerable {
     match stop {
         Stop::Unanswerable(why) => why,
         Stop::Damaged => panic!("the index in this process's memory is damaged"),

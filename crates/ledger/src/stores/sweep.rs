@@ -6,12 +6,12 @@
 //! No index lists tuples by label, so a pass reads all tuples, for many labels at once.
 
 use imbl::{OrdMap, OrdSet, Vector};
-use inforce_index::{Delta, Edge, Id, Relation, Space, View};
+use inforce_index::{Delta, Edge, Id, Space, View};
 use inforce_model::Plan;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{Binding, MAX_LABELS, Mirror, Stores};
+use super::{Binding, HOMES, MAX_LABELS, Mirror, Stores};
 use crate::batch::Batch;
 use crate::ledger::MAX_EXPIRIES;
 use crate::{Error, Ledger, Op};
@@ -21,8 +21,6 @@ const READS: usize = 200_000;
 
 /// An entry erases no further plan once it has erased this many edges.
 const ERASED: usize = 10_000;
-
-const HOMES: [Relation; 2] = [Relation::Objects, Relation::Usersets];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sweep {

@@ -2,6 +2,7 @@
 
 mod cases;
 mod conditions;
+mod lists;
 mod naive;
 mod random;
 mod reasons;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_api::Ulid;
-use inforce_index::relate::Unanswerable;
-use inforce_ledger::Hazard;
+use inforce_index::relate::{Scope, Unanswerable};
+use inforce_ledger::{Hazard, Selection, TupleCursor, Unlisted, UserKind};
+use inforce_model::Tuple;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -126,6 +127,92 @@ impl History {
                 }
             }
         }
+    }
+}
+
+/// Lists and pages. Each method says how many entries it has compared.
+impl History {
+    fn compare_lists(&mut self) -> usize {
+        let objects =
+            TYPES.map(|kind| ["1", "2", "3", "new"].map(|id| format!("{kind}:{id}"))).concat();
+        let kinds = [("user", None), ("a", None), (self.pick(&TYPES), Some(self.pick(&RELATIONS)))];
+        let ((id, model), pin) =
+            (self.models.choose(&mut self.random).unwrap(), self.node.ledger.pin());
+        let mut lister =
+            pin.lister(Scope { model: Some(id), ..Scope::new("s") }, &|| false).unwrap();
+        let mut compared = 0;
+        for (kind, userset) in kinds {
+            let allowed = BTreeMap::from_iter(["1", "2", "3", "new"].map(|id| {
+                let user = format!(
+                    "{kind}:{id}{}",
+                    userset.map(|it| format!("#{it}")).unwrap_or_default()
+                );
+                (id, (model.allowed(&self.tuples, &objects, &user), user))
+            }));
+            for (object, relation) in objects.iter().flat_map(|it| RELATIONS.map(|r| (it, r))) {
+                let users = lister.users(UserKind { kind, relation: userset }, relation, object);
+                for (&id, (goals, user)) in &allowed {
+                    let expected = goals.contains(&format!("{object}#{relation}"));
+                    let has = |ids: &[String], id: &str| ids.iter().any(|it| it == id);
+                    let by_object =
+                        lister.objects(user, relation, &object[..1]).map(|it| has(&it, object));
+                    let by_user = users.as_ref().map_err(|&why| why).map(|users| {
+                        has(&users.allowed, id)
+                            || has(&users.allowed, "*") && !has(&users.excluded, id)
+                    });
+                    for listed in [by_object, by_user] {
+                        if listed != Err(Unlisted::Unanswerable(Unanswerable::TooComplex)) {
+                            let question = format!("{user} {relation} {object}");
+                            assert_eq!(
+                                listed,
+                                Ok(expected),
+                                "{question}\n{model:?}\n{:?}",
+                                self.tuples
+                            );
+                            compared += usize::from(expected);
+                        }
+                    }
+                }
+            }
+        }
+        compared
+    }
+
+    fn compare_pages(&mut self) -> usize {
+        let example = self.tuples.iter().choose(&mut self.random).unwrap().clone();
+        let [user, relation, object] = parts(&example);
+        let Tuple { user: who, object: what, .. } = super::tuple(&example);
+        let selections = [
+            (Selection::All, [""; 3]),
+            (Selection::On { object: what, relation: None, user: None }, ["", "", object]),
+            (
+                Selection::On { object: what, relation: Some(relation), user: None },
+                ["", relation, object],
+            ),
+            (Selection::On { object: what, relation: None, user: Some(who) }, [user, "", object]),
+            (Selection::Of { user: who, relation: None, kind: what.kind }, [user, "", what.kind]),
+        ];
+        let (pin, mut compared) = (self.node.ledger.pin(), 0);
+        for (selection, [user, relation, object]) in selections {
+            let (mut listed, mut next) = (Vec::new(), Some(TupleCursor::default()));
+            while let Some(start) = next {
+                let page;
+                (page, next) = pin.tuples(pin.store("s").unwrap(), selection, start, 2);
+                listed.extend(
+                    page.iter().map(|it| format!("{} {} {}", it.user, it.relation, it.object)),
+                );
+            }
+            listed.sort_unstable();
+            let is_selected = |tuple: &&String| {
+                let [its_user, its_relation, its_object] = parts(tuple);
+                ["", its_user].contains(&user)
+                    && ["", its_relation].contains(&relation)
+                    && its_object.starts_with(object)
+            };
+            assert_eq!(listed, Vec::from_iter(self.tuples.iter().filter(is_selected).cloned()));
+            compared += listed.len();
+        }
+        compared
     }
 }
 
@@ -280,4 +367,20 @@ fn random_models_agree_with_a_naive_evaluator() {
         allowed > denied / 20 && too_complex < denied / 100 && sweeps > 10,
         "too narrow a test"
     );
+}
+
+#[test]
+fn random_lists_and_pages_agree_with_a_naive_evaluator() {
+    let (mut listed, mut paged) = (0, 0);
+    for seed in 0..100 {
+        let mut history = History::new(seed, false);
+        for _ in 0..3 {
+            history.write_model();
+            (0..50).for_each(|_| history.write_or_delete());
+            listed += history.compare_lists();
+            paged += history.compare_pages();
+        }
+    }
+    println!("{listed} entries of lists, {paged} of pages");
+    assert!(listed.min(paged) > 5_000, "too narrow a test");
 }

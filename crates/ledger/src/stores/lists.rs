@@ -1,0 +1,171 @@
+//! The objects that a user has a relation on, and the users who have one on an object.
+//!
+//! A [`walk`] over the [`graph`] of tuples proposes candidates, and ignores conditions, exclusions
+//! and suspensions. The workers' evaluator then decides each. So a list shows nothing that a check
+//! would deny, and it is either whole or an error.
+
+mod graph;
+mod walk;
+
+use std::collections::BTreeSet;
+
+use inforce_index::relate::{Scope, Unanswerable};
+use inforce_model::{Malformed, Object, Tuple, User, WILDCARD};
+
+use self::graph::Graph;
+use self::walk::Sign;
+use crate::{Model, Pin};
+
+/// The most objects or users of one list.
+pub const MAX_LISTED: usize = 100_000;
+
+/// Why there is no list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages explain them")]
+pub enum Unlisted {
+    #[error(transparent)]
+    Unanswerable(#[from] Unanswerable),
+    #[error("the model does not define this type")]
+    UnknownType,
+    #[error("the model does not define this relation for the type")]
+    UnknownRelation,
+    #[error("the list has over {MAX_LISTED} entries, or takes too long; none is ever cut short")]
+    TooLong,
+}
+
+/// A type of user, or a kind of userset.
+#[derive(Clone, Copy, Debug)]
+pub struct UserKind<'a> {
+    /// The type.
+    pub kind: &'a str,
+    /// The relation of a userset.
+    pub relation: Option<&'a str>,
+}
+
+/// The ids of some users of one kind, sorted.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct UserIds {
+    /// Those who have the relation. A wildcard stands for all who are not `excluded` or suspended.
+    pub allowed: Vec<String>,
+    /// Those who do not, although the wildcard does.
+    pub excluded: Vec<String>,
+}
+
+/// Makes lists in one scope.
+pub struct Lister<'a> {
+    pin: &'a Pin,
+    scope: Scope<'a>,
+    graph: Graph<'a>,
+    is_late: &'a dyn Fn() -> bool,
+}
+
+impl Pin {
+    /// Lists in `scope`, which give up once `is_late`.
+    pub fn lister<'a>(
+        &'a self,
+        scope: Scope<'a>,
+        is_late: &'a dyn Fn() -> bool,
+    ) -> Result<Lister<'a>, Unanswerable> {
+        Ok(Lister { pin: self, scope, graph: Graph::new(self, scope)?, is_late })
+    }
+}
+
+impl Lister<'_> {
+    /// The model that answers.
+    pub fn model(&self) -> &Model {
+        self.graph.model
+    }
+
+    /// The objects of type `kind` on which `user` has `relation`, sorted.
+    pub fn objects(
+        &mut self,
+        user: &str,
+        relation: &str,
+        kind: &str,
+    ) -> Result<Vec<String>, Unlisted> {
+        let root = self.definition(kind, Some(relation))?;
+        let user = User::parse(user).map_err(Unanswerable::from)?;
+        let asker = self.definition(user.object.kind, user.relation);
+        let asker = asker.map_err(|_| Unanswerable::UnknownUser)?;
+        let mut objects = Vec::new();
+        for candidate in walk::objects(&mut self.graph, (user.object, asker), root)? {
+            let name = self.graph.name(candidate);
+            let object = Object::of_subject(kind, &name);
+            if self.allows(Tuple { user, relation, object })? {
+                push(&mut objects, object.to_string())?;
+            }
+        }
+        objects.sort_unstable();
+        Ok(objects)
+    }
+
+    /// The users of one kind who have `relation` on `object`.
+    pub fn users(
+        &mut self,
+        wanted: UserKind<'_>,
+        relation: &str,
+        object: &str,
+    ) -> Result<UserIds, Unlisted> {
+        let kind = self.definition(wanted.kind, wanted.relation)?;
+        let object = Object::parse(object).filter(|object| object.id != WILDCARD);
+        let object = object.ok_or(Unanswerable::Malformed(Malformed::Object))?;
+        let root = self.definition(object.kind, Some(relation))?;
+        let mut ids = UserIds::default();
+        for (candidate, sign) in walk::users(&mut self.graph, (object, root), kind)? {
+            let name = self.graph.name(candidate);
+            let who = Object::of_subject(wanted.kind, &name);
+            let user = User { object: who, relation: wanted.relation };
+            match self.allows(Tuple { user, relation, object })? {
+                // Only the wildcard can have let such a user in.
+                true if sign == Sign::Negative => {}
+                true => push(&mut ids.allowed, who.id.to_owned())?,
+                false => ids.excluded.push(who.id.to_owned()),
+            }
+        }
+        if !ids.allowed.iter().any(|id| id == WILDCARD) {
+            ids.excluded.clear();
+        }
+        ids.allowed.sort_unstable();
+        ids.excluded.sort_unstable();
+        (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(Unlisted::TooLong)
+    }
+
+    /// The users that the tuples of one relation on `object` name, if the model admits them. Sorted.
+    pub fn named(&mut self, object: Object<'_>, relation: &str) -> Result<Vec<String>, Unlisted> {
+        let (id, subject) = (self.graph.id(object), object.subject());
+        let prefix = format!("{}#{relation}@", object.kind);
+        let labels = (0..).zip(&self.graph.plan.labels);
+        let mut users = BTreeSet::new();
+        for (place, label) in labels.filter(|(_, label)| label.name.starts_with(&prefix)) {
+            for user in self.graph.users(place, id) {
+                let user = self.graph.name(user);
+                users.extend(
+                    Tuple::of_label(&label.name, &user, &subject).map(|it| it.user.to_string()),
+                );
+                if users.len() > MAX_LISTED || (self.is_late)() {
+                    return Err(Unlisted::TooLong);
+                }
+            }
+        }
+        Ok(Vec::from_iter(users))
+    }
+
+    fn definition(&self, kind: &str, relation: Option<&str>) -> Result<u32, Unlisted> {
+        let place = |name: &str| self.graph.plan.definition(name).map(|place| place as u32);
+        let of_type = place(kind).filter(|_| !kind.contains('#')).ok_or(Unlisted::UnknownType)?;
+        let Some(relation) = relation else { return Ok(of_type) };
+        place(&format!("{kind}#{relation}")).ok_or(Unlisted::UnknownRelation)
+    }
+
+    fn allows(&self, question: Tuple<'_>) -> Result<bool, Unlisted> {
+        if (self.is_late)() {
+            return Err(Unlisted::TooLong);
+        }
+        Ok(self.pin.relates(self.scope, question, &mut ())?)
+    }
+}
+
+fn push(list: &mut Vec<String>, entry: String) -> Result<(), Unlisted> {
+    list.push(entry);
+    if list.len() > MAX_LISTED { Err(Unlisted::TooLong) } else { Ok(()) }
+}

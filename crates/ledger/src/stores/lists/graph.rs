@@ -1,0 +1,96 @@
+//! The stored and the contextual tuples of one scope, which can be followed in both directions.
+
+use std::collections::BTreeSet;
+
+use inforce_index::relate::{Overlay, Scope, Unanswerable};
+use inforce_index::{Edge, Id, Relation, Space};
+use inforce_model::{Object, Plan, Tuple};
+
+use crate::Pin;
+use crate::pin::name_of;
+use crate::stores::queries::unanswerable;
+use crate::stores::{Model, home_of};
+
+/// A label, one end of a tuple and the other.
+type Half = (u32, Id, Id);
+
+/// Labels are given by their places in `plan`.
+pub(super) struct Graph<'a> {
+    pin: &'a Pin,
+    pub(super) model: &'a Model,
+    pub(super) plan: &'a Plan,
+    /// Where each label's tuples are at home, and its id.
+    labels: Vec<(Relation, Id)>,
+    /// The names that the index lacks. Their ids count up from [`Id::LIMIT`].
+    strangers: Vec<String>,
+    contextual_by_user: BTreeSet<Half>,
+    contextual_by_object: BTreeSet<Half>,
+}
+
+impl<'a> Graph<'a> {
+    pub(super) fn new(pin: &'a Pin, scope: Scope<'_>) -> Result<Self, Unanswerable> {
+        let store = pin.store(scope.store).ok_or(Unanswerable::NoStore)?;
+        let model = store.model(scope.model).ok_or(Unanswerable::NoModel)?;
+        Overlay::new(&pin.index.view(), scope).map_err(unanswerable)?;
+        let plan = model.plan();
+        let labels = plan.labels.iter().zip(model.label_ids());
+        let labels = labels.map(|(label, &id)| (home_of(&label.name), Id(id))).collect();
+        let (strangers, contextual_by_user, contextual_by_object) = Default::default();
+        let mut graph =
+            Self { pin, model, plan, labels, strangers, contextual_by_user, contextual_by_object };
+        for key in scope.given.iter().flat_map(|given| &given.contextual_tuples) {
+            let tuple = Tuple::parse(&key.user, &key.relation, &key.object)?;
+            let label = plan.label(&tuple.label()).ok_or(Unanswerable::InvalidTuple)? as u32;
+            let (user, object) = (graph.id(tuple.user.object), graph.id(tuple.object));
+            graph.contextual_by_user.insert((label, user, object));
+            graph.contextual_by_object.insert((label, object, user));
+        }
+        Ok(graph)
+    }
+
+    pub(super) fn id(&mut self, object: Object<'_>) -> Id {
+        let name = object.subject();
+        self.pin.index.view().id(Space::Subject, &name).unwrap_or_else(|| {
+            let known = self.strangers.iter().position(|it| **it == *name);
+            let place = known.unwrap_or_else(|| {
+                self.strangers.push(name.to_owned());
+                self.strangers.len() - 1
+            });
+            Id(Id::LIMIT + place as u32)
+        })
+    }
+
+    /// The subject that has this id.
+    pub(super) fn name(&self, id: Id) -> String {
+        match id.0.checked_sub(Id::LIMIT) {
+            Some(place) => self.strangers[place as usize].clone(),
+            None => name_of(self.pin.index.view(), Space::Subject, id),
+        }
+    }
+
+    /// The objects of the tuples of `label` that have this user.
+    pub(super) fn objects(&self, label: u32, user: Id) -> impl Iterator<Item = Id> {
+        let relations = [Relation::Objects, Relation::Shares];
+        self.other_ends((label, user), relations, &self.contextual_by_user)
+    }
+
+    /// The users of the tuples of `label` that have this object.
+    pub(super) fn users(&self, label: u32, object: Id) -> impl Iterator<Item = Id> {
+        let relations = [Relation::Users, Relation::Usersets];
+        self.other_ends((label, object), relations, &self.contextual_by_object)
+    }
+
+    fn other_ends<'b>(
+        &'b self,
+        (label, end): (u32, Id),
+        [of_plain_users, of_others]: [Relation; 2],
+        contextual: &'b BTreeSet<Half>,
+    ) -> impl Iterator<Item = Id> + 'b {
+        let (home, id) = self.labels[label as usize];
+        let relation = if home == Relation::Objects { of_plain_users } else { of_others };
+        let first = (end.0 < Id::LIMIT).then_some(Edge::link(relation, end, id));
+        let stored = first.into_iter().flat_map(|first| self.pin.label_from(first));
+        let given = contextual.range((label, end, Id(0))..=(label, end, Id(u32::MAX)));
+        stored.map(|edge| edge.action).chain(given.map(|&(.., other_end)| other_end))
+    }
+}

@@ -1,0 +1,224 @@
+//! Proposes the candidates for a list, by walking up from a user or down from an object.
+//!
+//! Whatever satisfies an intersection satisfies each of its operands, so a walk need follow only
+//! one. The choice matters: few people treat a patient, and a million are clinicians. No statistics
+//! are kept, so each choice is tried in turn under a budget, which grows until one of them fits.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use inforce_index::Id;
+use inforce_model::{Object, Plan, Step, WILDCARD};
+
+use super::Unlisted;
+use super::graph::Graph;
+
+/// How many tuples and steps a walk may read, at each attempt. The last takes about 50 MB.
+const BUDGETS: [usize; 4] = [1 << 10, 1 << 14, 1 << 17, 1 << 20];
+
+/// Later operands of an intersection are never the one that is followed.
+const MAX_CHOICES: usize = 4;
+
+/// Which operands a walk follows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Every,
+    /// This operand of each intersection, or else its last, and the base of each exclusion.
+    Narrow(usize),
+}
+
+/// Whether a step is under an even or an odd number of exclusions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Sign {
+    Positive,
+    Negative,
+}
+
+impl Sign {
+    fn times(self, other: Self) -> Self {
+        if self == other { Self::Positive } else { Self::Negative }
+    }
+}
+
+/// Every object on which `user`, who is of the definition `kind`, may have `root`.
+pub(super) fn objects(
+    graph: &mut Graph<'_>,
+    (user, kind): (Object<'_>, u32),
+    root: u32,
+) -> Result<Vec<Id>, Unlisted> {
+    let ids = [user, Object { id: WILDCARD, ..user }].map(|it| graph.id(it));
+    first_to_fit(narrow_routes(graph.plan), |route, budget| {
+        let mut frontier = Frontier::new(budget);
+        let leaves = leaves_below(graph.plan, root, route);
+        let mut dependents = HashMap::<_, Vec<_>>::default();
+        frontier.add((kind, ids[0]))?;
+        for (definition, leaf) in
+            leaves.iter().flat_map(|(&at, all)| all.iter().map(move |it| (at, it.0)))
+        {
+            let (label, from) = match leaf {
+                Step::Direct { label, kind: admitted } if admitted == kind => (label, ids[0]),
+                Step::Wildcard { label, kind: admitted } if admitted == kind => (label, ids[1]),
+                _ => {
+                    if let Some((label, target)) = onward(leaf) {
+                        dependents.entry(target).or_default().push((label, definition));
+                    }
+                    continue;
+                }
+            };
+            graph.objects(label, from).try_for_each(|it| frontier.add((definition, it)))?;
+        }
+        while let Some((target, id)) = frontier.waiting.pop() {
+            for &(label, definition) in dependents.get(&target).into_iter().flatten() {
+                frontier.spend()?;
+                match label {
+                    Some(label) => {
+                        graph
+                            .objects(label, id)
+                            .try_for_each(|it| frontier.add((definition, it)))?;
+                    }
+                    None => frontier.add((definition, id))?,
+                }
+            }
+        }
+        let mut found =
+            Vec::from_iter(frontier.seen.iter().filter(|it| it.0 == root).map(|it| it.1));
+        found.sort_unstable();
+        Some(found)
+    })
+}
+
+/// Every user of the definition `kind` whom some tuple names, and who may have `root` on `object`.
+/// If the wildcard is among them, then so is everybody who may be excluded from it.
+pub(super) fn users(
+    graph: &mut Graph<'_>,
+    (object, root): (Object<'_>, u32),
+    kind: u32,
+) -> Result<BTreeMap<Id, Sign>, Unlisted> {
+    let object = graph.id(object);
+    let routes = [Route::Every].into_iter().chain(narrow_routes(graph.plan));
+    first_to_fit(routes, |route, budget| {
+        let (mut frontier, mut found) = (Frontier::new(budget), BTreeMap::new());
+        let leaves = leaves_below(graph.plan, root, route);
+        frontier.add((root, object, Sign::Positive))?;
+        while let Some((definition, id, outer)) = frontier.waiting.pop() {
+            if definition == kind {
+                found.entry(id).and_modify(|sign| *sign = outer.min(*sign)).or_insert(outer);
+            }
+            for &(leaf, inner) in leaves.get(&definition).into_iter().flatten() {
+                frontier.spend()?;
+                let (label, target) = match leaf {
+                    Step::Direct { label, kind: admitted } if admitted == kind => {
+                        (Some(label), kind)
+                    }
+                    Step::Wildcard { label, kind: admitted } if admitted == kind => {
+                        // Those whom it lets through are named by the operands that were left out.
+                        (route == Route::Every || graph.users(label, id).next().is_none())
+                            .then_some(())?;
+                        (Some(label), kind)
+                    }
+                    _ => match onward(leaf) {
+                        Some(onward) => onward,
+                        None => continue,
+                    },
+                };
+                let mut add = |id| frontier.add((target, id, outer.times(inner)));
+                match label {
+                    Some(label) => graph.users(label, id).try_for_each(add)?,
+                    None => add(id)?,
+                }
+            }
+        }
+        Some(found)
+    })
+}
+
+/// The result of the first `walk` that does not give up.
+fn first_to_fit<T>(
+    routes: impl Iterator<Item = Route> + Clone,
+    walk: impl Fn(Route, usize) -> Option<T>,
+) -> Result<T, Unlisted> {
+    let attempt = |budget| routes.clone().find_map(|route| walk(route, budget));
+    BUDGETS.into_iter().find_map(attempt).ok_or(Unlisted::TooLong)
+}
+
+fn narrow_routes(plan: &Plan) -> impl Iterator<Item = Route> + Clone + use<> {
+    let choices = plan.definitions.iter().flat_map(|definition| {
+        let steps = &definition.steps;
+        let intersections = (0..steps.len()).filter(|&at| matches!(steps[at], Step::All { .. }));
+        intersections.map(|at| operands(steps, at).count())
+    });
+    (0..choices.max().unwrap_or(1).min(MAX_CHOICES)).map(Route::Narrow)
+}
+
+/// The leaves on `route` of each definition that `root` depends on.
+fn leaves_below(plan: &Plan, root: u32, route: Route) -> HashMap<u32, Vec<(Step, Sign)>> {
+    let (mut all, mut waiting) = (HashMap::default(), vec![root]);
+    while let Some(definition) = waiting.pop() {
+        all.entry(definition).or_insert_with(|| {
+            let leaves = leaves(&plan.definitions[definition as usize].steps, route);
+            waiting.extend(leaves.iter().filter_map(|&(leaf, _)| Some(onward(leaf)?.1)));
+            leaves
+        });
+    }
+    all
+}
+
+fn leaves(steps: &[Step], route: Route) -> Vec<(Step, Sign)> {
+    let (mut leaves, mut waiting) = (Vec::new(), vec![(0, Sign::Positive)]);
+    while let Some((at, sign)) = waiting.pop() {
+        let operands = operands(steps, at);
+        match (steps[at], route) {
+            (Step::But { .. }, Route::Every) => {
+                waiting.extend(operands.zip([sign, sign.times(Sign::Negative)]));
+            }
+            (Step::But { .. }, Route::Narrow(_)) => waiting.push((at + 1, sign)),
+            (Step::All { .. }, Route::Narrow(nth)) => {
+                waiting.extend(operands.take(nth + 1).last().map(|at| (at, sign)));
+            }
+            (step, _) if step.end().is_some() => waiting.extend(operands.map(|at| (at, sign))),
+            (leaf, _) => leaves.push((leaf, sign)),
+        }
+    }
+    leaves
+}
+
+/// Where the operands of the step at `at` begin.
+fn operands(steps: &[Step], at: usize) -> impl Iterator<Item = usize> {
+    let end = move |at: usize| steps[at].end().map_or(at + 1, |end| end as usize);
+    let within = move |operand| Some(operand).filter(|&it| it < end(at));
+    std::iter::successors(within(at + 1), move |&operand| within(end(operand)))
+}
+
+/// The label that a leaf follows, if any, and the definition that it goes on to.
+fn onward(leaf: Step) -> Option<(Option<u32>, u32)> {
+    match leaf {
+        Step::Userset { label, target }
+        | Step::Groups { label, target }
+        | Step::From { label, target } => Some((Some(label), target)),
+        Step::Computed { target } => Some((None, target)),
+        _ => None,
+    }
+}
+
+/// What a walk has reached. Its methods give `None` once the budget is spent.
+struct Frontier<T> {
+    seen: HashSet<T>,
+    waiting: Vec<T>,
+    budget: usize,
+}
+
+impl<T: Copy + Eq + std::hash::Hash> Frontier<T> {
+    fn new(budget: usize) -> Self {
+        Self { seen: HashSet::default(), waiting: Vec::new(), budget }
+    }
+
+    fn spend(&mut self) -> Option<()> {
+        self.budget = self.budget.checked_sub(1)?;
+        Some(())
+    }
+
+    fn add(&mut self, goal: T) -> Option<()> {
+        self.waiting.extend(self.seen.insert(goal).then_some(goal));
+        self.spend()
+    }
+}
