@@ -92,22 +92,14 @@ impl Api {
         let questions: Vec<_> = questions.collect::<Result<_, _>>()?;
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
-        let asked = self.ask(&questions, &mut allowed, request.at_least, wait).await;
-        if let Some(decisions) = &self.decisions {
-            decisions.record(event, &questions, &allowed, &asked);
-        }
+        let asked =
+            self.ask_and_record(event, &questions, &mut allowed, request.at_least, wait).await;
         if event == FALLBACK
             && let Err(CheckError::Unanswerable(_)) = asked
         {
             return self.unanswerable(&questions, &mut allowed);
         }
-        let Answered { token, .. } = asked.map_err(|error| {
-            self.count(if error.is_retryable() { "refused" } else { "error" }, questions.len());
-            problem(error)
-        })?;
-        let allows = allowed.iter().filter(|&&allowed| allowed).count();
-        self.count("allow", allows);
-        self.count("deny", allowed.len() - allows);
+        let Answered { token, .. } = asked.map_err(problem)?;
         let decisions = allowed.into_iter().map(Verdict::of).collect();
         Ok(ChecksReply { decisions, position: token.position, token, unanswerable: None })
     }
@@ -118,7 +110,6 @@ impl Api {
         questions: &[Question],
         allowed: &mut [bool],
     ) -> Result<ChecksReply, Problem> {
-        self.count("error", questions.len());
         let reply = self.cache.reply(questions, allowed).map_err(|it| problem(it.into()))?;
         let Reply { token, unanswerable: Some(why) } = reply else {
             return Err(Problem::new(ProblemKind::NotCurrent, "the store has just changed"));
@@ -131,6 +122,31 @@ impl Api {
     pub(crate) async fn decide_plain(&self, checks: Vec<Grant>) -> Result<ChecksReply, Problem> {
         let checks = checks.into_iter().map(Check::from).collect();
         self.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await
+    }
+
+    /// Asks, and enters the outcome in the decision log and the metrics.
+    pub(crate) async fn ask_and_record(
+        &self,
+        event: &str,
+        questions: &[Question<'_>],
+        allowed: &mut [bool],
+        at_least: Option<Token>,
+        wait: Option<Duration>,
+    ) -> Result<Answered, CheckError> {
+        let asked = self.ask(questions, allowed, at_least, wait).await;
+        if let Some(decisions) = &self.decisions {
+            decisions.record(event, questions, allowed, &asked);
+        }
+        let allows = allowed.iter().filter(|&&allowed| allowed).count();
+        match asked {
+            Ok(_) => {
+                self.count("allow", allows);
+                self.count("deny", allowed.len() - allows);
+            }
+            Err(error) if error.is_retryable() => self.count("refused", questions.len()),
+            Err(_) => self.count("error", questions.len()),
+        }
+        asked
     }
 
     /// Waits here and not in the worker's library, whose waiting would block the only thread.
@@ -186,7 +202,7 @@ fn question<'a>(
     Ok(Question { subject, action, resource, scope })
 }
 
-fn problem(error: CheckError) -> Problem {
+pub(crate) fn problem(error: CheckError) -> Problem {
     match error {
         CheckError::NotCurrent(refusal) => Problem::new(ProblemKind::NotCurrent, refusal),
         CheckError::Unanswerable(Unanswerable::NoStore | Unanswerable::NoModel) => {

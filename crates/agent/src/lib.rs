@@ -8,6 +8,7 @@ mod authzen;
 mod checks;
 mod forward_auth;
 mod health;
+mod openfga;
 mod routes;
 
 use std::net::SocketAddr;

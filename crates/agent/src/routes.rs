@@ -9,7 +9,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::api::Api;
-use crate::{authzen, checks, forward_auth, health};
+use crate::{authzen, checks, forward_auth, health, openfga};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -28,6 +28,7 @@ pub(crate) fn router(api: Api) -> Router {
         .routes(routes!(forward_auth::forward_auth))
         .route(forward_auth::PATH, any(forward_auth::forward_auth))
         .merge(authzen::routes())
+        .merge(openfga::routes())
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
         .routes(routes!(health::scrape));

@@ -73,6 +73,11 @@ impl Reader {
         self.trail.position
     }
 
+    /// Everything up to here has been deleted.
+    pub fn trimmed(&self) -> Position {
+        self.trail.trimmed().position
+    }
+
     /// The sealed segments that this node should have, and does not.
     pub fn missing(&self) -> io::Result<Vec<SegmentMeta>> {
         self.store.missing(&self.trail.sealed)

@@ -56,7 +56,7 @@ impl Reader {
 
     /// The next requests that applied after a position, and the position to go on from.
     pub fn follow(&self, after: Position) -> Result<(Vec<AuditEntry>, Position), ReadError> {
-        let trimmed = self.trail.trimmed().position;
+        let trimmed = self.trimmed();
         if after < trimmed {
             return Err(ReadError::Trimmed(trimmed));
         }

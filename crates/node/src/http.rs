@@ -15,6 +15,7 @@ mod follow;
 mod health;
 mod metrics;
 mod oidc;
+mod openfga;
 mod problems;
 mod questions;
 mod request_log;
@@ -49,7 +50,7 @@ use crate::node::Node;
 /// Requests whose bodies are in memory take no more than this together.
 const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
-/// An AuthZEN or SCIM body is parsed into many times its size. This is enough for 100,000 members.
+/// An AuthZEN, OpenFGA or SCIM body is parsed into many times its size. This is enough for 100,000 members.
 const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
 /// Each watcher can hold a page of the trail in memory.
@@ -61,7 +62,7 @@ struct Api {
     leases: Arc<Leases>,
     access: Access,
     bodies: Bodies,
-    /// The bodies of AuthZEN and SCIM.
+    /// The bodies of AuthZEN, OpenFGA and SCIM.
     documents: Bodies,
     rate_limiter: RateLimiter,
     exports: Downloads,
@@ -72,6 +73,8 @@ struct Api {
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
     lookups: ConcurrencyLimit,
     searches: ConcurrencyLimit,
+    /// OpenFGA's checks, which must not queue behind its lists.
+    checks: ConcurrencyLimit,
     watchers: Arc<Semaphore>,
     metrics: Metrics,
     request_log: Option<RequestLog>,
@@ -106,6 +109,7 @@ pub fn router(node: Node, access: Access) -> Router {
         progress_streams: Arc::new(Semaphore::new(follow::AT_ONCE)),
         questions: ConcurrencyLimit::new(),
         lookups: ConcurrencyLimit::new(),
+        checks: ConcurrencyLimit::new(),
         searches: ConcurrencyLimit::new(),
         watchers: Arc::new(Semaphore::new(WATCHERS)),
         metrics: Metrics::new(),
@@ -147,6 +151,7 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(certificates::issue_tokens))
         .routes(routes!(certificates::revoke_server))
         .merge(authzen::routes())
+        .merge(openfga::routes())
         .merge(scim::routes())
         .routes(routes!(health::status))
         .routes(routes!(health::waits))

@@ -37,6 +37,17 @@ impl Client {
         self.get("/v1/model", query).await
     }
 
+    /// Posts a question to an `endpoint` of OpenFGA's API, such as `list-objects`.
+    pub async fn ask_store<T: serde::de::DeserializeOwned>(
+        &self,
+        store: &str,
+        endpoint: &str,
+        question: &impl serde::Serialize,
+    ) -> Result<T, Error> {
+        let escaped = String::from_iter(store.bytes().map(|byte| format!("%{byte:02X}")));
+        self.post(&format!("/stores/{escaped}/{endpoint}"), question).await
+    }
+
     /// The names that start with a prefix.
     pub async fn names(&self, query: &NamesQuery) -> Result<NamesPage, Error> {
         self.get("/v1/names", query).await

@@ -1,5 +1,8 @@
 //! `inforce store` and `inforce model`. Tuples are `grant --store`, and checks `check --store`.
 
+mod lists;
+mod migrate;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -13,7 +16,7 @@ use crate::connection::{self, Connection};
 use crate::failure::BadInput;
 use crate::output::{Output, harmless};
 
-/// Create, list and delete stores of tuples
+/// Create, list, query, migrate and delete stores of tuples
 #[derive(clap::Subcommand)]
 pub(crate) enum StoreCommand {
     /// Create a store, which then answers to its name as well as its id
@@ -60,6 +63,9 @@ pub(crate) enum StoreCommand {
         #[command(flatten)]
         connection: Connection,
     },
+    #[command(flatten)]
+    Ask(lists::Command),
+    Migrate(migrate::Args),
 }
 
 /// Write, show and retire a store's authorization models
@@ -116,6 +122,8 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
         StoreCommand::Unbind { store, write } => {
             send(Change::BindGroups { store, relation: None }, write, output).await
         }
+        StoreCommand::Ask(list) => lists::run(list, output).await.map(|()| ExitCode::SUCCESS),
+        StoreCommand::Migrate(args) => migrate::run(args, output).await.map(|()| ExitCode::SUCCESS),
         StoreCommand::List { store, connection } => {
             let (client, mut stores) = (connection.client()?, Vec::new());
             let mut query = Some(StoresQuery { store, ..StoresQuery::default() });

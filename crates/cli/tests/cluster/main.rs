@@ -32,6 +32,7 @@ mod lockouts;
 mod model;
 mod monitoring;
 mod oidc;
+mod openfga;
 mod outside;
 mod poison;
 mod ports;

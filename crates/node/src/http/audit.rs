@@ -176,7 +176,7 @@ impl Api {
         self.node.audit.archive.through(position).await.map_err(unavailable)
     }
 
-    async fn consult<T: Send + 'static>(
+    pub(super) async fn consult<T: Send + 'static>(
         &self,
         position: Position,
         ask: impl FnOnce(&Reader) -> Result<T, ReadError> + Send + 'static,

@@ -9,13 +9,12 @@ use inforce_api::{Name, PageSize, Problem, ProblemKind, TypedId};
 use inforce_http::Failures;
 use inforce_http::authzen::{echo_request_id, expect_json};
 use inforce_ledger::Pin;
-use inforce_protocol::Reason;
 use inforce_rights::Need;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::Caller;
-use super::{Api, Shared, questions, request_log};
+use super::{Api, Shared, request_log};
 
 const DEFAULT_LIMIT: usize = 1_000;
 
@@ -41,7 +40,7 @@ async fn search_subject(State(api): Shared, asked: Asked) -> Result<Json<Results
     let Asked { caller, search: Search { subject, action, resource, .. }, window } = asked;
     let (kind, action, resource) =
         (subject.sought()?.to_owned(), action.action()?, resource.resource()?);
-    answer(&api, &caller, move |pin| {
+    api.decide(&caller, &api.questions, move |pin| {
         let show =
             |name: &str| TypedId::of_subject(name).filter(|it| it.kind == kind).map(Found::from);
         window.page(pin, show, |count, wanted| {
@@ -49,6 +48,7 @@ async fn search_subject(State(api): Shared, asked: Asked) -> Result<Json<Results
         })
     })
     .await
+    .map(Json)
 }
 
 /// AuthZEN: list the resources of one type that a subject may do an action to
@@ -62,7 +62,7 @@ async fn search_resource(State(api): Shared, asked: Asked) -> Result<Json<Result
     let Asked { caller, search: Search { subject, action, resource, .. }, window } = asked;
     let (subject, action, kind) =
         (subject.subject()?, action.action()?, resource.sought()?.to_owned());
-    answer(&api, &caller, move |pin| {
+    api.decide(&caller, &api.questions, move |pin| {
         let show =
             |name: &str| TypedId::of_resource(name).filter(|it| it.kind == kind).map(Found::from);
         window.page(pin, show, |count, wanted| {
@@ -70,6 +70,7 @@ async fn search_resource(State(api): Shared, asked: Asked) -> Result<Json<Result
         })
     })
     .await
+    .map(Json)
 }
 
 /// AuthZEN: list the actions that a subject may do to a resource
@@ -82,7 +83,7 @@ async fn search_resource(State(api): Shared, asked: Asked) -> Result<Json<Result
 async fn search_action(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
     let Asked { caller, search, window } = asked;
     let (subject, resource) = (search.subject.subject()?, search.resource.resource()?);
-    answer(&api, &caller, move |pin| {
+    api.decide(&caller, &api.questions, move |pin| {
         let show =
             |name: &str| Some(Found::Action(Action { name: name.to_owned(), properties: None }));
         window.page(pin, show, |count, wanted| {
@@ -90,21 +91,7 @@ async fn search_action(State(api): Shared, asked: Asked) -> Result<Json<Results>
         })
     })
     .await
-}
-
-/// Applications act on these answers, so a hold refuses them like checks (H2). The node may load a
-/// held state while the search waits, or be released, so the hold is read before and after.
-async fn answer(
-    api: &Api,
-    caller: &Caller,
-    search: impl FnOnce(&Pin) -> Results + Send + 'static,
-) -> Result<Json<Results>, Problem> {
-    let was_held = api.leases.membership().held;
-    let results = questions::answer(api, caller, search).await?;
-    if was_held || api.leases.membership().held {
-        return Err(Problem::new(ProblemKind::NotCurrent, Reason::Held));
-    }
-    Ok(results)
+    .map(Json)
 }
 
 /// A search by someone who seems to have the right. That is judged again with the answer.

@@ -57,19 +57,29 @@ impl Api {
         caller: &Caller,
         body: Body,
     ) -> Result<((Proposal, bool), Held), Problem> {
+        let encode = self.encoder(caller).await?;
+        let encode = move |request: WriteRequest| {
+            Ok((encode(&request)?, request.dry_run.then_some(request.changes)))
+        };
+        let ((proposal, tried), memory) = self.bodies.json_into(body, encode).await?;
+        Ok(((proposal, tried.inspect(super::request_log::note_question).is_some()), memory))
+    }
+
+    /// What makes a proposal of the caller's request, if the caller may make any changes.
+    pub(super) async fn encoder(
+        &self,
+        caller: &Caller,
+    ) -> Result<impl FnOnce(&WriteRequest) -> Result<Proposal, Problem> + use<>, Problem> {
         let rights = self.admit(caller, Need::Change).await?;
         let (writer, actor) = (self.node.writer.clone(), caller.0.clone());
         let has_stores = self.node.credentials.cluster_version() >= Version::STORES;
-        let encode = move |request: WriteRequest| {
+        Ok(move |request: &WriteRequest| {
             if !has_stores && request.changes.iter().any(Change::concerns_store) {
                 return Err(unavailable("stores need every node and server to be upgraded first"));
             }
             inforce_ledger::vet(&request.changes)?;
-            let proposal = Proposal::write(&writer, (&actor, &rights), &request);
-            Ok((proposal, request.dry_run.then_some(request.changes)))
-        };
-        let ((proposal, tried), memory) = self.bodies.json_into(body, encode).await?;
-        Ok(((proposal, tried.inspect(super::request_log::note_question).is_some()), memory))
+            Ok(Proposal::write(&writer, (&actor, &rights), request))
+        })
     }
 
     /// Returns once the proposal is in force. `committed` is told its position before that.

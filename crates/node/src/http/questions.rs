@@ -11,9 +11,11 @@ use inforce_http::{Failures, Query};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::{Pin, problem_of};
 use inforce_model::{Given, Tuple};
+use inforce_protocol::Reason;
 use inforce_rights::Need;
 
 use super::auth::Caller;
+use super::concurrency::ConcurrencyLimit;
 use super::{Api, Shared, request_log};
 
 /// List what a subject can do
@@ -140,4 +142,23 @@ pub(super) async fn answer<T: Send + 'static>(
 ) -> Result<Json<T>, Problem> {
     let pin = api.read(caller).await?;
     api.questions.run(move || ask(&pin)).await.map(Json)
+}
+
+impl Api {
+    /// Gives an answer that an application acts on, so a hold refuses it like a check (H2). The node
+    /// may load a held state meanwhile, or be released, so the hold is read before and after.
+    pub(super) async fn decide<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        queue: &ConcurrencyLimit,
+        ask: impl FnOnce(&Pin) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let was_held = self.leases.membership().held;
+        let pin = self.read(caller).await?;
+        let answer = queue.run(move || ask(&pin)).await?;
+        if was_held || self.leases.membership().held {
+            return Err(Problem::new(ProblemKind::NotCurrent, Reason::Held));
+        }
+        Ok(answer)
+    }
 }

@@ -1,0 +1,69 @@
+//! OpenFGA's Check and BatchCheck. The rest of its API is on the nodes: to forward it would show
+//! administrators' tokens to an agent.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::{any, post};
+use inforce_api::{Problem, StoreName};
+use inforce_http::Path;
+use inforce_openfga::{Allowed, BatchCheck, BatchReply, Check, Code, Failure};
+use inforce_worker::{CheckError, Question};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::api::{Api, Caller, Shared};
+use crate::checks::problem;
+
+pub(crate) fn routes() -> OpenApiRouter<Arc<Api>> {
+    let elsewhere = async || {
+        Code::Unimplemented.because("an agent serves only `check` and `batch-check`: ask a node")
+    };
+    OpenApiRouter::new()
+        .route("/stores/{store}/check", post(check))
+        .route("/stores/{store}/batch-check", post(batch_check))
+        .route("/stores", any(elsewhere))
+        .route("/stores/{store}", any(elsewhere))
+        .route("/stores/{store}/{*rest}", any(elsewhere))
+}
+
+async fn check(
+    State(api): Shared,
+    caller: Result<Caller, Problem>,
+    store: Result<Path<StoreName>, Problem>,
+    body: Body,
+) -> Result<Json<Allowed>, Failure> {
+    let (_, Path(store)) = (caller?, store?);
+    let (check, _memory) = api.bodies.json(body).await?;
+    allows(&api, &store, check).await.map(|allowed| Json(Allowed { allowed }))
+}
+
+/// The checks are made one by one, since each may fail alone.
+async fn batch_check(
+    State(api): Shared,
+    caller: Result<Caller, Problem>,
+    store: Result<Path<StoreName>, Problem>,
+    body: Body,
+) -> Result<Json<BatchReply>, Failure> {
+    let (_, Path(store)) = (caller?, store?);
+    let (batch, _memory) = api.bodies.json::<BatchCheck>(body).await?;
+    let mut reply = BatchReply::default();
+    for (id, check) in batch.into_checks()? {
+        reply.add(id, allows(&api, &store, check).await)?;
+        tokio::task::consume_budget().await;
+    }
+    Ok(Json(reply))
+}
+
+async fn allows(api: &Api, store: &str, check: Check) -> Result<bool, Failure> {
+    let ((key, premises), mut allowed) = (check.into_question(), [false]);
+    let scope = Some(premises.scope(store));
+    let question =
+        Question { subject: &key.user, action: &key.relation, resource: &key.object, scope };
+    match api.ask_and_record("check", &[question], &mut allowed, None, None).await {
+        Ok(_) => Ok(allowed[0]),
+        Err(CheckError::Unanswerable(why)) => Err(why.into()),
+        Err(error) => Err(problem(error).into()),
+    }
+}

@@ -1,0 +1,125 @@
+//! Reads one store of a running OpenFGA, a page at a time.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use inforce_api::client::{secure_url, trusting};
+use inforce_api::{StoreName, Timestamp, Ulid};
+use inforce_openfga::{Changes, Model, Models, ReadChanges, Store, TupleChange, TupleKey, Tuples};
+use reqwest::header::DATE;
+use reqwest::{Method, RequestBuilder, Response};
+use serde_json::json;
+
+use crate::connection;
+
+/// As many as answer in a store here.
+pub(super) const MAX_MODELS: usize = 64;
+
+/// OpenFGA's largest page.
+const PAGE: usize = 100;
+
+const TOKEN_VARIABLE: &str = "FGA_API_TOKEN";
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A large store takes 600,000 requests, so a few will fail. These are the pauses before each retry.
+const PAUSES_MS: [u64; 4] = [100, 1_000, 5_000, 20_000];
+
+pub(super) struct Source {
+    http: reqwest::Client,
+    url: String,
+    /// The token for the next page of tuples, until the last has been read.
+    tuples: Option<String>,
+    last_page: Vec<TupleKey>,
+    changes: ReadChanges,
+}
+
+impl Source {
+    pub(super) fn new(url: &str, ca_file: Option<&PathBuf>, store: &Ulid) -> Result<Self> {
+        let authority = ca_file.map(connection::read).transpose()?;
+        let http = trusting(&[secure_url(url)?], authority.as_deref().map(str::as_bytes))?;
+        Ok(Self {
+            http: http.timeout(TIMEOUT).build()?,
+            url: format!("{}/stores/{store}", url.trim_end_matches('/')),
+            tuples: Some(String::new()),
+            last_page: Vec::new(),
+            changes: ReadChanges { page_size: PAGE.try_into()?, ..ReadChanges::default() },
+        })
+    }
+
+    /// The store's name, and the time by OpenFGA's clock.
+    pub(super) async fn store(&self) -> Result<(StoreName, Timestamp)> {
+        let reply = send(self.request(Method::GET, "")).await?;
+        let date = reply.headers().get(DATE).context("OpenFGA's reply has no Date")?.to_str()?;
+        let now = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(date)?;
+        Ok((reply.json::<Store>().await?.name, now))
+    }
+
+    /// The models that are newer than `known`, the newest first.
+    pub(super) async fn models_after(&self, known: Option<&Ulid>) -> Result<Vec<Model>> {
+        let mut models = self.models(1).await?;
+        let is_new = |model: &Model| model.id.as_ref() != known;
+        if models.iter().any(is_new) {
+            models = self.models(MAX_MODELS).await?;
+        }
+        Ok(models.into_iter().take_while(is_new).collect())
+    }
+
+    async fn models(&self, count: usize) -> Result<Vec<Model>> {
+        let request = self.request(Method::GET, "/authorization-models");
+        let page: Models = send(request.query(&[("page_size", count)])).await?.json().await?;
+        Ok(page.authorization_models)
+    }
+
+    pub(super) async fn next_tuples(&mut self) -> Result<Option<Vec<TupleKey>>> {
+        let Some(token) = &self.tuples else { return Ok(None) };
+        let read = json!({"page_size": PAGE, "continuation_token": token, "consistency": "HIGHER_CONSISTENCY"});
+        let page: Tuples =
+            send(self.request(Method::POST, "/read").json(&read)).await?.json().await?;
+        let keys = Vec::from_iter(page.tuples.into_iter().map(|tuple| tuple.key));
+        // Once deletions have left a token past its end, a store in memory gives one page for ever.
+        let is_stuck = !keys.is_empty() && keys == self.last_page;
+        self.tuples = Some(page.continuation_token).filter(|token| !token.is_empty() && !is_stuck);
+        self.last_page.clone_from(&keys);
+        Ok(Some(keys))
+    }
+
+    /// Without a `time`, at the first change of all.
+    pub(super) fn start_changes_at(&mut self, time: Option<Timestamp>) {
+        (self.changes.continuation_token, self.changes.start_time) = (None, time);
+    }
+
+    /// None, once all so far have been read.
+    pub(super) async fn next_changes(&mut self) -> Result<Vec<TupleChange>> {
+        let request = self.request(Method::GET, "/changes").query(&self.changes);
+        let Changes { changes, continuation_token } = send(request).await?.json().await?;
+        if !changes.is_empty() {
+            (self.changes.continuation_token, self.changes.start_time) =
+                (Some(continuation_token), None);
+        }
+        Ok(changes)
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        match std::env::var(TOKEN_VARIABLE) {
+            Ok(token) => request.bearer_auth(token),
+            Err(_) => request,
+        }
+    }
+}
+
+async fn send(request: RequestBuilder) -> Result<Response> {
+    let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
+    loop {
+        let sent = request.try_clone().context("the request is malformed")?.send().await;
+        let may_pass =
+            sent.as_ref().map_or(true, |it| it.status() == 429 || it.status().is_server_error());
+        match (pauses.next().filter(|_| may_pass), sent) {
+            (Some(pause), _) => tokio::time::sleep(pause).await,
+            (None, Ok(reply)) if reply.status().is_success() => return Ok(reply),
+            (None, Ok(reply)) => bail!("OpenFGA says {}: {}", reply.status(), reply.text().await?),
+            (None, Err(error)) => return Err(error).context("OpenFGA does not answer"),
+        }
+    }
+}

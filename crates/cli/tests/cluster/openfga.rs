@@ -1,0 +1,317 @@
+//! OpenFGA's HTTP API: the promises, and what its own suites in `outside/openfga.rs` leave out.
+
+use std::time::Duration;
+
+use inforce_api::{AuditQuery, Change};
+use inforce_faults::Flow;
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, eventually, http, reply};
+
+/// Readers of a patient treat them, unless blocked. A chart's readers are its patient's.
+pub(crate) fn hospital() -> Value {
+    let computed = |relation| json!({"computedUserset": {"relation": relation}});
+    let admits = |kinds: Value| json!({"directly_related_user_types": kinds});
+    let (this, user) = (json!({"this": {}}), json!({"type": "user"}));
+    let carers = json!([user, {"type": "user", "wildcard": {}}, {"type": "team", "relation": "member"},
+                        {"type": "user", "condition": "on_shift"}]);
+    let from =
+        json!({"tupleset": {"relation": "patient"}, "computedUserset": {"relation": "reader"}});
+    json!({"schema_version": "1.1", "type_definitions": [
+        user,
+        {"type": "team", "relations": {"member": this},
+         "metadata": {"relations": {"member": admits(json!([user]))}}},
+        {"type": "patient",
+         "relations": {"treats": this, "blocked": this, "reader": {"difference":
+                       {"base": computed("treats"), "subtract": computed("blocked")}}},
+         "metadata": {"relations": {"treats": admits(carers), "blocked": admits(json!([user]))}}},
+        {"type": "chart",
+         "relations": {"patient": this, "reader": {"union": {"child": [this, {"tupleToUserset": from}]}}},
+         "metadata": {"relations": {"patient": admits(json!([{"type": "patient"}])),
+                                    "reader": admits(json!([user]))}}},
+    ], "conditions": {"on_shift": {"name": "on_shift", "expression": "hour < until", "parameters":
+        {"hour": {"type_name": "TYPE_NAME_INT"}, "until": {"type_name": "TYPE_NAME_INT"}}}}})
+}
+
+/// `user relation object`, and perhaps the hour until which it holds.
+pub(crate) fn key(tuple: &str) -> Value {
+    let parts = Vec::from_iter(tuple.split(' '));
+    let mut key = json!({"user": parts[0], "relation": parts[1], "object": parts[2]});
+    if let Some(until) = parts.get(3) {
+        key["condition"] = json!({"name": "on_shift", "context": {"until": until}});
+    }
+    key
+}
+
+/// The body of a Write. `part` is `writes` or `deletes`.
+pub(crate) fn changing(part: &str, tuples: impl IntoIterator<Item: AsRef<str>>) -> Value {
+    json!({part: {"tuple_keys": Value::from_iter(tuples.into_iter().map(|it| key(it.as_ref())))}})
+}
+
+/// One store, at a node, an agent or an OpenFGA.
+#[derive(Clone)]
+pub(crate) struct Store {
+    pub(crate) url: String,
+    pub(crate) token: String,
+    pub(crate) id: String,
+}
+
+impl Store {
+    /// A new one, whose model is [`hospital`].
+    pub(crate) async fn create(url: &str, token: &str) -> Self {
+        let create = http(Method::POST, format!("{url}/stores")).bearer_auth(token);
+        let (status, created) = reply(create.json(&json!({"name": "hospital"}))).await;
+        assert_eq!(status, 201, "{created}");
+        let store = Self { url: url.into(), token: token.into(), id: text(&created["id"]) };
+        assert_eq!(store.post("authorization-models", &hospital()).await.0, 201);
+        store
+    }
+
+    async fn on(cluster: &Cluster) -> Self {
+        Self::create(&cluster.nodes()[0].url, cluster.token()).await
+    }
+
+    pub(crate) fn at(&self, url: &str) -> Self {
+        Self { url: url.into(), ..self.clone() }
+    }
+
+    fn request(&self, method: Method, endpoint: &str) -> RequestBuilder {
+        http(method, format!("{}/stores/{}/{endpoint}", self.url, self.id)).bearer_auth(&self.token)
+    }
+
+    pub(crate) async fn get(&self, endpoint: &str) -> (u16, Value) {
+        reply(self.request(Method::GET, endpoint)).await
+    }
+
+    pub(crate) async fn post(&self, endpoint: &str, body: &Value) -> (u16, Value) {
+        reply(self.request(Method::POST, endpoint).json(body)).await
+    }
+
+    pub(crate) async fn change(&self, part: &str, tuples: impl IntoIterator<Item: AsRef<str>>) {
+        assert_eq!(self.post("write", &changing(part, tuples)).await, (200, json!({})));
+    }
+
+    /// `true`, `false`, or the code of the error.
+    async fn check(&self, tuple: &str) -> String {
+        let (status, reply) = self.post("check", &json!({"tuple_key": key(tuple)})).await;
+        if status == 200 { reply["allowed"].to_string() } else { text(&reply["code"]) }
+    }
+
+    /// The keys of all the tuples that match `pattern`, sorted.
+    pub(crate) async fn read(&self, pattern: &Value) -> Vec<String> {
+        let (mut keys, mut token) = (Vec::new(), json!(""));
+        loop {
+            let read = json!({"tuple_key": pattern, "page_size": 70, "continuation_token": token});
+            let (_, page) = self.post("read", &read).await;
+            keys.extend(page["tuples"].as_array().unwrap().iter().map(|it| spell(&it["key"])));
+            token = page["continuation_token"].clone();
+            if token == "" {
+                keys.sort();
+                return keys;
+            }
+        }
+    }
+
+    /// The changes after `token`, as `+` or `-` and a key, in pages of 2.
+    async fn changes(&self, kind: &str, token: &mut String) -> Vec<String> {
+        let mut changes = Vec::new();
+        loop {
+            let (_, page) = self
+                .get(&format!("changes?page_size=2&type={kind}&continuation_token={token}"))
+                .await;
+            *token = text(&page["continuation_token"]);
+            let page = page["changes"].as_array().unwrap();
+            let sign =
+                |it: &Value| if it["operation"] == "TUPLE_OPERATION_WRITE" { "+" } else { "-" };
+            changes
+                .extend(page.iter().map(|it| format!("{}{}", sign(it), spell(&it["tuple_key"]))));
+            if page.is_empty() {
+                return changes;
+            }
+        }
+    }
+}
+
+pub(crate) fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_else(|| panic!("{value} is no text")).to_owned()
+}
+
+/// The reverse of [`key`].
+fn spell(key: &Value) -> String {
+    let parts =
+        [&key["user"], &key["relation"], &key["object"], &key["condition"]["context"]["until"]];
+    Vec::from_iter(parts.into_iter().filter_map(Value::as_str)).join(" ")
+}
+
+const TREATS: &str = "user:ana treats patient:1";
+const READS: &str = "user:ana reader patient:1";
+
+#[tokio::test]
+async fn a_write_and_its_refusal_both_wait_for_a_server_that_is_cut_off() {
+    let cluster = Cluster::start_with(|it| (it.servers, it.server.proxied) = (1, true)).await;
+    let store = Store::on(&cluster).await;
+    let agent = store.at(cluster.server(0).url.as_ref().unwrap());
+    let writes = [("writes", TREATS), ("deletes", TREATS), ("writes", TREATS)];
+    for (nth, (part, tuple)) in writes.into_iter().enumerate() {
+        let stale = (nth == 1).to_string();
+        eventually("the agent answers", async || agent.check(READS).await == stale).await;
+        cluster.network.set_around("server-1", Flow::Cut);
+        // Of two alike, one is refused. Its sender too will take the tuple to be as it asked.
+        let send = async |node: usize| {
+            let (_, reply) =
+                store.at(&cluster.nodes()[node].url).post("write", &changing(part, [tuple])).await;
+            assert_eq!(agent.check(READS).await, "unavailable");
+            reply["code"].as_str().unwrap_or("done").to_owned()
+        };
+        let mut outcomes = <[_; 2]>::from(tokio::join!(send(0), send(1)));
+        outcomes.sort();
+        assert_eq!(outcomes, ["done", "write_failed_due_to_invalid_input"]);
+        cluster.network.heal();
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_answers_nothing_and_a_5xx_never_applies() {
+    let cluster = Cluster::start_with(|it| (it.servers, it.proxied_nodes) = (0, true)).await;
+    let (store, leader) = (Store::on(&cluster).await, cluster.leader().await.unwrap());
+    let other = cluster.nodes().iter().find(|node| node.url != leader.url).unwrap();
+    let (cut_off, healthy) = (store.at(&leader.url), store.at(&other.url));
+    cut_off.change("writes", [TREATS]).await;
+    cluster.network.set_around(leader.name.as_ref(), Flow::Cut);
+
+    let attempts = (0..8).map(async |nth| {
+        tokio::time::sleep(Duration::from_millis(nth * 400)).await;
+        let tuple = format!("user:{nth} treats patient:2");
+        (cut_off.post("write", &changing("writes", [&tuple])).await, tuple)
+    });
+    let questions = async {
+        let mut delete = changing("deletes", [TREATS]);
+        delete["deletes"]["on_missing"] = "ignore".into();
+        eventually("a new leader", async || healthy.post("write", &delete).await.0 == 200).await;
+        let list = json!({"user": "user:ana", "relation": "reader", "type": "patient"});
+        let (checked, (listed, _)) =
+            tokio::join!(cut_off.check(READS), cut_off.post("list-objects", &list));
+        assert_eq!((&*checked, listed), ("unavailable", 503));
+    };
+    let (attempts, ()) = tokio::join!(futures_util::future::join_all(attempts), questions);
+
+    cluster.network.heal();
+    eventually("the node is back", async || cut_off.check(READS).await == "false").await;
+    assert_eq!(attempts[0].0.1["code"], "outcome_unknown");
+    for ((status, failure), tuple) in attempts {
+        match status {
+            424 => assert_eq!(failure["outcome"], "unknown"),
+            _ => assert_eq!((status, &*healthy.check(&tuple).await), (503, "false"), "{failure}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_is_repeated_under_its_key_undoes_no_revocation() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    let grant = async || {
+        let write = store.request(Method::POST, "write").header("Idempotency-Key", "first");
+        assert_eq!(reply(write.json(&changing("writes", [TREATS]))).await.0, 200);
+    };
+    grant().await;
+    store.change("deletes", [TREATS]).await;
+    grant().await;
+    assert_eq!(store.check(READS).await, "false");
+
+    let refusals = [
+        (json!({}), "invalid_write_input"),
+        (changing("writes", [TREATS, TREATS]), "cannot_allow_duplicate_tuples_in_one_request"),
+        (changing("writes", [TREATS, READS]), "validation_error"),
+        (changing("delete", [TREATS]), "validation_error"),
+    ];
+    for (write, code) in refusals {
+        let (status, failure) = store.post("write", &write).await;
+        assert_eq!((status, &*text(&failure["code"])), (400, code));
+    }
+    assert_eq!(store.read(&Value::Null).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn rights_and_the_audit_trail_apply() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    let under = async |name, flags: &str| {
+        let token = cluster.appoint(name, flags).await;
+        store.check(READS).await;
+        Store { token, ..store.clone() }
+    };
+    let (clerk, auditor) = (under("clerk", "--change").await, under("auditor", "--read").await);
+    let porter = under("porter", "--change-under ward/4").await;
+    let stranger = Store { token: "guess".into(), ..store.clone() };
+    for (sender, status) in [(&stranger, 401), (&auditor, 403), (&porter, 403), (&clerk, 200)] {
+        assert_eq!(sender.post("write", &changing("writes", [TREATS])).await.0, status);
+    }
+    for (asker, answer) in
+        [(&stranger, "unauthenticated"), (&clerk, "forbidden"), (&auditor, "true")]
+    {
+        assert_eq!(asker.check(READS).await, answer);
+        assert_eq!(asker.get("changes").await.0 == 200, answer == "true");
+    }
+    let query = AuditQuery { actor: Some("clerk".parse().unwrap()), ..AuditQuery::default() };
+    let entries = cluster.client.audit(&query).await.unwrap().entries;
+    assert!(
+        matches!(&entries[0].changes[..], [Change::WriteTuple { user, .. }] if **user == *"user:ana")
+    );
+}
+
+#[tokio::test]
+async fn every_change_to_a_tuple_is_read_once_whoever_made_it() {
+    let cluster = Cluster::start(0).await;
+    let (store, other) = (Store::on(&cluster).await, Store::on(&cluster).await);
+    let tuples = [TREATS, "user:bo treats patient:1 17", "user:ana reader chart:1"];
+    store.change("writes", tuples).await;
+    other.change("writes", ["user:cy treats patient:1"]).await;
+    let (mut token, mut of_charts) = (String::new(), String::new());
+    let mut written = store.changes("", &mut token).await;
+    written.sort();
+    assert_eq!(written, [2, 0, 1].map(|nth| format!("+{}", tuples[nth])));
+
+    store.change("deletes", ["user:bo treats patient:1"]).await;
+    cluster.write([Change::RevokeAll { subject: "ana".parse().unwrap() }]).await;
+    let later = store.at(&cluster.nodes()[1].url).changes("", &mut token).await;
+    assert_eq!((&*later[0], later.len()), ("-user:bo treats patient:1", 3));
+    let expected = ["+user:ana reader chart:1", "-user:ana reader chart:1"];
+    assert_eq!(store.changes("chart", &mut of_charts).await, expected);
+    let (status, failure) = store.get(&format!("changes?continuation_token={of_charts}")).await;
+    assert_eq!((status, &*text(&failure["code"])), (400, "invalid_continuation_token"));
+}
+
+#[tokio::test]
+async fn batches_and_lists_see_blocks_suspensions_and_conditions() {
+    let cluster = Cluster::start(1).await;
+    let store = Store::on(&cluster).await;
+    let more =
+        ["user:bo treats patient:1 17", "user:cy treats patient:1", "patient:1 patient chart:1"];
+    let open = ["user:* treats patient:2", "user:ana blocked patient:2"];
+    store.change("writes", [&[TREATS][..], &more, &open].concat()).await;
+    cluster.inforce("suspend cy").run().await.succeeded();
+
+    let checks = ["ana", "bo", "cy"].map(
+        |id| json!({"correlation_id": id, "tuple_key": key(&format!("user:{id} reader chart:1"))}),
+    );
+    for url in [&cluster.nodes()[1].url, cluster.server(0).url.as_ref().unwrap()] {
+        let (asked, batch) = (store.at(url), json!({"checks": checks}));
+        eventually("it answers", async || asked.check(READS).await == "true").await;
+        let result = asked.post("batch-check", &batch).await.1["result"].take();
+        assert_eq!([&result["ana"]["allowed"], &result["cy"]["allowed"]], [true, false]);
+        assert_eq!(result["bo"]["error"]["input_error"], "validation_error");
+    }
+
+    let list = async |line| cluster.inforce(&format!("store {line}")).run().await;
+    assert_eq!(list("objects hospital user:ana reader patient").await.succeeded(), "patient:1\n");
+    assert_eq!(list("objects hospital user:cy reader patient").await.succeeded(), "none\n");
+    assert_eq!(
+        list("users hospital user reader patient:2").await.succeeded(),
+        "user:*\nbut not user:ana\n"
+    );
+    let on_shift = list(r#"users hospital user reader chart:1 --context {"hour":9}"#).await;
+    assert_eq!(on_shift.succeeded(), "user:ana\nuser:bo\n");
+    list("users hospital user reader chart:1").await.ended(2, "hour");
+}

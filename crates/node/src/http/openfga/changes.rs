@@ -1,0 +1,153 @@
+//! OpenFGA's ReadChanges, from the audit trail: every tuple that came or went, for whatever reason.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, PageSize, Problem, StoreInfo};
+use inforce_audit::{ReadError, Reader};
+use inforce_model::Tuple;
+use inforce_openfga::{Changes, Code, Failure, Operation, ReadChanges, TupleChange, TupleKey};
+use inforce_protocol::Position;
+
+use super::{Call, Reply};
+
+/// Clients take an empty page for the end, so a search goes on through other stores' entries.
+const SEARCH_TIME: Duration = Duration::from_secs(5);
+
+/// A continuation token: the changes through `position` have been listed, and `listed` of the next
+/// entry's that has any.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    position: Position,
+    listed: usize,
+}
+
+impl Cursor {
+    /// A token holds its filter, since it counts the changes that pass it.
+    fn parse(token: &str, kind: &str) -> Option<Self> {
+        let (position, rest) = token.split_once('-')?;
+        let (listed, _) = rest.split_once('-').filter(|&(_, its_kind)| its_kind == kind)?;
+        Some(Self { position: Position(position.parse().ok()?), listed: listed.parse().ok()? })
+    }
+
+    fn token(self, kind: &str) -> String {
+        format!("{}-{}-{kind}", self.position.0, self.listed)
+    }
+}
+
+pub(super) async fn read(call: Call) -> Reply<Changes> {
+    let query: ReadChanges = call.query()?;
+    let pin = call.api.read(&call.caller).await?;
+    let (store, through) = (call.path.find(&pin)?.info(), pin.position());
+    drop(pin);
+    let search = move |trail: &Reader| Ok(Search { trail, store, query, through }.page());
+    call.api.consult(through, search).await?.map(Json)
+}
+
+struct Search<'a> {
+    trail: &'a Reader,
+    store: StoreInfo,
+    query: ReadChanges,
+    /// Later entries may not be in force yet.
+    through: Position,
+}
+
+impl Search<'_> {
+    fn page(&self) -> Result<Changes, Failure> {
+        let (began, kind) = (Instant::now(), self.query.kind.as_deref().unwrap_or_default());
+        let (mut cursor, mut changes) = (self.start(kind)?, Vec::new());
+        let is_full = |changes: &Vec<_>| changes.len() == self.query.page_size.get();
+        while cursor.position < self.through && !is_full(&changes) && began.elapsed() < SEARCH_TIME
+        {
+            let page = self.trail.search(&self.after(cursor.position)).map_err(Problem::from)?;
+            for entry in page.entries.iter().take_while(|entry| entry.position <= self.through) {
+                self.take(entry, &mut cursor, &mut changes)?;
+                if is_full(&changes) {
+                    break;
+                }
+            }
+            if !is_full(&changes) {
+                cursor.position = page.next.map_or(self.through, |next| next.min(self.through));
+            }
+        }
+        Ok(Changes { changes, continuation_token: cursor.token(kind) })
+    }
+
+    fn start(&self, kind: &str) -> Result<Cursor, Failure> {
+        let Some(token) = &self.query.continuation_token else { return Ok(Cursor::default()) };
+        let bad = || Code::InvalidContinuationToken.because("pass the last token, with its `type`");
+        // A token from the future is of a history that a restore has ended.
+        let cursor =
+            Cursor::parse(token, kind).filter(|it| it.position <= self.through).ok_or_else(bad)?;
+        if cursor.position < self.trail.trimmed() {
+            return Err(Problem::from(ReadError::Trimmed(self.trail.trimmed())).into());
+        }
+        Ok(cursor)
+    }
+
+    fn after(&self, position: Position) -> AuditQuery {
+        let since = self.query.start_time.filter(|_| self.query.continuation_token.is_none());
+        let (after, limit) = (Some(position), PageSize::default());
+        AuditQuery { since, after, limit, oldest_first: true, ..AuditQuery::default() }
+    }
+
+    /// Adds as many of an entry's changes as fit, and moves the cursor past them.
+    fn take(
+        &self,
+        entry: &AuditEntry,
+        cursor: &mut Cursor,
+        page: &mut Vec<TupleChange>,
+    ) -> Result<(), Failure> {
+        if entry.effects_omitted > 0 {
+            let why = format!("position {} changed too much to list", entry.position);
+            return Err(Code::ExceededEntityLimit.because(why));
+        }
+        let (room, before) = (self.query.page_size.get() - page.len(), page.len());
+        let mut rest = self.changes(entry).skip(cursor.listed);
+        page.extend(rest.by_ref().take(room));
+        *cursor = match rest.next() {
+            Some(_) => Cursor {
+                position: entry.position.previous(),
+                listed: cursor.listed + page.len() - before,
+            },
+            None => Cursor { position: entry.position, listed: 0 },
+        };
+        Ok(())
+    }
+
+    fn changes<'a>(&'a self, entry: &'a AuditEntry) -> impl Iterator<Item = TupleChange> + 'a {
+        let conditions = entry.changes.iter().filter_map(|change| match change {
+            Change::WriteTuple { store, user, relation, object, condition, .. }
+                if **store == *self.store.id || *store == self.store.name =>
+            {
+                Some(([user, relation, object].map(|it| it.as_str()), condition))
+            }
+            _ => None,
+        });
+        let conditions = HashMap::<_, _>::from_iter(conditions);
+        entry.effects.iter().flatten().filter_map(move |effect| {
+            let Tuple { user, relation, object } = self.tuple(effect)?;
+            let (user, relation, object) =
+                (user.to_string(), relation.to_owned(), object.to_string());
+            let condition = conditions.get(&[&*user, &relation, &object]).filter(|_| effect.added);
+            let condition = condition.and_then(|&it| it.clone());
+            Some(TupleChange {
+                tuple_key: TupleKey { user, relation, object, condition },
+                operation: if effect.added { Operation::Write } else { Operation::Delete },
+                timestamp: entry.time,
+            })
+        })
+    }
+
+    /// The tuple of an effect, if it is in the store and has the type that was asked for.
+    fn tuple<'a>(&self, effect: &'a Effect) -> Option<Tuple<'a>> {
+        let (FactKind::Tuple, [user, label, object]) = (effect.fact, &effect.names[..]) else {
+            return None;
+        };
+        let label = label.strip_prefix(&*self.store.id)?.strip_prefix(':')?;
+        let is_wanted =
+            |it: &Tuple| self.query.kind.as_deref().is_none_or(|kind| kind == it.object.kind);
+        Tuple::of_label(label, user, object).filter(is_wanted)
+    }
+}

@@ -1,0 +1,112 @@
+//! OpenFGA's Check, BatchCheck, Expand and lists.
+
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use inforce_index::relate::Unanswerable;
+use inforce_ledger::{Lister, Pin, Unlisted, UserIds, UserKind};
+use inforce_model::Tuple;
+use inforce_openfga::{
+    Allowed, BatchCheck, BatchReply, Check, Code, Expand, Failure, ListObjects, ListUsers, Objects,
+    Premises, Users,
+};
+use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
+
+use super::{Call, Reply, models};
+
+/// A list that takes longer is an error. OpenFGA has the same limit, but then sends what it has.
+const LIST_TIME: Duration = Duration::from_secs(3);
+
+pub(super) async fn check(call: Call) -> Reply<Allowed> {
+    let ((check, _memory), store) = (call.question().await?, call.path.store.clone());
+    let ask = move |pin: &Pin| allows(pin, &store, check).map(|allowed| Json(Allowed { allowed }));
+    call.api.decide(&call.caller, &call.api.checks, ask).await?
+}
+
+pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
+    let (batch, _memory) = call.question::<BatchCheck>().await?;
+    let store = call.path.store.clone();
+    let ask = move |pin: &Pin| {
+        let mut reply = BatchReply::default();
+        for (id, check) in batch.into_checks()? {
+            reply.add(id, allows(pin, &store, check))?;
+        }
+        Ok(Json(reply))
+    };
+    call.api.decide(&call.caller, &call.api.checks, ask).await?
+}
+
+fn allows(pin: &Pin, store: &str, check: Check) -> Result<bool, Failure> {
+    let (key, premises) = check.into_question();
+    let tuple = Tuple::parse(&key.user, &key.relation, &key.object).map_err(Unanswerable::from)?;
+    Ok(pin.relates(premises.scope(store), tuple, &mut ())?)
+}
+
+pub(super) async fn expand(call: Call) -> Reply<Value> {
+    let (expand, _memory) = call.question::<Expand>().await?;
+    call.list(expand.premises(), move |lister| {
+        let model = models::shown(lister.model());
+        expand
+            .reply(&model, &mut |object, relation| lister.named(object, relation).map_err(failure))
+    })
+    .await
+}
+
+pub(super) async fn list_objects(call: Call) -> Reply<Objects> {
+    let (asked, _memory) = call.question::<ListObjects>().await?;
+    call.list(asked.premises(), move |lister| {
+        let objects = lister.objects(&asked.user, &asked.relation, &asked.kind).map_err(failure)?;
+        Ok(Objects { objects })
+    })
+    .await
+}
+
+/// The list is whole before its first line is sent, so no error can come after a part of it.
+pub(super) async fn stream_objects(call: Call) -> Result<impl IntoResponse, Failure> {
+    let Json(Objects { objects }) = list_objects(call).await?;
+    let line = |object| format!("{}\n", json!({"result": {"object": object}}));
+    let lines = spawn_blocking(move || String::from_iter(objects.into_iter().map(line))).await;
+    let lines = lines.map_err(|error| Code::InternalError.because(error))?;
+    Ok(([(CONTENT_TYPE, "application/json")], lines))
+}
+
+pub(super) async fn list_users(call: Call) -> Reply<Users> {
+    let (asked, _memory) = call.question::<ListUsers>().await?;
+    call.list(asked.premises(), move |lister| {
+        let ListUsers { user_filters: [filter], relation, object, .. } = asked;
+        let wanted = UserKind { kind: &filter.kind, relation: filter.relation.as_deref() };
+        let UserIds { allowed, excluded } =
+            lister.users(wanted, &relation, &object.to_string()).map_err(failure)?;
+        let [users, excluded_users] =
+            [allowed, excluded].map(|ids| ids.into_iter().map(|id| filter.user(id)).collect());
+        Ok(Users { users, excluded_users })
+    })
+    .await
+}
+
+impl Call {
+    async fn list<T: Send + 'static>(
+        &self,
+        premises: Premises,
+        list: impl FnOnce(&mut Lister<'_>) -> Result<T, Failure> + Send + 'static,
+    ) -> Reply<T> {
+        let store = self.path.store.clone();
+        let ask = move |pin: &Pin| {
+            let began = Instant::now();
+            list(&mut pin.lister(premises.scope(&store), &|| began.elapsed() > LIST_TIME)?)
+        };
+        self.api.decide(&self.caller, &self.api.questions, ask).await?.map(Json)
+    }
+}
+
+fn failure(why: Unlisted) -> Failure {
+    match why {
+        Unlisted::Unanswerable(why) => why.into(),
+        Unlisted::UnknownType => Code::TypeNotFound.because(why),
+        Unlisted::UnknownRelation => Code::RelationNotFound.because(why),
+        Unlisted::TooLong => Code::ExceededEntityLimit.because(why),
+    }
+}

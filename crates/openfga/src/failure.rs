@@ -1,0 +1,158 @@
+//! Errors as OpenFGA's clients read them.
+
+use std::fmt;
+
+use axum::Json;
+use axum::http::HeaderValue;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use inforce_api::{BadText, Outcome, Problem, ProblemKind};
+use inforce_index::relate::Unanswerable;
+use serde::Serialize;
+
+/// OpenFGA's names for what can go wrong, and one of our own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "OpenFGA's reference explains its own")]
+pub enum Code {
+    AuthorizationModelNotFound,
+    AuthorizationModelResolutionTooComplex,
+    CannotAllowDuplicateTuplesInOneRequest,
+    ExceededEntityLimit,
+    Forbidden,
+    InternalError,
+    InvalidAuthorizationModel,
+    InvalidContinuationToken,
+    InvalidTuple,
+    InvalidWriteInput,
+    RelationNotFound,
+    ResourceExhausted,
+    StoreIdNotFound,
+    TypeNotFound,
+    Unauthenticated,
+    Unavailable,
+    Unimplemented,
+    ValidationError,
+    WriteFailedDueToInvalidInput,
+    /// A write may have applied, or may yet.
+    OutcomeUnknown,
+}
+
+impl Code {
+    /// The SDKs send a request again after a 429 or a 5xx, and their writes have no id. So a write
+    /// that may have applied gets neither: sent again, it could undo a revocation made since.
+    const fn status(self) -> u16 {
+        match self {
+            Self::Unauthenticated => 401,
+            Self::Forbidden => 403,
+            Self::StoreIdNotFound | Self::Unimplemented => 404,
+            Self::OutcomeUnknown => 424,
+            Self::ResourceExhausted => 429,
+            Self::InternalError => 500,
+            Self::Unavailable => 503,
+            _ => 400,
+        }
+    }
+
+    /// A failure of this kind, which changed nothing.
+    pub fn because(self, message: impl ToString) -> Failure {
+        Failure::new(self, Problem::new(ProblemKind::BadRequest, message))
+    }
+}
+
+/// The body of an error. It is a [`Problem`] as well, so that our own client can read it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Failure {
+    pub(crate) code: Code,
+    pub(crate) message: String,
+    #[serde(flatten)]
+    problem: Problem,
+}
+
+impl Failure {
+    fn new(code: Code, problem: Problem) -> Self {
+        let problem = Problem { status: code.status(), ..problem };
+        Self { code, message: problem.detail.clone(), problem }
+    }
+
+    /// The same for a Write, where OpenFGA says of a missing store that it has no model.
+    #[must_use]
+    pub fn of_write(self) -> Self {
+        match self.code {
+            Code::StoreIdNotFound => Self::new(Code::AuthorizationModelNotFound, self.problem),
+            _ => self,
+        }
+    }
+}
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        let code = match problem.kind {
+            _ if problem.outcome == Outcome::Unknown => Code::OutcomeUnknown,
+            ProblemKind::Unauthenticated => Code::Unauthenticated,
+            ProblemKind::Forbidden => Code::Forbidden,
+            ProblemKind::NotFound => Code::StoreIdNotFound,
+            ProblemKind::Gone => Code::InvalidContinuationToken,
+            ProblemKind::TooLarge => Code::ExceededEntityLimit,
+            ProblemKind::Overloaded => Code::ResourceExhausted,
+            ProblemKind::Unavailable | ProblemKind::NotCurrent => Code::Unavailable,
+            ProblemKind::InvalidModel => Code::InvalidAuthorizationModel,
+            ProblemKind::Conflict => Code::WriteFailedDueToInvalidInput,
+            ProblemKind::TooComplex => Code::AuthorizationModelResolutionTooComplex,
+            ProblemKind::Internal => Code::InternalError,
+            _ => Code::ValidationError,
+        };
+        Self::new(code, problem)
+    }
+}
+
+impl From<Unanswerable> for Failure {
+    fn from(why: Unanswerable) -> Self {
+        let (code, kind) = match why {
+            Unanswerable::NoStore => (Code::StoreIdNotFound, ProblemKind::NotFound),
+            Unanswerable::NoModel => (Code::AuthorizationModelNotFound, ProblemKind::NotFound),
+            Unanswerable::TooComplex => {
+                (Code::AuthorizationModelResolutionTooComplex, ProblemKind::TooComplex)
+            }
+            Unanswerable::InvalidTuple => (Code::InvalidTuple, ProblemKind::InvalidTuple),
+            _ => (Code::ValidationError, ProblemKind::BadRequest),
+        };
+        Self::new(code, Problem::new(kind, why))
+    }
+}
+
+impl From<BadText> for Failure {
+    fn from(bad: BadText) -> Self {
+        Code::ValidationError.because(bad)
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let (mut head, _) = self.problem.clone().into_response().into_parts();
+        head.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        (head, Json(self)).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_sdk_repeats_a_write_that_may_have_applied() {
+        let status = |problem: Problem| Failure::from(problem).into_response().status().as_u16();
+        for kind in [ProblemKind::Unavailable, ProblemKind::Overloaded, ProblemKind::Internal] {
+            assert_eq!(status(Problem::unknown(kind, "")), 424);
+            assert_eq!(status(Problem::new(kind, "")), Problem::new(kind, "").status);
+        }
+    }
+}
