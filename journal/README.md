@@ -45,6 +45,7 @@ and trials that preceded the project, and is not in this repository.
 | [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
 | [Safeguards](safeguards.md) | How is a typo, or tidying up, kept from undoing a lock-out? |
 | [Relations](relations.md) | How do OpenFGA's models run on the same shared memory, with no new format? |
+| [OpenFGA's API](openfga.md) | How are clients that retry without an id kept from undoing a revocation, and how is a list made? |
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |
 | [Bindings](bindings.md) | What do five languages over one reader cost? |

@@ -51,6 +51,12 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | --- | --- | --- |
 | A cluster of one node that was idle for a second refused every write from then on. A leader is doubted once no majority has answered it for that long, and a lone voter has nobody to hear from. | A lone voter is never doubted. | `an_idle_leader_is_not_taken_for_an_isolated_one` |
 
+## By migrating from a real OpenFGA
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| Deletions during `store migrate` made OpenFGA's pages pass over other tuples, or never end. | [The whole history is replayed.](openfga.md#migration) | `a_running_store_is_migrated` in `crates/cli/tests/cluster/outside/openfga.rs` |
+
 ## By the benchmark
 
 | what went wrong | the fix | test |

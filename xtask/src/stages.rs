@@ -36,6 +36,7 @@ pub(crate) const GROUPS: &[Group] = &[
         cores_each: ONE_CLUSTER,
         stages: &[
             standards::OPENAPI,
+            standards::OPENFGA,
             deploy::ALERTS,
             dist::PAGES,
             standards::SCIM,

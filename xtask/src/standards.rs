@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::needs::Need;
+use crate::needs::{NODE, Need};
 use crate::shell::sh;
 use crate::stages::Stage;
 
@@ -31,6 +31,29 @@ pub(crate) const OPENAPI: Stage = Stage {
     needs: &[Need::PyPi { venv: VENV, packages: "schemathesis==4.32.5" }],
     build,
     ..Stage::new("openapi", || run("schemathesis_finds_no_server_error"))
+};
+
+/// The suites' version is pinned in `lab/openfga/go.mod`, which also builds the server.
+pub(crate) const OPENFGA: Stage = Stage {
+    needs: &[
+        Need::Machine { what: "Go 1.26", probe: "go -C lab/openfga list -m" },
+        NODE,
+        Need::PyPi { venv: "target/openfga", packages: "openfga-sdk==0.10.5" },
+        Need::Announced("Go: lab/openfga/go.mod and the fga CLI 0.7.8, into target/tools"),
+        Need::Announced("npm: @openfga/sdk 0.9.7, into target/openfga"),
+    ],
+    build: || {
+        sh("go -C lab/openfga test -c -buildvcs=false -o $GOBIN/openfga-suites
+            go -C lab/openfga install -buildvcs=false tool
+            go install github.com/openfga/cli/cmd/fga@v0.7.8
+            npm install --prefix target/openfga --silent --no-audit --no-fund @openfga/sdk@0.9.7")?;
+        build()
+    },
+    ..Stage::new("openfga", || {
+        ["its_own_suites_pass", "its_cli_and_sdks_work_unchanged", "a_running_store_is_migrated"]
+            .into_iter()
+            .try_for_each(|test| run(&format!("openfga::{test}")))
+    })
 };
 
 /// The whole workspace, so that the build of the `integration` stage serves.

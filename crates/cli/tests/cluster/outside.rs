@@ -1,5 +1,6 @@
 //! Third-party testers and proxies against a real cluster. `cargo xtask test` installs them.
 
+mod openfga;
 mod proxies;
 
 use inforce_api::WriteRequest;
