@@ -17,9 +17,7 @@ use crate::api::{Api, Caller, Shared};
 use crate::checks::problem;
 
 pub(crate) fn routes() -> OpenApiRouter<Arc<Api>> {
-    let elsewhere = async || {
-        Code::Unimplemented.because("an agent serves only `check` and `batch-check`: ask a node")
-    };
+    let elsewhere = async || Code::Unimplemented.because("an agent serves only checks: ask a node");
     OpenApiRouter::new()
         .route("/stores/{store}/check", post(check))
         .route("/stores/{store}/batch-check", post(batch_check))

@@ -243,11 +243,12 @@ async fn rights_and_the_audit_trail_apply() {
         Store { token, ..store.clone() }
     };
     let (clerk, auditor) = (under("clerk", "--change").await, under("auditor", "--read").await);
-    let porter = under("porter", "--change-under ward/4").await;
+    let porter = under("porter", "--change-under tuples:hospital:patient#blocked").await;
     let stranger = Store { token: "guess".into(), ..store.clone() };
     for (sender, status) in [(&stranger, 401), (&auditor, 403), (&porter, 403), (&clerk, 200)] {
         assert_eq!(sender.post("write", &changing("writes", [TREATS])).await.0, status);
     }
+    porter.change("writes", ["user:bo blocked patient:1"]).await;
     for (asker, answer) in
         [(&stranger, "unauthenticated"), (&clerk, "forbidden"), (&auditor, "true")]
     {
