@@ -46,6 +46,7 @@ and trials that preceded the project, and is not in this repository.
 | [Safeguards](safeguards.md) | How is a typo, or tidying up, kept from undoing a lock-out? |
 | [Relations](relations.md) | How do OpenFGA's models run on the same shared memory, with no new format? |
 | [OpenFGA's API](openfga.md) | How are clients that retry without an id kept from undoing a revocation, and how is a list made? |
+| [Conditions](conditions.md) | Where does a tuple's context live, and how is a hostile expression kept from stalling a server? |
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |
 | [Bindings](bindings.md) | What do five languages over one reader cost? |
