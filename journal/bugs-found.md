@@ -268,3 +268,5 @@ Each test fails without its fix.
 | Prometheus could verify no enrolled server's certificate: its issuer's name was outside the issuer's own name constraint. | The name is `NODE.issuer.cache.inforce`. | "Prometheus, over https" in `deploy/tests/rehearse.sh` |
 | `cert revoke --publish` refused a `ca` from the config file. | The command checks for it, and not the parser. | `the_operators_pages_work_as_printed` in `crates/cli/tests/cluster/deployment.rs` |
 | Where groups can be blocked, the members of any deleted group kept the access of its parents. | Its tuples are spared only if a block reaches through it. | `a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_it` in `crates/cli/tests/cluster/stores.rs` |
+| A condition that nested 32 deep overflowed a worker's stack of 128 KiB, and one that chained `optMap` stalled the node that checked its types. | A small stack is swapped for a larger, and the checker has only CEL's standard macros. | `no_nesting_overflows_a_small_stack_or_stalls_the_checker` in `crates/condition/tests/conditions.rs` |
+| 4 MiB of tuples' contexts, all short values, held the log for longer than their size allows. | Each value counts towards the request's limit. | `requests_of_any_shape_stay_within_their_budget` in `crates/node/src/fuzz.rs` |

@@ -8,7 +8,8 @@ use std::time::Duration;
 use inforce_api::{Grant, ProblemKind, Timestamp};
 use inforce_fake::{ChangesReply, Fake, Problem, Reason, WriteRequest};
 use inforce_worker::{
-    Cache, CheckError, Demand, Fallback, OpenError, Question, Refusal, Scope, Via, Wait,
+    Cache, CheckError, Demand, Fallback, Given, OpenError, Question, Refusal, Scope, Unanswerable,
+    Via, Wait,
 };
 use serde_json::{Value, json};
 
@@ -109,6 +110,35 @@ fn it_takes_stores_models_and_tuples() {
         fake.cache().ask(question, Demand::default()).unwrap().allowed
     };
     assert_eq!([user, "user:bo"].map(views), [true, false]);
+}
+
+#[test]
+fn it_evaluates_conditions_and_one_call_cannot_spend_without_end() {
+    let fake = Fake::new().unwrap();
+    let change = |id, change| write(&fake, json!({"id": id, "changes": [change]}));
+    let model = |expression| {
+        let kinds = json!({"directly_related_user_types": [{"type": "user", "condition": "c"}]});
+        let doc = json!({"type": "doc", "relations": {"viewer": {"this": {}}}, "metadata": {"relations": {"viewer": kinds}}});
+        let c = json!({"name": "c", "expression": expression, "parameters": {"x": {"type_name": "TYPE_NAME_ANY"}}});
+        let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc], "conditions": {"c": c}});
+        json!({"op": "write_model", "store": "docs", "definition": model})
+    };
+    change("1", json!({"op": "create_store", "name": "docs"})).unwrap();
+    assert_eq!(change("2", model("y")).unwrap_err().kind, ProblemKind::InvalidModel);
+    change("3", model("x.all(it, it == 1)")).unwrap();
+    let tuple = json!({"op": "write_tuple", "store": "docs", "user": "user:ana", "relation": "viewer",
+                       "object": "doc:1", "condition": {"name": "c"}});
+    change("4", tuple).unwrap();
+    let ask = |items: usize, checks: usize| {
+        let given: Given = json!({"context": {"x": vec![1; items]}}).to_string().parse().unwrap();
+        let scope = Some(Scope { given: Some(&given), ..Scope::new("docs") });
+        let questions =
+            vec![Question { scope, ..Question::new("user:ana", "viewer", "doc:1") }; checks];
+        let mut allowed = vec![false; checks];
+        fake.cache().check_many(&questions, &mut allowed, Demand::default()).map(|_| allowed[0])
+    };
+    assert_eq!([ask(10, 1_000), ask(5_000, 1)], [Ok(true), Ok(true)]);
+    assert_eq!(ask(5_000, 1_000), Err(CheckError::Unanswerable(Unanswerable::TooComplex)));
 }
 
 #[test]
