@@ -283,7 +283,7 @@ impl Request<'_> {
     }
 }
 
-/// Where the tuples of a label are at home. It is named as [`Tuple::label`] does.
+/// Where the tuples of a label are at home. It is named as [`Tuple::label`](inforce_model::Tuple::label) does.
 fn home_of(label: &str) -> Relation {
     let kind = label.split_once('@').map_or(label, |(_, kind)| kind);
     HOMES[usize::from(kind.contains(['#', ':']))]
