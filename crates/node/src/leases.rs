@@ -18,7 +18,7 @@ use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Rep
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::caches::TurnedAway;
 pub(crate) use self::caches::{qualify, serve_cache};
@@ -28,6 +28,9 @@ pub(crate) use self::relays::RelayHandle;
 use self::relays::Relays;
 use self::tally::Tally;
 use crate::clock;
+
+/// A feed that yields for much longer would seem broken.
+const LONGEST_YIELD: Duration = Duration::from_millis(250);
 
 /// A node's leases, its vouches, and those that it has heard from others.
 pub(crate) struct Leases {
@@ -111,6 +114,13 @@ impl Leases {
 
     pub(crate) fn watch_fleet_lag(&self) -> watch::Receiver<FleetLag> {
         self.fleet_lag.subscribe()
+    }
+
+    /// Waits while the node is busy with a wave of rescues, whose caches are about to refuse checks.
+    pub(crate) async fn yield_to_rescues(&self) {
+        if self.fleet_lag.borrow().rescuing {
+            timeout(LONGEST_YIELD, self.watch_fleet_lag().wait_for(|lag| !lag.rescuing)).await.ok();
+        }
     }
 
     /// A roster change that is in force, although the log does not say so yet.

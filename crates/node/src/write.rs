@@ -229,6 +229,7 @@ impl Writer {
         if *since > self.credentials.cluster_version() {
             return Err(WriteError::TooNew(*since));
         }
+        self.leases.yield_to_rescues().await;
         let permit = self.admission.acquire(*changes, self.leases.leaseholders(), charge.as_ref());
         permit.await.ok_or(WriteError::Overloaded)
     }

@@ -3,6 +3,7 @@
 //! No right answer depends on this module. A policy sees the grantor's records only by shared
 //! reference, and never sees a floor or a vouch. The simulation shows it by running a random policy.
 
+mod congestion;
 pub(crate) mod feeder;
 mod fleet;
 pub(crate) mod length;
@@ -15,7 +16,8 @@ pub(crate) mod turns;
 
 use std::fmt::Debug;
 
-pub use load::{FeedLoad, FleetLag};
+pub use congestion::FleetLag;
+pub use load::FeedLoad;
 pub use pauses::PauseDetector;
 pub use suppression::Suppression;
 

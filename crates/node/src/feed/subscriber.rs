@@ -69,6 +69,7 @@ impl<'a> Subscriber<'a> {
         let mut heartbeat = pin!(sleep(Duration::ZERO));
         let (mut frames, mut was_in_burst) = (Vec::new(), false);
         loop {
+            self.leases.yield_to_rescues().await;
             let taken = self.take_ranges(&window.borrow_and_update(), &mut sent, &mut frames);
             match taken {
                 None => return link.send(&FromFeeder::Compacted).await,

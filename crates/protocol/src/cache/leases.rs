@@ -1,6 +1,7 @@
 //! A cache's leases from one node (C2).
 
 use crate::policy::tuning::KEEPALIVE;
+use crate::policy::turns::is_resting;
 use crate::{History, LeaseLength, LeaseReply, Mark, Moment, Position, RequestId, Withheld};
 
 /// A lease as its holder counts it.
@@ -26,6 +27,8 @@ pub(crate) struct Leases {
     held: Vec<Held>,
     asked: Option<Asked>,
     last_asked: Moment,
+    /// When the last direct request was answered.
+    last_replied: Moment,
     connected: bool,
     renewal_due: bool,
     last_reply: Option<LeaseReply>,
@@ -74,8 +77,15 @@ impl Leases {
     }
 
     /// When the direct request `id` was sent, if it is the one that is waited for. It no longer is.
-    pub(super) fn take_request(&mut self, id: RequestId) -> Option<Moment> {
-        self.asked.take_if(|asked| asked.id == id).map(|asked| asked.at)
+    pub(super) fn take_request(&mut self, now: Moment, id: RequestId) -> Option<Moment> {
+        let asked = self.asked.take_if(|asked| asked.id == id)?;
+        self.last_replied = now;
+        Some(asked.at)
+    }
+
+    /// Whether the direct link is busy, or has just been slow.
+    pub(super) fn is_resting(&self, now: Moment) -> bool {
+        is_resting(now, self.last_asked, self.asked.is_none().then_some(self.last_replied))
     }
 
     /// C2: a lease counts from the moment that its own request was `sent`, since the node's

@@ -121,7 +121,7 @@ impl Replica {
     pub fn lease_reply(&mut self, now: Moment, node: NodeName, reply: LeaseReply) {
         if self.admit(now, &reply) {
             let leases = self.nodes.entry(node).or_default();
-            if let Some(sent) = leases.take_request(reply.id) {
+            if let Some(sent) = leases.take_request(now, reply.id) {
                 leases.receive(now, sent, reply);
             }
             self.publish_deadline();

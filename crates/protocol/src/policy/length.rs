@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use super::tuning::{
-    LENGTH_DECAY, LONGEST_ADAPTIVE, QUIET_FEED, RESCUE_ONE_IN, SAFETY_FACTOR, SHORTEST_ADAPTIVE,
-    Scale,
+    LENGTH_DECAY, LONGEST_ADAPTIVE, QUIET_FEED, RESCUE_AGAIN, RESCUE_ONE_IN, SAFETY_FACTOR,
+    SHORTEST_ADAPTIVE, Scale,
 };
 use crate::{LeaseLength, Moment, Position};
 
@@ -27,6 +27,8 @@ pub(crate) struct AdaptiveLength {
     riding_until: Moment,
     /// The earliest time for the next rescue, and the position that the last one reported.
     last_rescue: (Moment, Position),
+    /// When the feed was last given up on, until a majority has answered that rescue.
+    unanswered_rescue: Option<Moment>,
 }
 
 impl AdaptiveLength {
@@ -40,6 +42,7 @@ impl AdaptiveLength {
             granted: Duration::ZERO,
             riding_until: Moment::ZERO,
             last_rescue: (now, Position::ZERO),
+            unanswered_rescue: None,
         }
     }
 
@@ -72,6 +75,7 @@ impl AdaptiveLength {
         self.estimate = decayed.max(self.needed(now).min(self.ceiling.0));
         self.estimated_at = now;
         self.renewed = Some(sent);
+        self.unanswered_rescue.take_if(|at| *at <= sent);
         self.granted = granted.map_or(Duration::ZERO, LeaseLength::get);
     }
 
@@ -84,18 +88,27 @@ impl AdaptiveLength {
         self.riding_until
     }
 
-    /// When to ask every node directly, unless the `deadline` moves first. A cache that was refused
+    /// When to ask the nodes directly, unless the `deadline` moves first. A cache that was refused
     /// for being behind asks again as soon as it has `caught_up` beyond its last rescue.
     pub(crate) fn rescue_at(&self, deadline: Moment, caught_up: Option<Position>) -> Moment {
         let (not_before, reported) = self.last_rescue;
+        let not_before =
+            self.unanswered_rescue.map_or(not_before, |at| not_before.max(at + RESCUE_AGAIN));
         let urgent = deadline - self.in_use() / RESCUE_ONE_IN;
         if caught_up > Some(reported) { urgent } else { urgent.max(not_before) }
     }
 
-    /// Every node is being asked directly. Returns whether the feed was trusted until now.
+    /// The nodes are being asked directly. Returns whether the feed was trusted until now.
     pub(crate) fn rescue(&mut self, now: Moment, applied: Position) -> bool {
         self.last_rescue = (now + self.direct(now).get() / 2, applied);
-        now < std::mem::take(&mut self.riding_until)
+        let was_riding = now < std::mem::take(&mut self.riding_until);
+        self.unanswered_rescue = was_riding.then_some(now);
+        was_riding
+    }
+
+    /// The earliest time for another rescue.
+    pub(crate) fn next_rescue(&self) -> Moment {
+        self.last_rescue.0
     }
 
     fn in_use(&self) -> Duration {

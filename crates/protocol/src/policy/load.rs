@@ -1,11 +1,9 @@
-//! How a node's load lengthens leases, and spaces ranges and renewals.
+//! How a feeder's load lengthens leases, and spaces renewals.
 
 use std::time::Duration;
 
-use super::tuning::{
-    BURST_LEASE, CONGESTED, CONGESTED_RESCUE_FACTOR, LONGEST_ADAPTIVE, SHORTEST_ADAPTIVE,
-};
-use crate::{LeaseLength, Position};
+use super::tuning::{BURST_LEASE, CONGESTED, LONGEST_ADAPTIVE, SHORTEST_ADAPTIVE};
+use crate::LeaseLength;
 
 /// How busy a feeder is. It knows before its caches can measure it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,42 +12,6 @@ pub struct FeedLoad {
     pub batch_interval: Duration,
     /// Whether a large range is about to go out, or is not yet in force.
     pub burst: bool,
-}
-
-/// How far a fleet has got, not counting its slowest quarter.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct FleetLag {
-    /// What it has applied, unless it has no leaseholders.
-    pub reached: Option<Position>,
-    /// For how long the node has been ahead of that.
-    pub behind: Duration,
-}
-
-impl FleetLag {
-    /// Backpressure: whether to hold the next range back, since one that ends at `upto` has been
-    /// out for this `long`. Writes wait for the fleet anyway, and more would only lengthen its queue.
-    pub fn holds_back(self, upto: Position, long: Duration) -> bool {
-        long > CONGESTED && !self.has_reached(upto)
-    }
-
-    /// Whether the fleet has applied `position`.
-    pub fn has_reached(self, position: Position) -> bool {
-        self.reached.is_none_or(|reached| reached >= position)
-    }
-
-    /// About how far apart ranges are while they are held back.
-    pub fn batch_interval(self) -> Duration {
-        self.behind.saturating_sub(CONGESTED)
-    }
-
-    /// The least lease for a cache that asks directly.
-    ///
-    /// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by
-    /// then a longer lease would be stuck in the queue. The node can tell at once.
-    pub(super) fn rescue_length(self) -> Duration {
-        let congested = self.behind > CONGESTED;
-        (self.behind * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
-    }
 }
 
 impl FeedLoad {

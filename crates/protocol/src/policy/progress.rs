@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use super::FleetLag;
 use super::tuning::{Scale, TOLERATED_LAG};
 use crate::timeline::Timeline;
 use crate::{Moment, Position};
@@ -35,17 +34,15 @@ impl FleetProgress {
         self.offered.passed(applied).map_or(Duration::ZERO, |since| now.since(since))
     }
 
-    /// Takes note of what all but the stragglers have `reached`.
-    pub(super) fn observe(&mut self, now: Moment, reached: Position) {
+    /// Takes note of what all but the stragglers have `reached`. Returns the furthest that they
+    /// have got, and for how long this node has been ahead of that.
+    pub(super) fn observe(&mut self, now: Moment, reached: Position) -> (Position, Duration) {
         self.reached.raise(now, now, reached);
         if let Some(offered) = self.offered.passed(reached.previous()) {
             self.due.raise(now, now + now.since(offered) * SLACK_FACTOR, reached);
         }
-    }
-
-    pub(super) fn fleet_lag(&self, now: Moment) -> FleetLag {
-        let reached = self.reached.ago(now, Duration::ZERO);
-        FleetLag { reached: Some(reached), behind: self.behind_log(now, reached) }
+        let furthest = self.reached.ago(now, Duration::ZERO);
+        (furthest, self.behind_log(now, furthest))
     }
 
     /// For how long its peers have been ahead of a cache that is still at `applied`.

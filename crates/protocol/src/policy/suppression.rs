@@ -19,6 +19,7 @@ use self::flaps::Outage;
 use self::lateness::Penalty;
 use self::servers::ServerPenalties;
 use self::spells::Spells;
+use super::congestion::Congestion;
 use super::fleet::{Fleet, Leaseholder};
 use super::progress::FleetProgress;
 use super::tuning::{
@@ -44,7 +45,7 @@ pub struct Suppression {
     left_behind: BTreeMap<CacheName, Penalty>,
     surveyed_at: Moment,
     fleet: Fleet,
-    fleet_lag: FleetLag,
+    congestion: Congestion,
 }
 
 /// What is held against one incarnation.
@@ -95,6 +96,7 @@ impl Policy for Suppression {
             (watched.scale, watched.asked, watched.newcomer) = (scale, request.length.get(), false);
             watched.adaptive = request.condition.renewal != Renewal::Fixed;
             self.servers.readmit(server, watched.spells.present_since());
+            self.congestion.note_request(now, server, request);
             Ok(self.length(now, request, allowed, record))
         };
         let warning =
@@ -131,10 +133,8 @@ impl Policy for Suppression {
         let leaseholders: Vec<_> =
             leaseholders(now, caches).map(|(record, it)| it.as_leaseholder(record)).collect();
         (self.surveyed_at, self.fleet) = (now, Fleet::of(&leaseholders));
-        self.fleet_lag = self.fleet.reached.map_or_else(FleetLag::default, |reached| {
-            self.progress.observe(now, reached);
-            self.progress.fleet_lag(now)
-        });
+        let lag = self.fleet.reached.map(|reached| self.progress.observe(now, reached));
+        self.congestion.survey(now, lag);
     }
 
     fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
@@ -152,7 +152,7 @@ impl Suppression {
 
     /// How far the fleet trailed the log at the last survey, not counting its slowest quarter.
     pub fn fleet_lag(&self) -> FleetLag {
-        self.fleet_lag
+        self.congestion.fleet_lag()
     }
 
     /// Charges a cache for a pause that it reports, and for the faults of its predecessors.
@@ -213,7 +213,7 @@ impl Suppression {
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
         let mut length = request.length.get().min(allowed);
         if request.condition.renewal == Renewal::Direct {
-            length = length.max(self.fleet_lag.rescue_length());
+            length = length.max(self.fleet_lag().rescue_length());
         }
         length = length.saturating_sub(deaf_for);
         if request.condition.renewal != Renewal::Fixed {

@@ -113,8 +113,12 @@ pub(super) const SAFETY_FACTOR: u32 = 2;
 /// While renewals are on time, the length falls to 37% in this time.
 pub(super) const LENGTH_DECAY: Duration = Duration::from_secs(2);
 
-/// With one part in this many of its lease left, a cache asks every node directly.
+/// With one part in this many of its lease left, a cache asks the nodes directly.
 pub(super) const RESCUE_ONE_IN: u32 = 5;
+
+/// A first rescue that no majority has answered is repeated after this long, which is just within
+/// the grace period. Any sooner, and a whole fleet would add to the queue that it is waiting in.
+pub(super) const RESCUE_AGAIN: Duration = Duration::from_millis(250);
 
 /// A fleet that trails the log by more than this is congested, and not merely between two ranges.
 pub(super) const CONGESTED: Duration = Duration::from_millis(50);
@@ -122,6 +126,23 @@ pub(super) const CONGESTED: Duration = Duration::from_millis(50);
 /// In a congested fleet, a rescue is granted this many times the lag. The queue that its reply has
 /// to pass is still growing, and the lease must outlast the next reply's way through it as well.
 pub(super) const CONGESTED_RESCUE_FACTOR: u32 = 16;
+
+/// A fleet's lag is a sawtooth, and leases have to outlast its next peak. So the last peak counts,
+/// and falls to 37% in this time.
+pub(super) const LAG_DECAY: Duration = Duration::from_millis(500);
+
+/// The longest that a range is held back. Longer ranges waste less of a full link, but a relayed
+/// grant must outlast 2 of them and their way to the cache, within what N2 leaves a fleet that lags.
+pub(super) const LONGEST_HOLD: Duration = Duration::from_millis(330);
+
+/// A wave of rescues is over once no further server has joined it for this long.
+pub(super) const RESCUES_OVER: Duration = Duration::from_millis(20);
+
+/// A direct link whose reply took longer than [`CONGESTED`] rests for this many times the excess.
+pub(super) const REST_FACTOR: u32 = 4;
+
+/// No link rests for longer, since a cache cannot leave a broken feeder meanwhile.
+pub(super) const LONGEST_REST: Duration = Duration::from_millis(500);
 
 /// The least lease ahead of a large range, whose bytes hold up the grants behind them.
 pub(super) const BURST_LEASE: Duration = Duration::from_millis(500);

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::tuning::{ROUND, Scale};
+use super::tuning::{CONGESTED, LONGEST_REST, REST_FACTOR, ROUND, Scale};
 use crate::cache::Leases;
 use crate::{LeaseLength, Moment, NodeName, Roster};
 
@@ -38,9 +38,16 @@ impl Turns {
         }
     }
 
-    /// Every node has just been asked, so the next turn is a round away, and begins a new round.
-    pub(crate) fn restart(&mut self, now: Moment) {
-        (self.next_round, self.next_turn) = (now + self.round, now + self.round);
+    /// A rescue has just asked a majority. It counts as the first turn of a round.
+    pub(crate) fn restart(&mut self, now: Moment, roster: &Roster) {
+        self.next_round = now + self.round;
+        self.skip(now, roster);
+    }
+
+    /// Lets a turn pass. If it was to begin a round, the next will.
+    pub(crate) fn skip(&mut self, now: Moment, roster: &Roster) {
+        // Rounded up, or the turns of a round would leave a sliver for one more.
+        self.next_turn = now + self.round / roster.majority() as u32 + Duration::from_nanos(1);
     }
 
     pub(crate) fn round(&self) -> Duration {
@@ -53,9 +60,7 @@ impl Turns {
 
     /// Begins a turn, and says whether it is the first of a round.
     pub(crate) fn begin(&mut self, now: Moment, roster: &Roster) -> bool {
-        // Rounded up, or the turns of a round would leave a sliver for one more.
-        let turn = self.round / roster.majority() as u32 + Duration::from_nanos(1);
-        self.next_turn = now + turn;
+        self.skip(now, roster);
         let first = now >= self.next_round;
         if first {
             self.next_round = now + self.round;
@@ -86,4 +91,12 @@ impl Turns {
         }
         picked
     }
+}
+
+/// Backoff: whether a link is too slow to be given more work, having been `asked` then and perhaps
+/// `answered`. A slow reply is followed by a rest in proportion.
+pub(crate) fn is_resting(now: Moment, asked: Moment, answered: Option<Moment>) -> bool {
+    let Some(answered) = answered else { return now.since(asked) < LONGEST_REST };
+    let excess = answered.since(asked).saturating_sub(CONGESTED);
+    now.since(answered) < (excess * REST_FACTOR).min(LONGEST_REST)
 }

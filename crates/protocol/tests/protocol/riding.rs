@@ -11,13 +11,13 @@ use inforce_protocol::{
 
 use crate::stage::{LEASE, Stage, node, request, server};
 
-const fn ms(count: u64) -> Duration {
+pub(crate) const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
 /// The stage, with an adaptive cache and a feeder that relays for it.
-struct Ride {
-    stage: Stage,
+pub(crate) struct Ride {
+    pub(crate) stage: Stage,
     relay: Relay,
     load: FeedLoad,
     /// Whether the feed link carries anything.
@@ -44,7 +44,7 @@ impl Ride {
     }
 
     /// One for each millisecond between two heartbeats.
-    fn at_every_phase() -> impl Iterator<Item = Self> {
+    pub(crate) fn at_every_phase() -> impl Iterator<Item = Self> {
         (0..20).map(|phase| {
             let mut ride = Self::settled();
             ride.run(ms(phase));

@@ -1,7 +1,7 @@
 //! When a cache asks for leases, and by which way.
 //!
 //! An adaptive cache answers each delivery of grants with a request through its feeder. If the
-//! deadline comes near all the same, it asks every node directly, which is called a rescue. If the
+//! deadline comes near all the same, it asks a majority directly, which is called a rescue. If the
 //! feed stays quiet, it renews directly with one node after another, as a fixed lease always does.
 
 use std::time::Duration;
@@ -10,8 +10,8 @@ use super::{Length, Replica};
 use crate::cache::{Effect, Leases};
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
-    Condition, Grant, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal, RequestId,
-    ToFeeder, ToGrantor, Withheld,
+    Condition, Grant, Head, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal,
+    RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
 /// A link that has brought no reply for this long could not bring a usable one.
@@ -90,7 +90,18 @@ impl Replica {
         self.turns.follow(now, length, &self.head.membership.roster);
     }
 
+    /// When most nodes are slow to answer, the fault is not the feeder's, and neither more requests
+    /// nor another feeder's handshake would help. Rescues go on regardless.
+    fn is_backing_off(&self, now: Moment) -> bool {
+        let is_resting = |node: &_| self.nodes.get(node).is_some_and(|it| it.is_resting(now));
+        matches!(self.length, Length::Adaptive(_))
+            && self.head.membership.roster.reached_by_majority(is_resting)
+    }
+
     fn take_turn(&mut self, now: Moment) {
+        if self.is_backing_off(now) {
+            return self.turns.skip(now, &self.head.membership.roster);
+        }
         let riding = now < self.riding_until();
         let mut first = None;
         if self.turns.begin(now, &self.head.membership.roster) {
@@ -140,15 +151,27 @@ impl Replica {
         self.follow(better);
     }
 
-    /// The deadline is near, so every node is asked at once. Their replies also show, by the next
-    /// review, whether the feeder is at fault.
+    /// The deadline is near, so the nodes whose leases are running out are asked at once.
+    ///
+    /// Overloaded nodes bring a whole fleet here together, so a first rescue asks only a majority.
+    /// The feeder is asked at the next turn, and its reply shows whether it is at fault.
     fn rescue(&mut self, now: Moment) {
         let Length::Adaptive(length) = &mut self.length else { return };
-        if length.rescue(now, self.head.history.position()) {
-            self.turns.restart(now);
+        let Head { history, membership } = &self.head;
+        let (roster, feeder) = (&membership.roster, self.feeders.current());
+        let is_first = length.rescue(now, history.position());
+        let mut needed: Vec<_> = (self.nodes.iter_mut())
+            .filter(|(_, it)| it.is_ready() && it.usable_until(history) < length.next_rescue())
+            .collect();
+        if is_first {
+            self.turns.restart(now, roster);
             self.feeders.suspect();
+            needed.sort_by_key(|(node, it)| {
+                (!roster.0.contains(node), it.renewed().is_none(), Some(**node) == feeder)
+            });
+            needed.truncate(roster.majority());
         }
-        self.nodes.values_mut().filter(|leases| leases.is_ready()).for_each(Leases::renew);
+        needed.into_iter().for_each(|(_, leases)| leases.renew());
     }
 
     fn rescue_at(&self) -> Option<Moment> {

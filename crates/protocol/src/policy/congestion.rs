@@ -1,0 +1,84 @@
+//! What a node does while its fleet cannot keep up: it holds ranges back, and puts rescues first.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::tuning::{
+    CONGESTED, CONGESTED_RESCUE_FACTOR, LAG_DECAY, LONGEST_ADAPTIVE, LONGEST_HOLD, RESCUES_OVER,
+};
+use crate::{CacheName, LeaseRequest, Moment, Position, Renewal};
+
+/// A cache that needs this many times the lease that it asks for did not see the congestion coming.
+const SURPRISE_FACTOR: u32 = 3;
+
+/// How far a fleet has got, not counting its slowest quarter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FleetLag {
+    /// What it has applied, unless it has no leaseholders.
+    pub reached: Option<Position>,
+    /// For how long the node has been ahead of that, or was at the last peak.
+    pub behind: Duration,
+    /// Whether caches that congestion took by surprise are still asking for rescues. They have no
+    /// lease to spare, so feeds and writes should leave them the node's processor and its link.
+    pub rescuing: bool,
+}
+
+impl FleetLag {
+    /// Backpressure: whether to hold the next range back, since the last, which ends at `upto`, has
+    /// been out for this `long`. Writes wait for the fleet anyway, and more would only lengthen its queue.
+    pub fn holds_back(self, upto: Position, long: Duration) -> bool {
+        self.behind > CONGESTED && long < LONGEST_HOLD && self.reached.is_some_and(|it| it < upto)
+    }
+
+    /// About how far apart ranges are while they are held back.
+    pub fn batch_interval(self) -> Duration {
+        self.behind.saturating_sub(CONGESTED).min(LONGEST_HOLD)
+    }
+
+    /// The least lease for a cache that asks directly.
+    ///
+    /// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by
+    /// then a longer lease would be stuck in the queue. The node can tell at once.
+    pub(super) fn rescue_length(self) -> Duration {
+        let congested = self.behind > CONGESTED;
+        (self.behind * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
+    }
+}
+
+/// Keeps a [`FleetLag`] up to date.
+#[derive(Debug, Default)]
+pub(super) struct Congestion {
+    lag: FleetLag,
+    surveyed_at: Moment,
+    /// Each server counts once in a spell of congestion, so that none can keep the feeds waiting.
+    rescued: BTreeSet<CacheName>,
+    rescuing_until: Moment,
+}
+
+impl Congestion {
+    pub(super) fn fleet_lag(&self) -> FleetLag {
+        self.lag
+    }
+
+    /// Takes note of what the fleet has reached and how far that is behind, if there is a fleet.
+    pub(super) fn survey(&mut self, now: Moment, lag: Option<(Position, Duration)>) {
+        let decay = now.since(self.surveyed_at).div_duration_f64(LAG_DECAY).min(1.0);
+        let (reached, behind) = lag.unzip();
+        let behind = self.lag.behind.mul_f64(1.0 - decay).max(behind.unwrap_or_default());
+        if behind <= CONGESTED {
+            self.rescued.clear();
+        }
+        self.lag = FleetLag { reached, behind, rescuing: now < self.rescuing_until };
+        self.surveyed_at = now;
+    }
+
+    /// A `request` from `server` is being granted.
+    pub(super) fn note_request(&mut self, now: Moment, server: CacheName, request: &LeaseRequest) {
+        if request.condition.renewal == Renewal::Direct
+            && self.lag.rescue_length() > request.length.get() * SURPRISE_FACTOR
+            && self.rescued.insert(server)
+        {
+            self.rescuing_until = now + RESCUES_OVER;
+        }
+    }
+}
