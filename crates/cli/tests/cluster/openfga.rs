@@ -198,7 +198,7 @@ async fn a_node_that_is_cut_off_answers_nothing_and_a_5xx_never_applies() {
 
     cluster.network.heal();
     eventually("the node is back", async || cut_off.check(READS).await == "false").await;
-    assert_eq!(attempts[0].0.1["code"], "outcome_unknown");
+    assert_eq!(attempts[0].0.0, 424, "the first was sent while the node still led");
     for ((status, failure), tuple) in attempts {
         match status {
             424 => assert_eq!(failure["outcome"], "unknown"),
