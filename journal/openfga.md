@@ -22,7 +22,7 @@ An error's body is OpenFGA's `code` and `message`, and our problem document as w
 ## Checks on nodes
 
 A node's ledger may lag, so its Check goes the way of AuthZEN's searches: a barrier in the log, a wait until that is in force, and a refusal during a hold.
-That is slow, and it is why agents serve checks too. They forward nothing else, since an agent is not trusted with administrators' tokens.
+From Python on loopback, 500 checks took 4.1 ms each at a node and 0.25 ms at an agent (medians; a debug build on a busy machine). That is why agents serve checks too. They forward nothing else, since an agent is not trusted with administrators' tokens.
 
 ## Lists
 
@@ -40,6 +40,7 @@ and a model may give them in either order.
 | count each label's tuples | not built: a label's size says little about one object's |
 | **try each choice under a budget, and raise it** | 2 in either order (measured in `relations/lists.rs`) |
 
+A list of 100,000 objects or users took 0.46 to 0.53 s over HTTP, in 3 runs of each on the same setup.
 The choice is the same for all intersections of one attempt. A model with 2 large intersections in opposite orders can therefore be refused as too long, though a cleverer walk would answer.
 
 OpenFGA returns `user:*` for "everybody but ana", which a screen will show as "everybody". We add `excluded_users`.
@@ -48,6 +49,7 @@ OpenFGA returns `user:*` for "everybody but ana", which a screen will show as "e
 
 Read pages by the ids of names, which all nodes share, so a token is 4 numbers and holds nothing on the node. An index by store would cost memory for every tuple, to serve exports only.
 ReadChanges reads the effects in the audit trail, and not the requests: a follower then sees expiries and `revoke_all`, which no Write made.
+Each page decodes whole entries, so a page of 100 from a write of 200,000 tuples took 0.4 s. Nothing has been measured at 60 million tuples.
 
 ## Migration
 
