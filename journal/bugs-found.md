@@ -270,3 +270,5 @@ Each test fails without its fix.
 | Where groups can be blocked, the members of any deleted group kept the access of its parents. | Its tuples are spared only if a block reaches through it. | `a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_it` in `crates/cli/tests/cluster/stores.rs` |
 | A condition that nested 32 deep overflowed a worker's stack of 128 KiB, and one that chained `optMap` stalled the node that checked its types. | A small stack is swapped for a larger, and the checker has only CEL's standard macros. | `no_nesting_overflows_a_small_stack_or_stalls_the_checker` in `crates/condition/tests/conditions.rs` |
 | 4 MiB of tuples' contexts, all short values, held the log for longer than their size allows. | Each value counts towards the request's limit. | `requests_of_any_shape_stay_within_their_budget` in `crates/node/src/fuzz.rs` |
+| A flag that requires another was refused if that one was in the config file; and `oidc-issuer` there, with no audience, silently turned sign-in off. | The file's values join the command line. | `a_setting_satisfies_a_flag_that_requires_it_and_requires_what_its_flag_does` in `crates/cli/tests/cluster/command_line.rs` |
+| An agent on a locked directory gave the cause twice. | A cause that its error already ends with is left out. | `an_agent_runs_from_a_config_file_alone` in `crates/cli/tests/cluster/command_line.rs` |

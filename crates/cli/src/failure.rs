@@ -30,12 +30,12 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let advice = call.and_then(advice);
     match output {
         Output::Text => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", describe(error));
             advice.inspect(|advice| eprintln!("{advice}"));
         }
         Output::Json => {
             let (kind, outcome) = (call.and_then(|e| e.kind()), call.map(|e| e.outcome()));
-            let error = format!("{error:#}");
+            let error = describe(error);
             eprintln!("{}", json!({"error": error, "type": kind, "outcome": outcome}));
         }
     }
@@ -46,6 +46,14 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
         _ if error.is::<BadInput>() => USAGE.into(),
         _ => ExitCode::FAILURE,
     }
+}
+
+/// The error and its causes, each once: a message that is also logged alone ends with its cause.
+fn describe(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| {
+        if text.ends_with(&cause) { text } else { format!("{text}: {cause}") }
+    })
 }
 
 fn advice(error: &client::Error) -> Option<&'static str> {

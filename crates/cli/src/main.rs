@@ -56,11 +56,11 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let grammar = match settings::apply(Cli::command()) {
-        Ok(grammar) => grammar,
+    let matches = match settings::parse(Cli::command()) {
+        Ok(matches) => matches,
         Err(error) => return failure::report(&error.context(failure::BadInput), Output::Text),
     };
-    let cli = Cli::from_arg_matches(&grammar.get_matches()).unwrap_or_else(|error| error.exit());
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let output = if cli.json { Output::Json } else { Output::Text };
     cli.command.run(output).unwrap_or_else(|error| failure::report(&error, output))
 }

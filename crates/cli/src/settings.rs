@@ -1,6 +1,7 @@
 //! Gives every flag a variable and a key in the config file, so that no command can forget to.
 //!
-//! The file's values become the flags' defaults, and so are parsed and checked exactly as flags are.
+//! The file's values are added to the command line, and so are parsed and checked exactly as flags
+//! are. They are also the flags' defaults, so that `--help` shows them.
 
 use std::env;
 use std::ffi::OsString;
@@ -8,22 +9,54 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::builder::BoolishValueParser;
-use clap::{Arg, ArgAction, Command};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command};
 use toml::{Table, Value};
 
 /// Names the config file, as `--config` does.
 pub(crate) const CONFIG_VARIABLE: &str = "INFORCE_CONFIG";
 
-/// Extends `grammar` with the variables and the config file.
-pub(crate) fn apply(grammar: Command) -> Result<Command> {
-    let Some(path) = config_path() else { return Ok(extend(grammar, &Table::new())) };
+/// Parses the command line, the variables and the config file. It exits on bad usage.
+pub(crate) fn parse(grammar: Command) -> Result<ArgMatches> {
+    let Some(path) = config_path() else { return Ok(extend(grammar, &Table::new()).get_matches()) };
     let read = || {
         let file: Table = std::fs::read_to_string(&path)?.parse()?;
         reject_unknown_keys(&grammar, &file)?;
         anyhow::Ok(file)
     };
     let file = read().with_context(|| path.display().to_string())?;
-    Ok(extend(grammar, &file))
+    let (grammar, mut line) = (extend(grammar, &file), Vec::from_iter(env::args_os()));
+    if let Ok(given) = grammar.clone().ignore_errors(true).try_get_matches() {
+        let end = line.iter().position(|arg| arg == "--").unwrap_or(line.len());
+        line.splice(end..end, as_flags(&grammar, &given, &file));
+    }
+    Ok(grammar.get_matches_from(line))
+}
+
+/// The settings that nothing `given` overrides. A mere default would neither satisfy a flag that
+/// requires another, nor require one itself.
+fn as_flags(command: &Command, given: &ArgMatches, settings: &Table) -> Vec<OsString> {
+    if let Some((name, given)) = given.subcommand()
+        && let Some(subcommand) = command.find_subcommand(name)
+    {
+        return as_flags(subcommand, given, &inherit(settings, name));
+    }
+    let mut flags = Vec::new();
+    for arg in command.get_arguments() {
+        let id = arg.get_id().as_str();
+        let is_set = |name: &&str| settings.get(*name).is_some_and(|it| !it.is_table());
+        let Some(name) = arg.get_long().filter(is_set) else { continue };
+        if given.value_source(id) != Some(ValueSource::DefaultValue) {
+            continue;
+        }
+        if matches!(arg.get_action(), ArgAction::SetTrue) {
+            flags.extend(given.get_flag(id).then(|| format!("--{name}")));
+        } else {
+            let values = arg.get_default_values().iter();
+            flags.extend(values.map(|value| format!("--{name}={}", value.display())));
+        }
+    }
+    flags.into_iter().map(Into::into).collect()
 }
 
 /// Found by hand, because the file has to be read before the command line can be parsed.
@@ -37,13 +70,18 @@ fn config_path() -> Option<PathBuf> {
 
 fn extend(command: Command, settings: &Table) -> Command {
     command.mut_args(|arg| extend_flag(arg, settings)).mut_subcommands(|subcommand| {
-        let mut inherited = settings.clone();
-        inherited.retain(|_, value| !value.is_table());
-        if let Some(Value::Table(own)) = settings.get(subcommand.get_name()) {
-            inherited.extend(own.clone());
-        }
+        let inherited = inherit(settings, subcommand.get_name());
         extend(subcommand, &inherited)
     })
+}
+
+fn inherit(settings: &Table, subcommand: &str) -> Table {
+    let mut inherited = settings.clone();
+    inherited.retain(|_, value| !value.is_table());
+    if let Some(Value::Table(own)) = settings.get(subcommand) {
+        inherited.extend(own.clone());
+    }
+    inherited
 }
 
 fn extend_flag(mut arg: Arg, settings: &Table) -> Arg {

@@ -112,7 +112,7 @@ pub(crate) struct Revoke {
     #[arg(long, value_name = "DIR")]
     ca: Option<PathBuf>,
     /// Members' directories to put that list in.
-    #[arg(long, value_name = "TLS", num_args = 1..)]
+    #[arg(long, value_name = "TLS", num_args = 1.., requires = "ca")]
     publish: Vec<PathBuf>,
     /// Why, for the audit trail.
     #[arg(long)]
@@ -182,10 +182,6 @@ fn open(ca: &Path) -> Result<Authority> {
 
 fn revoke(args: Revoke, output: Output) -> Result<()> {
     let Revoke { certificate: file, ca, publish, reason, connection } = args;
-    // The parser's own `requires` would overlook a `ca` in the config file.
-    if ca.is_none() && !publish.is_empty() {
-        return Err(anyhow!("--publish needs --ca").context(BadInput));
-    }
     let certificate = std::fs::read_to_string(&file).unwrap_or_default();
     let Certificate { id, holder, generation } = Certificate::from_pem(&certificate)
         .ok_or_else(|| anyhow!("{} holds no certificate of a member", file.display()))

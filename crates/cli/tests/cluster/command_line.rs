@@ -55,6 +55,26 @@ async fn a_flag_beats_a_variable_which_beats_the_file() {
 }
 
 #[tokio::test]
+async fn a_setting_satisfies_a_flag_that_requires_it_and_requires_what_its_flag_does() {
+    let home = TempDir::new().unwrap();
+    let node = "node --tls none --data d --listen 127.0.0.1:1 --http 127.0.0.1:2 --token-file t";
+    let (issuer, audience) = ("oidc-issuer = 'https://a.example'", "oidc-audience = 'inforce'");
+    let cases = [
+        (audience, format!("{node} --oidc-issuer https://a.example"), 1, "cannot use none"),
+        (issuer, node.into(), 2, "--oidc-audience"),
+        ("http-cert = 'cert.pem'", node.into(), 2, "--http-key"),
+        ("replay = true", "restore none --until 1h --tls t --peer a=b:1".into(), 2, "none"),
+        ("replay = false", "restore none --until 1h --tls t --peer a=b:1".into(), 2, "--replay"),
+        ("store = 's'", "check --context {} --cache none -- a:1 b c:1".into(), 75, "no cache"),
+    ];
+    for (file, line, code, words) in cases {
+        fs::write(home.path().join("inforce.toml"), file).unwrap();
+        let command = inforce(&line).env("INFORCE_CONFIG", "inforce.toml").within(home.path());
+        command.run().await.ended(code, words);
+    }
+}
+
+#[tokio::test]
 async fn an_agent_runs_from_a_config_file_alone() {
     let cluster = Cluster::start(0).await;
     let server = cluster.plan_server(&cluster.config().server).unwrap();
@@ -67,6 +87,8 @@ async fn an_agent_runs_from_a_config_file_alone() {
     let check = cluster.inforce("check ana read ward/4 --wait 30s --config server.toml");
     check.run().await.ended(1, "deny");
     cluster.inforce("doctor --config server.toml").run().await.ended(0, "server-1.cache.inforce");
+    let second = cluster.inforce("agent --config server.toml --cache other/cache").run().await;
+    assert_eq!(second.stderr.matches("another process is using").count(), 1, "{}", second.stderr);
 }
 
 #[tokio::test]
