@@ -272,3 +272,8 @@ Each test fails without its fix.
 | 4 MiB of tuples' contexts, all short values, held the log for longer than their size allows. | Each value counts towards the request's limit. | `requests_of_any_shape_stay_within_their_budget` in `crates/node/src/fuzz.rs` |
 | A flag that requires another was refused if that one was in the config file; and `oidc-issuer` there, with no audience, silently turned sign-in off. | The file's values join the command line. | `a_setting_satisfies_a_flag_that_requires_it_and_requires_what_its_flag_does` in `crates/cli/tests/cluster/command_line.rs` |
 | An agent on a locked directory gave the cause twice. | A cause that its error already ends with is left out. | `an_agent_runs_from_a_config_file_alone` in `crates/cli/tests/cluster/command_line.rs` |
+| **Whoever had stolen an issuer could trade a forged certificate or token at another node, and go on reading all permissions after the issuer's revocation.** | [Nodes issue only for tokens and keys that the log knows.](enrolment.md#what-the-nodes-sign-with) | `what_a_stolen_issuer_signs_cannot_be_traded_for_another_issuers_certificate` in `crates/cli/tests/cluster/enrolment.rs` |
+| **An issuer could certify any IP address, and so pose as a node's https port to administrators.** | Its name constraint excludes all addresses. | `a_nodes_issuer_can_certify_no_ip_address` in `crates/cli/tests/cluster/enrolment.rs` |
+| **`cert revoke-server` with a misspelt name said "revoked", and locked out nobody.** | A name that `status` does not list needs `--allow-unknown`. | `revoking_a_misspelt_server_is_an_error` in `crates/cli/tests/cluster/enrolment.rs` |
+| A node went on signing useless tokens and certificates with a revoked issuer. `cert renew` kept that issuer, and one from another authority too. | The node declines, and the renewal replaces the issuer. | `a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it` in `crates/cli/tests/cluster/enrolment.rs` |
+| A node whose clock was days ahead replaced a server's good certificate with one that no other node accepted. | The server first tries a new certificate on another node. | `a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead` in `crates/cli/tests/cluster/enrolment.rs` |

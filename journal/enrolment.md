@@ -11,7 +11,7 @@ the options were weighed on what each would let an attacker do, and only the cho
 | the same secret, on the link port with no client certificate, as kubeadm does | opens the port to strangers, needs a verifier of our own for the pinned hash, and keeps every unused token in the state |
 | **a short-lived certificate with its key** | is about 3 kB long |
 
-With the third, the ordinary handshake checks the name, the expiry and the authority, both ways. Renewal is the same request under another certificate. The log keeps only
+With the third, the ordinary handshake checks the name, the expiry and the authority, both ways. Renewal is the same request under another certificate. At first the log kept only
 the tokens that were *spent*, each with a digest of the key that it was spent on. The same key again is a lost reply, and gets a certificate; any other is refused.
 
 ## What the nodes sign with
@@ -20,6 +20,9 @@ The root key on the nodes would let a stolen node make operators for ever. A sec
 An intermediate with a name constraint is enforced by the TLS library, and `ca.pem` does not change. Each node has its own, so one can be revoked alone.
 
 We also considered accepting only certificates that the log lists, which would make a stolen issuer worthless. Then a restore from yesterday's backup would cut off every server that had enrolled since.
+
+That was half right. A review showed that a thief could forge a certificate or a token with a stolen issuer, trade it at another node, and so outlast the issuer's revocation.
+So the log now counts each name's unused tokens and lists its keys, and consults them only to *issue*. Links still rest on signatures alone, so a restore cuts nobody off: a server that it has lost has at least 45 days to enrol again.
 
 ## Revoking all of a server's certificates
 

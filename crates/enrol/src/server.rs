@@ -89,9 +89,13 @@ impl Server {
         nodes.shuffle(&mut rand::rng());
         loop {
             let (mut failures, mut may_pass) = (Vec::new(), false);
-            for node in &nodes {
-                let reply = ask(dialer, node, request).await;
-                may_pass |= !matches!(reply, Err(LinkError::Revoked | LinkError::Tls(_)));
+            for (nth, node) in nodes.iter().enumerate() {
+                let mut reply = ask(dialer, node, request).await;
+                if let Ok(Reply::Issued(chain)) = &reply {
+                    let others_first = nodes[nth + 1..].iter().chain(&nodes[..=nth]);
+                    reply = self.try_out(chain, others_first).await?.and(reply);
+                }
+                may_pass |= !reply.as_ref().is_err_and(is_rejection);
                 match reply.unwrap_or_else(|error| Reply::Unavailable(error.to_string())) {
                     Reply::Issued(chain) => return Ok(chain),
                     Reply::Refused(why) => return Err(Error::Refused(why)),
@@ -104,6 +108,34 @@ impl Server {
             tokio::time::sleep(PAUSE).await;
         }
     }
+
+    /// What the first of `judges` that answers says to `chain`. A server that kept a certificate
+    /// which others reject, as from a node whose clock is days ahead, could not even renew it.
+    async fn try_out(
+        &self,
+        chain: &str,
+        judges: impl Iterator<Item = &NodeAddress>,
+    ) -> Result<Result<(), LinkError>, Error> {
+        let trial = tempfile::tempdir_in(&self.tls)?;
+        for file in [CA_FILE, KEY_FILE] {
+            fs::copy(self.tls.join(file), trial.path().join(file))?;
+        }
+        fs::write(trial.path().join(CERT_FILE), chain)?;
+        let dialer = Dialer::new(Credentials::load(trial.path())?, self.routes.clone());
+        let mut verdict = Err(LinkError::TimedOut);
+        for judge in judges {
+            verdict = dialer.dial(judge, Purpose::Enrol).await.map(drop);
+            if verdict.as_ref().err().is_none_or(is_rejection) {
+                break;
+            }
+        }
+        Ok(verdict)
+    }
+}
+
+/// Trying again will not help.
+fn is_rejection(error: &LinkError) -> bool {
+    matches!(error, LinkError::Revoked | LinkError::Tls(_))
 }
 
 async fn ask(dialer: &Dialer, node: &NodeAddress, request: &Request) -> Result<Reply, LinkError> {

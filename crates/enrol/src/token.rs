@@ -7,7 +7,8 @@ use std::{fs, io};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use inforce_link::{
-    AuthorityError, CA_FILE, CERT_FILE, Generation, Identity, Issuer, KEY_FILE, new_key,
+    AuthorityError, CA_FILE, CERT_FILE, Credentials, Generation, Identity, Issuer, KEY_FILE,
+    new_key,
 };
 use inforce_protocol::CacheName;
 use serde::{Deserialize, Serialize};
@@ -33,13 +34,13 @@ impl Token {
     /// The longest that a token can last, and so how long a used one must be remembered.
     pub const MAX_LIFETIME: Duration = Duration::from_hours(7 * 24);
 
-    /// Makes a token for each of `servers`, with the issuer in a node's credentials, `dir`.
+    /// Makes a token for each of `servers`, with the issuer of `node`.
     pub fn mint(
-        dir: &Path,
+        node: &Credentials,
         servers: impl Iterator<Item = (CacheName, Generation)>,
         lifetime: Duration,
     ) -> Result<Vec<Self>, AuthorityError> {
-        let (issuer, file) = (Issuer::open(dir)?, dir.join(CA_FILE));
+        let (issuer, file) = (Issuer::of(node)?, node.dir().join(CA_FILE));
         let authorities = fs::read_to_string(&file).map_err(|it| AuthorityError::File(file, it))?;
         let mint = |(server, generation)| {
             let (holder, key) = (Identity::Enrolling(server), new_key()?);

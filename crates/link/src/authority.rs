@@ -17,6 +17,8 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use time::OffsetDateTime;
+use x509_parser::extensions::ParsedExtension;
+use x509_parser::parse_x509_certificate;
 
 pub use self::issuer::{ISSUER_FILE, ISSUER_KEY_FILE, Issuer};
 use crate::{CA_FILE, CERT_FILE, CRL_FILE, Identity, KEY_FILE};
@@ -47,8 +49,13 @@ pub enum AuthorityError {
     #[error("{0} holds no certificate from this authority")]
     Foreign(PathBuf),
     /// A node that held this issuer's key could make other nodes, and operators.
-    #[error("{0} must have a name constraint that permits only the DNS name cache.inforce")]
+    #[error(
+        "{0} needs a name constraint that permits only the DNS name cache.inforce, and no IP address"
+    )]
     Unconstrained(PathBuf),
+    /// No member would accept what this issuer signs.
+    #[error("{0} has been revoked: delete it, and run `inforce cert renew` for the node")]
+    Revoked(PathBuf),
     /// A key or certificate could not be parsed or made.
     #[error(transparent)]
     Certificate(#[from] rcgen::Error),
@@ -158,15 +165,28 @@ impl Authority {
         list.map_or(Ok(()), |list| write(dir, CRL_FILE, &list, PUBLIC))
     }
 
-    /// The serial numbers of those certificates in `pem` that name this authority as issuer.
+    /// The serial numbers of those certificates in `pem` that name this authority as issuer. Every
+    /// authority that is made here has the same name, so the key's identifier must not differ either.
     fn serials(&self, pem: &str) -> impl Iterator<Item = SerialNumber> {
         let own = CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok();
         CertificateDer::pem_slice_iter(pem.as_bytes()).filter_map(move |der| {
             let der = der.ok()?;
-            let anchor = webpki::anchor_from_trusted_cert(own.as_ref()?).ok()?;
-            let certificate = webpki::EndEntityCert::try_from(&der).ok()?;
-            let ours = certificate.issuer() == anchor.subject.as_ref();
-            ours.then(|| SerialNumber::from_slice(certificate.serial()))
+            let (_, own) = parse_x509_certificate(own.as_ref()?).ok()?;
+            let (_, certificate) = parse_x509_certificate(&der).ok()?;
+            let own_key = own.extensions().iter().find_map(|it| match it.parsed_extension() {
+                ParsedExtension::SubjectKeyIdentifier(key) => Some(key),
+                _ => None,
+            });
+            let signer =
+                certificate.extensions().iter().find_map(|it| match it.parsed_extension() {
+                    ParsedExtension::AuthorityKeyIdentifier(signer) => {
+                        signer.key_identifier.as_ref()
+                    }
+                    _ => None,
+                });
+            let ours = certificate.issuer().as_raw() == own.subject().as_raw()
+                && signer.zip(own_key).is_none_or(|(signer, own)| signer == own);
+            ours.then(|| SerialNumber::from_slice(certificate.raw_serial()))
         })
     }
 }

@@ -77,6 +77,12 @@ impl Credentials {
         self.0.peers.lock().revoke(certificates);
     }
 
+    /// Whether the log or a revocation list has revoked the certificate.
+    pub fn is_revoked(&self, certificate: CertificateId) -> bool {
+        self.refresh();
+        self.0.peers.lock().any_is_revoked(&[certificate])
+    }
+
     /// The newest version that it offers.
     pub fn newest_version(&self) -> Version {
         self.0.newest_version

@@ -14,9 +14,9 @@ use serde_json::{Value, json};
 
 use crate::leases::gossip::Message;
 use crate::state::command::Command;
+use crate::state::enrolments::Enrolments;
 use crate::state::mode::Mode;
 use crate::state::provision::Answer;
-use crate::state::spent_tokens::SpentTokens;
 use crate::state::{Additions, Consequences, State};
 
 const DAY_MS: u64 = 86_400_000;
@@ -28,7 +28,7 @@ fn shapes() {
         .shape::<(Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
         .shape::<(Rosters, Administrators, Directory)>("the end of a snapshot")
-        .shape::<(Additions, Mode, ReviewList, Version, SpentTokens)>(
+        .shape::<(Additions, Mode, ReviewList, Version, Enrolments)>(
             "what later releases added to it",
         )
         .check("node");

@@ -40,9 +40,8 @@ impl Registrar {
         self.throttle(server)?;
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;
-        let (holder, dir) = (Identity::Cache(server), self.writer.credentials.dir());
-        let signed =
-            Issuer::open(dir).and_then(|it| it.sign((&holder, generation), &key, self.lifetime));
+        let (holder, issuer) = (Identity::Cache(server), Issuer::of(&self.writer.credentials));
+        let signed = issuer.and_then(|it| it.sign((&holder, generation), &key, self.lifetime));
         let chain = signed.map_err(unavailable)?;
 
         let actor =

@@ -4,12 +4,12 @@
 mod break_glass;
 mod certificates;
 pub(crate) mod command;
+pub(crate) mod enrolments;
 mod execute;
 pub(crate) mod mode;
 pub(crate) mod provision;
 mod skip;
 mod snapshot;
-pub(crate) mod spent_tokens;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -32,8 +32,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use self::enrolments::Enrolments;
 use self::mode::Mode;
-use self::spent_tokens::SpentTokens;
 use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -49,7 +49,7 @@ pub(crate) struct State {
     pub(crate) former_members: BTreeSet<NodeName>,
     /// The cluster version (V1).
     pub(crate) version: Version,
-    pub(crate) spent_tokens: SpentTokens,
+    pub(crate) enrolments: Enrolments,
 }
 
 /// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
@@ -144,7 +144,7 @@ impl State {
             mode,
             former_members,
             version: Version::default(),
-            spent_tokens: SpentTokens::default(),
+            enrolments: Enrolments::default(),
         })
     }
 

@@ -10,10 +10,11 @@ use inforce_enrol::{Reply, Request, Token};
 use inforce_faults::Wipe;
 use inforce_link::{Credentials, Dialer, Generation, Issuer, LinkError, Purpose, new_key};
 use inforce_local::Server;
-use rcgen::PublicKeyData;
+use rcgen::{CertificateParams, KeyPair, PublicKeyData};
 use tokio::time::sleep;
 
 use crate::backups::restore;
+use crate::expiry::build_false_clock;
 use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, Ran, eventually, reader};
 use crate::upgrades::{start_older, upgrade};
@@ -239,4 +240,103 @@ async fn enrolment_waits_until_every_member_has_been_upgraded() {
     }
     cluster.make_tokens("web-1").await;
     cluster.enrol("web-1", "web-1", 0).await.succeeded();
+}
+
+/// Fills `dir` with what a thief can sign with the issuer in `home`: a certificate for any `names`.
+fn forge(home: &Path, names: &[&str], dir: &Path) {
+    let [issuer, issuer_key] =
+        ["issuer.pem", "issuer-key.pem"].map(|it| fs::read_to_string(home.join(it)).unwrap());
+    let signer = rcgen::Issuer::from_ca_cert_pem(&issuer, KeyPair::from_pem(&issuer_key).unwrap());
+    let (key, names) = (new_key().unwrap(), Vec::from_iter(names.iter().map(ToString::to_string)));
+    let forged = CertificateParams::new(names).unwrap().signed_by(&key, &signer.unwrap()).unwrap();
+    copy(home, dir);
+    fs::write(dir.join("cert.pem"), forged.pem() + &issuer).unwrap();
+    fs::write(dir.join("key.pem"), key.serialize_pem()).unwrap();
+}
+
+#[tokio::test]
+async fn what_a_stolen_issuer_signs_cannot_be_traded_for_another_issuers_certificate() {
+    let cluster = Cluster::start(0).await;
+    cluster.make_tokens("web-1").await;
+    cluster.enrol("web-1", "web-1", 0).await.succeeded();
+    for role in ["cache", "enrolling.cache"] {
+        for name in ["web-1", "mallory"] {
+            let forged = format!("{name}.{role}.inforce");
+            let names = [&forged, "0.generation.cache.inforce"];
+            forge(&cluster.nodes()[0].tls, &names, &cluster.dir().join(&forged));
+            cluster.enrol(name, &forged, 1).await.ended(1, "the log knows of no");
+        }
+    }
+    cluster.enrol("web-1", "web-1", 1).await.succeeded();
+}
+
+/// Administrators verify a node's https by the same authority, and send it their tokens.
+#[tokio::test]
+async fn a_nodes_issuer_can_certify_no_ip_address() {
+    let cluster = Cluster::start(0).await;
+    let node = &cluster.nodes()[0];
+    for (host, is_valid) in [("cache.inforce", true), ("10.0.0.1", false), ("fd00::1", false)] {
+        let dir = cluster.dir().join(host);
+        forge(&node.tls, &["web-1.cache.inforce", host], &dir);
+        let link = dialer(&dir).dial(&node.address, Purpose::Lease).await;
+        assert_eq!(link.is_ok(), is_valid, "{host}");
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it() {
+    let cluster = Cluster::start(0).await;
+    cluster.inforce("cert revoke tls/node-1/issuer.pem --ca ca").run().await.succeeded();
+    cluster.client.only(0).write(&inforce_api::WriteRequest::new(vec![])).await.unwrap();
+    // The first node is asked first, and leaves it to the next.
+    cluster.make_tokens("web-1").await;
+    cluster.enrol("web-1", "web-1", 1).await.succeeded();
+    let (tls, node) = (cluster.dir().join("web-1"), &cluster.nodes()[0].address);
+    let key = KeyPair::from_pem(&fs::read_to_string(tls.join("key.pem")).unwrap()).unwrap();
+    let mut link = dialer(&tls).dial(node, Purpose::Enrol).await.unwrap();
+    link.send(&Request { public_key: key.subject_public_key_info() }).await.unwrap();
+    let reply = link.receive().await.unwrap();
+    assert!(matches!(&reply, Reply::Unavailable(why) if why.contains("revoked")), "{reply:?}");
+
+    cluster.inforce("cert renew tls/node-1 --ca ca").run().await.succeeded();
+    cluster.enrol("web-1", "web-1", 0).await.succeeded();
+    // So does a change of authority, though all that `cert init` makes have the same name.
+    let issuer = || fs::read(cluster.nodes()[2].tls.join("issuer.pem")).unwrap();
+    let first = issuer();
+    cluster.inforce("cert renew tls/node-3 --ca ca").run().await.succeeded();
+    assert!(issuer() == first);
+    cluster.inforce("cert init --ca other").run().await.succeeded();
+    cluster.inforce("cert renew tls/node-3 --ca other").run().await.succeeded();
+    assert!(issuer() != first);
+}
+
+#[tokio::test]
+async fn a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead() {
+    let cluster = Cluster::start(0).await;
+    cluster.make_tokens("web-1").await;
+    cluster.enrol("web-1", "web-1", 0).await.succeeded();
+    let (wrong, ahead) = (&cluster.nodes()[2], cluster.dir().join("ahead"));
+    fs::write(&ahead, (10 * 86_400).to_string()).unwrap();
+    let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
+    let prefix = ["env".to_owned(), preload, format!("AHEAD={}", ahead.display())];
+    wrong.edit_argv(|argv| drop(argv.splice(..0, prefix)));
+    wrong.restart().unwrap();
+    cluster.wait_for_node(2).await.unwrap();
+
+    // It asks the nodes in a random order, and each answers once a second.
+    let nodes = Vec::from_iter(cluster.node_addresses().iter().map(ToString::to_string));
+    let renew = format!("cert enrol --tls web-1 --node {}", nodes.join(","));
+    for _ in 0..6 {
+        cluster.inforce(&renew).run().await.succeeded();
+        let server = dialer(&cluster.dir().join("web-1"));
+        server.dial(&cluster.nodes()[0].address, Purpose::Lease).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn revoking_a_misspelt_server_is_an_error() {
+    let cluster = Cluster::start(1).await;
+    cluster.inforce("cert revoke-server sever-1").run().await.ended(1, "--allow-unknown");
+    cluster.inforce("cert revoke-server sever-1 --allow-unknown").run().await.succeeded();
+    cluster.inforce("cert revoke-server server-1").run().await.succeeded();
 }

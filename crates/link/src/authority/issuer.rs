@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use inforce_protocol::NodeName;
 use rcgen::{
-    BasicConstraints, GeneralSubtree, IsCa, KeyPair, KeyUsagePurpose, NameConstraints,
+    BasicConstraints, CidrSubnet, GeneralSubtree, IsCa, KeyPair, KeyUsagePurpose, NameConstraints,
     PublicKeyData, SerialNumber,
 };
 use x509_parser::extensions::GeneralName;
 
 use super::{
-    AUTHORITY_LIFETIME, Authority, AuthorityError, PUBLIC, SECRET, member_params, new_key, params,
-    read, write,
+    AUTHORITY_LIFETIME, Authority, AuthorityError, PUBLIC, REVOKED_FILE, SECRET, member_params,
+    new_key, params, read, read_if_there, write,
 };
-use crate::{Generation, Identity};
+use crate::{Certificate, Credentials, Generation, Identity};
 
 /// The issuer's certificate, followed by any intermediate ones above it.
 pub const ISSUER_FILE: &str = "issuer.pem";
@@ -25,10 +25,18 @@ pub const ISSUER_KEY_FILE: &str = "issuer-key.pem";
 
 const PERMITTED: &str = "cache.inforce";
 
+/// A constraint on DNS names leaves addresses free, and clients reach a node's https by address.
+const EXCLUDED: [CidrSubnet; 2] =
+    [CidrSubnet::V4([0; 4], [0; 4]), CidrSubnet::V6([0; 16], [0; 16])];
+
 impl Authority {
-    /// Gives a node its issuer. Renewing the node keeps it, so that there is just one to revoke.
+    /// Gives a node its issuer. Renewing the node keeps a valid one, so that there is just one to revoke.
     pub(super) fn delegate(&self, node: NodeName, dir: &Path) -> Result<(), AuthorityError> {
-        if read(&dir.join(ISSUER_FILE)).is_ok_and(|pem| self.serials(&pem).next().is_some()) {
+        let revoked = read_if_there(&self.dir.join(REVOKED_FILE))?.unwrap_or_default();
+        if let Ok(Issuer { chain, .. }) = Issuer::open(dir)
+            && let Some(serial) = self.serials(&chain).next()
+            && self.serials(&revoked).all(|it| it != serial)
+        {
             return Ok(());
         }
         let (name, key) = (Identity::Issuer(node).to_string(), new_key()?);
@@ -38,7 +46,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         params.name_constraints = Some(NameConstraints {
             permitted_subtrees: vec![GeneralSubtree::DnsName(PERMITTED.to_owned())],
-            excluded_subtrees: Vec::new(),
+            excluded_subtrees: EXCLUDED.map(GeneralSubtree::IpAddress).into(),
         });
         write(dir, ISSUER_KEY_FILE, &key.serialize_pem(), SECRET)?;
         write(dir, ISSUER_FILE, &params.signed_by(&key, &self.issuer)?.pem(), PUBLIC)
@@ -53,7 +61,16 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    /// Opens the issuer among a node's credentials.
+    /// The issuer among a running node's credentials, unless that node knows it to be revoked.
+    pub fn of(node: &Credentials) -> Result<Self, AuthorityError> {
+        let issuer = Self::open(node.dir())?;
+        if Certificate::from_pem(&issuer.chain).is_some_and(|it| node.is_revoked(it.id)) {
+            return Err(AuthorityError::Revoked(node.dir().join(ISSUER_FILE)));
+        }
+        Ok(issuer)
+    }
+
+    /// Opens the issuer in a node's directory.
     pub fn open(dir: &Path) -> Result<Self, AuthorityError> {
         let chain = read(&dir.join(ISSUER_FILE))?;
         if permits_only_servers(&chain) != Some(true) {
@@ -82,6 +99,13 @@ impl Issuer {
 fn permits_only_servers(pem: &str) -> Option<bool> {
     let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).ok()?;
     let certificate = pem.parse_x509().ok()?;
-    let permitted = certificate.name_constraints().ok()??.value.permitted_subtrees.as_ref()?;
-    Some(matches!(&permitted[..], [only] if only.base == GeneralName::DNSName(PERMITTED)))
+    let constraints = certificate.name_constraints().ok()??.value;
+    let (permitted, excluded) =
+        (constraints.permitted_subtrees.as_ref()?, constraints.excluded_subtrees.as_ref()?);
+    let excludes =
+        |range: &[u8]| excluded.iter().any(|it| it.base == GeneralName::IPAddress(range));
+    let has_no_address = excludes(&[0; 8]) && excludes(&[0; 32]);
+    let has_one_domain =
+        matches!(&permitted[..], [only] if only.base == GeneralName::DNSName(PERMITTED));
+    Some(has_no_address && has_one_domain)
 }

@@ -69,7 +69,7 @@ impl Peers {
         self.linked.iter().filter_map(Weak::upgrade)
     }
 
-    fn any_is_revoked(&self, ids: &[CertificateId]) -> bool {
+    pub(super) fn any_is_revoked(&self, ids: &[CertificateId]) -> bool {
         ids.iter().any(|id| self.revoked.contains(id))
     }
 }

@@ -13,7 +13,7 @@ use inforce_api::{
 };
 use inforce_enrol::Token;
 use inforce_http::Failures;
-use inforce_link::{Certificate, Generation};
+use inforce_link::{Certificate, Generation, Issuer};
 use inforce_rights::{Act, Refusal};
 
 use super::Shared;
@@ -84,6 +84,8 @@ pub(super) async fn issue_tokens(
     if left_ms() == 0 || Duration::from_millis(left_ms()) > Token::MAX_LIFETIME {
         return Err(Refusal::Invalid("a token must expire within 7 days from now".into()).into());
     }
+    // First, or the log would count tokens that nobody holds.
+    Issuer::of(&api.node.credentials).map_err(unavailable)?;
     let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
     api.act(Act { actor, id: None, reason, action, secret_hash: None }).await?;
 
@@ -92,7 +94,7 @@ pub(super) async fn issue_tokens(
     let lifetime = Duration::from_millis(left_ms());
     let mint = move || {
         let each = servers.iter().map(|&name| (name, Generation::of(name, &membership.revoked)));
-        let tokens = Token::mint(credentials.dir(), each, lifetime).map_err(unavailable)?;
+        let tokens = Token::mint(&credentials, each, lifetime).map_err(unavailable)?;
         Ok::<_, Problem>(servers.into_iter().zip(tokens.iter().map(Token::encode)).collect())
     };
     let tokens = api.questions.run(mint).await??;

@@ -110,10 +110,10 @@ impl State {
             }
             Administration::Review { position: of } => self.review(at, edition, &act, of),
             // A server proves its name on its link, and needs no right.
-            Administration::Enrol { ref token, ref key, .. } => (self.mode.admit_change())
-                .and_then(|()| self.spent_tokens.spend(token, key, now_ms))
-                .map(|()| Done::Now),
-            Administration::RenewCertificate { .. } => Ok(Done::Now),
+            Administration::Enrol { .. } | Administration::RenewCertificate { .. } => {
+                let admitted = self.mode.admit_act(&act.action);
+                admitted.and_then(|()| self.enrolments.apply(&act, now_ms)).map(|()| Done::Now)
+            }
             _ => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
                 let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
@@ -123,6 +123,7 @@ impl State {
                     .and_then(|()| administrators.apply(position, &act, min_retention, context));
                 let done =
                     done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
+                let done = done.and_then(|done| self.enrolments.apply(&act, now_ms).map(|()| done));
                 done.inspect(|_| self.change_mode(&act.action))
             }
         };

@@ -30,7 +30,7 @@ impl State {
             self.mode,
             self.administrators.review_list.clone(),
             (self.directory.plain_groups.clone(), self.former_members.clone()),
-            (self.version, self.spent_tokens.clone()),
+            (self.version, self.enrolments.clone()),
         );
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -55,7 +55,7 @@ impl State {
         let (mode, rest) = take_or_default(rest)?;
         let (review_list, rest) = take_or_default(rest)?;
         let ((plain_groups, former_members), rest) = take_or_default(rest)?;
-        let ((version, spent_tokens), _) = take_or_default(rest)?;
+        let ((version, enrolments), _) = take_or_default(rest)?;
 
         let head = Head { history, ..Head::default() };
         let mut state = Self {
@@ -68,7 +68,7 @@ impl State {
             mode,
             former_members,
             version,
-            spent_tokens,
+            enrolments,
         };
         state.directory.plain_groups = plain_groups;
         let administrators = Arc::make_mut(&mut state.administrators);

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use inforce_api::{EnrolmentRequest, MAX_SERVERS, Reason, RevokeServerRequest};
 use inforce_enrol::{Server, Token};
 use inforce_protocol::{CacheName, NodeAddress};
@@ -81,6 +81,9 @@ pub(crate) struct RevokeServer {
     /// The server's name.
     #[arg(value_name = "NAME")]
     server: CacheName,
+    /// Revoke it even if it has not asked for a lease lately.
+    #[arg(long)]
+    allow_unknown: bool,
     /// Why, for the audit trail.
     #[arg(long)]
     reason: Option<Reason>,
@@ -108,13 +111,21 @@ pub(super) async fn run(command: Command, output: Output) -> Result<()> {
             }
             super::show(&tls, output)
         }
-        Command::RevokeServer(RevokeServer { server, reason, connection }) => {
-            let request = RevokeServerRequest { server, reason };
-            let reply = connection.client()?.revoke_server(&request).await?;
-            output
-                .show(&reply, format!("revoked {server}, in force at position {}", reply.position))
-        }
+        Command::RevokeServer(args) => revoke_server(args, output).await,
     }
+}
+
+async fn revoke_server(args: RevokeServer, output: Output) -> Result<()> {
+    let RevokeServer { server, allow_unknown, reason, connection } = args;
+    let client = connection.client()?;
+    // Whoever misspells a name must not believe that a stolen key is locked out.
+    ensure!(
+        allow_unknown || client.status().await?.caches.iter().any(|it| it.name == server),
+        "`inforce status` lists no server {server}, so nothing was revoked. If it is only off, or \
+         has yet to enrol, add --allow-unknown"
+    );
+    let reply = client.revoke_server(&RevokeServerRequest { server, reason }).await?;
+    output.show(&reply, format!("revoked {server}, in force at position {}", reply.position))
 }
 
 async fn tokens(args: Tokens, output: Output) -> Result<()> {
