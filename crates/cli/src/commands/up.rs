@@ -25,7 +25,7 @@ use crate::times::lease_length;
 const SHAPE_FILE: &str = "up.json";
 
 /// Stands for the demo hospital among the digests of imported files.
-const HOSPITAL: &str = "the demo hospital";
+const HOSPITAL: &str = "the demo hospital and its store";
 
 /// Start a whole cluster on this machine, or resume one
 ///

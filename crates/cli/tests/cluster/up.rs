@@ -76,6 +76,38 @@ async fn the_tour_that_it_prints_works_as_printed() {
 }
 
 #[tokio::test]
+async fn the_demo_shows_a_patients_block_and_offboards_the_firm_from_its_store() {
+    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let up = Up::start(home.path(), "--demo --servers 2").await;
+    let run = |line: &str| inforce(line).within(home.path()).run();
+    let printed = up.welcome.lines().find_map(|line| line.strip_prefix("  inforce ")).unwrap();
+    let said = run(printed).await.stdout;
+    assert!(said.starts_with("denied") && said.contains("blocked_by patient:17"), "{said}");
+
+    let cache = up.cache().display().to_string();
+    let reads = async |person: &str, chart: &str| {
+        let question = format!("user:{person} reader chart:17-{chart} --store hospital");
+        let ran = run(&format!("check {question} --cache {cache} --wait 10s")).await;
+        ran.stdout.split_whitespace().next().unwrap_or(&ran.stderr).to_owned()
+    };
+    let [nurse, blocked, doctor, contractor] =
+        ["ana.ruiz", "grace.tanaka", "ana.weber", "grace.patel"];
+    for (person, expected) in [
+        (nurse, ["allow", "deny"]),
+        (blocked, ["deny", "deny"]),
+        (doctor, ["allow", "allow"]),
+        (contractor, ["allow", "deny"]),
+    ] {
+        let answers = [reads(person, "general").await, reads(person, "psychiatry").await];
+        assert_eq!(answers, expected, "{person}");
+    }
+    run("suspend group/northwind-staffing --cluster demo").await.succeeded();
+    assert_eq!(reads(contractor, "general").await, "deny");
+    assert_eq!(reads(nurse, "general").await, "allow");
+    up.end(Signal::INT).await;
+}
+
+#[tokio::test]
 async fn the_tour_in_the_readme_prints_what_it_shows() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
     let up = Up::start(home.path(), "--lease 1s").await;

@@ -5,12 +5,12 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
-use inforce_api::Grant;
+use inforce_api::{Grant, StoresQuery};
 use inforce_local::Fleet;
 use inforce_worker::Cache;
 use tokio::time::sleep;
 
-use super::hospital::{self, FIRM};
+use super::hospital::{self, FIRM, STORE};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const HANDOVER_EVERY: Duration = Duration::from_secs(1);
@@ -20,16 +20,26 @@ const FROZEN_FOR: Duration = Duration::from_secs(5);
 const WELL_FOR: Duration = Duration::from_secs(15);
 
 pub(super) async fn fill(fleet: &Fleet) -> Result<()> {
+    let client = fleet.client();
+    // An earlier attempt may have been interrupted.
+    let query = StoresQuery { store: Some(STORE.parse()?), ..StoresQuery::default() };
+    if client.stores(&query).await?.stores.is_empty() {
+        client.write(&hospital::new_store()?).await?;
+    }
     for request in hospital::founding()? {
-        fleet.client().write(&request).await?;
+        client.write(&request).await?;
     }
     Ok(())
 }
 
-pub(super) fn introduction() -> String {
+/// `dir` is quoted for a shell.
+pub(super) fn introduction(dir: &str) -> String {
     format!(
         "The demo hospital is at work: shifts change, a worker checks on every server, and the last \
-         server\nfreezes now and then. Offboard {FIRM} in the console, and watch the answers here."
+         server\nfreezes now and then. Offboard {FIRM} in the console, and watch the answers here.\n\n\
+         A patient has blocked one of the nurses who treat them. See the block:\n\n  \
+         inforce explain {} --store {STORE} --cluster {dir}",
+        hospital::blocked_nurse()
     )
 }
 

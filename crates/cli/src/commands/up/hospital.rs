@@ -1,7 +1,7 @@
 //! The small made-up hospital that `up --demo` starts with.
 
 use anyhow::Result;
-use inforce_api::{Change, Grant, Name, Timestamp, WriteRequest};
+use inforce_api::{Change, Grant, Name, StoreName, Timestamp, WriteRequest};
 use jiff::SignedDuration;
 
 const WARDS: [&str; 6] =
@@ -35,18 +35,48 @@ const STAFF: usize = 120;
 const CONTRACTORS: usize = 34;
 
 /// The firm that there is to offboard.
-pub(super) const FIRM: &str = "northwind-staffing";
+pub(super) const FIRM: &str = "group/northwind-staffing";
+
+/// Holds every team, and the firm.
+const CLINICIANS: &str = "group/clinicians";
+
+/// The store of the rules that grants cannot state. A patient's reader treats them, is a clinician
+/// and is not blocked by them. A sensitive chart's reader must be cleared for it as well.
+pub(super) const STORE: &str = "hospital";
+const MODEL: &str = include_str!("model.json");
+
+/// The first ward's first patient has blocked one of its nurses, and has a sensitive chart.
+const FIRST_PATIENT: usize = 17;
+const BLOCKED: usize = WARDS.len();
+
+/// Unlike the rest of the [`founding`], which it precedes, this cannot be sent twice.
+pub(super) fn new_store() -> Result<WriteRequest> {
+    let create = Change::CreateStore { name: store(), id: None, allow_same_name: false };
+    request("Rules for patients' records", vec![create])
+}
 
 /// The requests that make the hospital, as its administrators might have sent them.
-pub(super) fn founding() -> Result<[WriteRequest; 5]> {
+pub(super) fn founding() -> Result<[WriteRequest; 9]> {
+    let model = Change::WriteModel { store: store(), definition: MODEL.parse()?, id: None };
+    let binding = Change::BindGroups { store: store(), relation: Some(name("member")) };
+    let block = tuple(&user(BLOCKED), "blocked_by", &patient(0));
     let ana_leads = Grant::new(&person(0), "lead", &ward(0))?.grant();
     Ok([
+        request("As agreed with the privacy officer", vec![model])?,
+        request("Teams and firms come from the directory", vec![binding])?,
         request("Clinical roles, as agreed with the medical director", roles())?,
         request("Wards and their patients' charts", wards())?,
         request("Staff list from human resources", staff())?,
         request("Agency contract for the winter", firm())?,
         request("New charge nurse", vec![ana_leads])?,
+        request("Admissions", patients())?,
+        request("The patient's own request: the nurse is a neighbour", vec![block])?,
     ])
+}
+
+/// A check in the [`STORE`] that only a patient's block denies.
+pub(super) fn blocked_nurse() -> String {
+    format!("{} reader {}", user(BLOCKED), patient(0))
 }
 
 /// A check that is allowed until the firm is offboarded.
@@ -83,8 +113,9 @@ fn wards() -> Vec<Change> {
 fn staff() -> Vec<Change> {
     let one = |number: usize| {
         let role = if number < STAFF * 3 / 4 { "nurse" } else { "doctor" };
-        let team = format!("{}-{role}s", WARDS[number % WARDS.len()]);
-        [join(&person(number), &team), grant(&team, role, &ward(number), None)]
+        let team = format!("group/{}-{role}s", WARDS[number % WARDS.len()]);
+        let duty = grant(&team, role, &ward(number), None);
+        [join(&person(number), &team), join(&team, CLINICIANS), duty]
     };
     (0..STAFF).flat_map(one).collect()
 }
@@ -92,12 +123,43 @@ fn staff() -> Vec<Change> {
 fn firm() -> Vec<Change> {
     let spring = Some(Timestamp::now() + SignedDuration::from_hours(90 * 24));
     let one = |number| {
-        let team = ["northwind-days", "northwind-nights"][number % 2];
+        let team = ["group/northwind-days", "group/northwind-nights"][number % 2];
         let person = person(number);
         [join(&person, team), join(team, FIRM), grant(&person, "nurse", &ward(number), spring)]
     };
     let contractors = (STAFF..STAFF + CONTRACTORS).flat_map(one);
-    contractors.chain([grant(FIRM, "read", "handbook", spring)]).collect()
+    contractors.chain([grant(FIRM, "read", "handbook", spring), join(FIRM, CLINICIANS)]).collect()
+}
+
+/// Each ward has one, whom its nurses, a doctor and a contractor treat.
+fn patients() -> Vec<Change> {
+    let doctor = |ward| user(STAFF - WARDS.len() + ward);
+    let one = |ward| {
+        let (patient, chart) = (patient(ward), format!("chart:{}-general", FIRST_PATIENT + ward));
+        [
+            tuple("hospital:larkspur", "hospital", &patient),
+            tuple(&format!("group:{}-nurses#member", WARDS[ward]), "treats", &patient),
+            tuple(&doctor(ward), "treats", &patient),
+            tuple(&user(STAFF + ward), "treats", &patient),
+            tuple(&patient, "patient", &chart),
+        ]
+    };
+    let sensitive = format!("chart:{FIRST_PATIENT}-psychiatry");
+    let others = [
+        tuple("group:clinicians#member", "clinician", "hospital:larkspur"),
+        tuple(&patient(0), "patient", &sensitive),
+        tuple("user:*", "sensitive", &sensitive),
+        tuple(&doctor(0), "cleared", &sensitive),
+    ];
+    (0..WARDS.len()).flat_map(one).chain(others).collect()
+}
+
+fn patient(ward: usize) -> String {
+    format!("patient:{}", FIRST_PATIENT + ward)
+}
+
+fn user(number: usize) -> String {
+    format!("user:{}", person(number))
 }
 
 /// The lists' lengths have no common factor, so no two of the people share a name.
@@ -121,6 +183,16 @@ fn join(subject: &str, group: &str) -> Change {
 fn grant(subject: &str, action: &str, resource: &str, expires_at: Option<Timestamp>) -> Change {
     let [subject, action, resource] = [subject, action, resource].map(name);
     Change::Grant { subject, action, resource, expires_at }
+}
+
+fn tuple(user: &str, relation: &str, object: &str) -> Change {
+    let ([user, relation, object], store) = ([user, relation, object].map(name), store());
+    let (model, expires_at, strict, condition) = (None, None, false, None);
+    Change::WriteTuple { store, user, relation, object, model, expires_at, strict, condition }
+}
+
+fn store() -> StoreName {
+    STORE.parse().expect("the store's name is short and plain")
 }
 
 fn request(reason: &str, changes: Vec<Change>) -> Result<WriteRequest> {

@@ -43,7 +43,7 @@ pub(super) fn text(cluster: &ClusterFile, dir: &Path, is_demo: bool, console: &s
         });
     let (nodes, servers) = (count(cluster.nodes.len(), "node"), cluster.servers.len());
     let (tour, again) = match is_demo {
-        true => (format!("\n{}\n", demo::introduction()), " --demo"),
+        true => (format!("\n{}\n", demo::introduction(&quote(dir))), " --demo"),
         false => (tour(cluster, dir).unwrap_or_default(), ""),
     };
     let dir = quote(dir);
