@@ -72,8 +72,8 @@ pub use stored::{
     RightsChange, RosterChange, Safeguard,
 };
 pub use stores::{
-    BadUlid, BoundGroups, ExportQuery, ModelInfo, ModelJson, ModelQuery, StoreInfo, StoresPage,
-    StoresQuery, Ulid,
+    BadUlid, BoundGroups, ExportQuery, ListedTuple, ModelInfo, ModelJson, ModelQuery, StoreInfo,
+    StoresPage, StoresQuery, TuplesPage, TuplesQuery, Ulid,
 };
 pub use time::{time, unix_ms};
 pub use typed::{ADOPTABLE, BadTypedId, DEACTIVATED, TypedId};

@@ -4,7 +4,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{HeldGrant, MAX_CHANGES, Name, bounded};
+use crate::{HeldGrant, ListedTuple, MAX_CHANGES, Name, bounded};
 
 /// The most items that a [`Sample`] shows.
 pub const SAMPLE_SIZE: usize = 100;
@@ -68,6 +68,9 @@ pub struct Profile {
     pub grants: Sample<HeldGrant>,
     /// The same grants, grouped. Suspensions are not taken into account.
     pub reach: Sample<Reach>,
+    /// The tuples of every store that have this subject as their user. Those that can deny are first.
+    #[serde(default)]
+    pub tuples: Sample<ListedTuple>,
 }
 
 /// The grants of one action that one subject holds, or that are on one resource.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{PageSize, StoreName};
+use crate::{HeldTuple, Name, PageSize, StoreName};
 
 /// Crockford's base 32.
 const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
@@ -193,4 +193,48 @@ pub struct ModelInfo {
     pub id: Ulid,
     /// The model.
     pub definition: ModelJson,
+}
+
+/// `GET /v1/tuples`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TuplesQuery {
+    /// A store's id or name.
+    pub store: StoreName,
+    /// Only the tuples on this object, such as `patient:17`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub object: Option<Name>,
+    /// The `next` of the page before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
+    /// The most tuples to list.
+    #[serde(default)]
+    #[param(value_type = Option<u32>)]
+    pub limit: PageSize,
+}
+
+/// Tuples, in no order that means anything. A page can be short or empty and not be the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TuplesPage {
+    /// The tuples.
+    pub tuples: Vec<ListedTuple>,
+    /// What to pass as `after`, if there may be more.
+    pub next: Option<String>,
+}
+
+/// A tuple, and what removing it could do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedTuple {
+    /// Its store's name, or its id if it does not answer to that.
+    pub store: String,
+    /// The tuple.
+    #[serde(flatten)]
+    pub tuple: HeldTuple,
+    /// Whether removing it could give somebody access, as with a block.
+    pub can_deny: bool,
+    /// Whether it could give somebody access.
+    pub can_grant: bool,
+    /// Whether it stands for a membership in the directory, and so comes and goes with that.
+    pub is_bound: bool,
 }

@@ -134,6 +134,7 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(questions::impact))
         .routes(routes!(stores::stores))
         .routes(routes!(stores::model))
+        .routes(routes!(stores::tuples))
         .routes(routes!(watch::watch))
         .routes(routes!(audit::search))
         .routes(routes!(audit::paths))

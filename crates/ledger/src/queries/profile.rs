@@ -2,9 +2,12 @@
 
 use foldhash::HashSet;
 use inforce_api::{
-    Impact, ImpactRequest, Name, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE, Sample,
+    Impact, ImpactRequest, ListedTuple, Name, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE,
+    Sample,
 };
-use inforce_index::Relation::{Actions, Children, Grants, Groups, Holders, Members};
+use inforce_index::Relation::{
+    Actions, Children, Grants, Groups, Holders, Members, Objects, Shares,
+};
 use inforce_index::{Edge, Id, Space};
 
 use super::upward;
@@ -37,7 +40,24 @@ impl Pin {
             below: self.sample_names(space, neighbours(downward)),
             grants: grants.unwrap_or_default(),
             reach: reach.unwrap_or_default(),
+            tuples: if space == Space::Subject {
+                self.sample_tuples(id)
+            } else {
+                Sample::default()
+            },
         }
+    }
+
+    /// Blocks come first, so that no number of other tuples hides one.
+    fn sample_tuples(&self, user: Id) -> Sample<ListedTuple> {
+        let those = |can_deny| {
+            self.edges(Objects, user).chain(self.edges(Shares, user)).filter(move |tuple| {
+                let label = self.stores.labels.get(&tuple.to.0);
+                label.is_some_and(|label| !label.is_dead && label.can_deny == can_deny)
+            })
+        };
+        let spell = |edge| self.listed(self.tuple(edge).expect("its store is not deleted"));
+        sample(those(true).chain(those(false)), spell)
     }
 
     /// Who would be locked out if some subjects were suspended, and out of what.

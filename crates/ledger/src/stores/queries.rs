@@ -3,7 +3,9 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use foldhash::HashSet;
-use inforce_api::{Change, Name, StoreInfo, StoreName, StoresPage, StoresQuery, Ulid, time};
+use inforce_api::{
+    Change, HeldTuple, ListedTuple, Name, StoreInfo, StoreName, StoresPage, StoresQuery, Ulid, time,
+};
 use inforce_index::relate::{
     self, Conditions, Overlay, Recorder, Scope, Source, Stop, Terms, Truth, Unanswerable, plan,
 };
@@ -222,6 +224,18 @@ impl Pin {
             can_grant: marks.can_grant,
             is_bound,
         })
+    }
+
+    /// A tuple of this state, as the API lists it.
+    pub fn listed(&self, stored: StoredTuple) -> ListedTuple {
+        let StoredTuple {
+            user, relation, object, condition, can_deny, can_grant, is_bound, ..
+        } = stored;
+        let named = self.store(&stored.store).filter(|store| store.answers_to_name);
+        let store = named.map_or(stored.store, |store| store.name.clone());
+        let expires_at = stored.expires_unix_ms.map(time);
+        let tuple = HeldTuple { user, relation, object, expires_at, condition };
+        ListedTuple { store, tuple, can_deny, can_grant, is_bound }
     }
 
     /// The tuple that has the same store, user, relation and object as this one.

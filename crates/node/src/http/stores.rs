@@ -1,10 +1,14 @@
-//! `GET /v1/stores` and `GET /v1/model`. Stores and models are changed through `/v1/changes`.
+//! `GET /v1/stores`, `/v1/model` and `/v1/tuples`. All three are changed through `/v1/changes`.
 
 use axum::Json;
 use axum::extract::State;
-use inforce_api::{ModelInfo, ModelQuery, Problem, ProblemKind, StoresPage, StoresQuery};
+use inforce_api::{
+    ModelInfo, ModelQuery, Problem, ProblemKind, StoresPage, StoresQuery, TuplesPage, TuplesQuery,
+};
 use inforce_http::{Failures, Query};
 use inforce_index::relate::Unanswerable;
+use inforce_ledger::{Pin, Selection, problem_of};
+use inforce_model::{Malformed, Object};
 
 use super::Shared;
 use super::auth::Caller;
@@ -45,4 +49,31 @@ pub(super) async fn model(
     })
     .await?;
     found.map(Json).map_err(|why| Problem::new(ProblemKind::NotFound, why))
+}
+
+/// List a store's tuples, or those on one object
+#[utoipa::path(
+    get,
+    path = "/v1/tuples",
+    params(TuplesQuery),
+    responses((status = OK, description = "One page.", body = TuplesPage), Failures)
+)]
+pub(super) async fn tuples(
+    State(api): Shared,
+    caller: Caller,
+    Query(query): Query<TuplesQuery>,
+) -> Result<Json<TuplesPage>, Problem> {
+    let start = query.after.as_deref().map(str::parse).transpose();
+    let start = start.map_err(|why| Problem::new(ProblemKind::BadRequest, why))?;
+    let list = move |pin: &Pin| {
+        let store = pin.store(&query.store).ok_or(Unanswerable::NoStore)?;
+        let object = query.object.as_deref().map(|it| Object::parse(it).ok_or(Malformed::Object));
+        let on = |object| Selection::On { object, relation: None, user: None };
+        let selection = object.transpose()?.map_or(Selection::All, on);
+        let (found, next) =
+            pin.tuples(store, selection, start.unwrap_or_default(), query.limit.get());
+        let tuples = found.into_iter().map(|tuple| pin.listed(tuple)).collect();
+        Ok(TuplesPage { tuples, next: next.map(|next| next.to_string()) })
+    };
+    answer(&api, &caller, list).await?.0.map(Json).map_err(problem_of)
 }
