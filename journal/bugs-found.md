@@ -277,3 +277,4 @@ Each test fails without its fix.
 | **`cert revoke-server` with a misspelt name said "revoked", and locked out nobody.** | A name that `status` does not list needs `--allow-unknown`. | `revoking_a_misspelt_server_is_an_error` in `crates/cli/tests/cluster/enrolment.rs` |
 | A node went on signing useless tokens and certificates with a revoked issuer. `cert renew` kept that issuer, and one from another authority too. | The node declines, and the renewal replaces the issuer. | `a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it` in `crates/cli/tests/cluster/enrolment.rs` |
 | A node whose clock was days ahead replaced a server's good certificate with one that no other node accepted. | The server first tries a new certificate on another node. | `a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead` in `crates/cli/tests/cluster/enrolment.rs` |
+| The console's audit page and its export failed at the first entry about a store or a tuple. | They have words for each. | "the trail tells of stores, models, tuples and their expiry" in `crates/console/tests/stores.test.js` |

@@ -59,7 +59,9 @@ Writes pay for dropping blocks. Timed inside a release build of `cargo bench -p 
 of a 346 ms batch of 250,000 grants (8.4 ms in the first), and 0.3 ms for 10,000 new pairs of names. A single grant took 2.9 to 3.6 µs with it and
 3.0 to 3.6 µs without. Whole batches side by side were too noisy to compare: 340, 557 and 481 ms with it, and 310, 522 and 377 ms without.
 
-The first search misses the target of 100 ms. The search page makes it on opening, before anybody types. Building the copy at a node's start would
+The first search misses the target of 100 ms. The console makes it when the pointer first moves after a sign-in, since a screen on a wall never
+searches and should add nothing to the log. A search of 3 million subjects then took 21 and 22 ms on 2 nodes, and 817 ms on the third, which was not warmed.
+Building the copy at a node's start would
 cost every node 9 bytes a name plus the text, whether or not anybody searches there.
 
 ## Every path, and who added it
@@ -68,6 +70,12 @@ Listing each grant that reaches a check is not enough: somebody who is in a grou
 leaving once. So a path is a chain of groups, a grant, a chain of roles and a chain of parents. Their number is exponential in the
 nesting, so the search is bounded and says when it stopped. The state does not know who added a fact, and 60 million positions would cost
 480 MB. The audit trail does, and its Bloom filters find the entry.
+
+## Stores
+
+The page could have listed tuples through OpenFGA's Read. But that says neither when a tuple expires nor whether it can deny, and "is this a block?" is
+what an administrator must see before deleting one. The page could work that out from the newest model, and would then disagree with `revoke_all`, which goes
+by every model that the store has had. So `GET /v1/tuples` gives the node's own marks. A person's page has room for 100 tuples, and blocks come first.
 
 ## Signing in
 
@@ -100,3 +108,6 @@ worst of its caches, so one that had been rebooted would have looked broken for 
 
 A person's page offered "Add a member", which would have given the member all of that person's access. A green "Live" sat under the red
 outage banner. And "Done" was green above a receipt that said the access remains: the headline is now amber.
+
+A patient's "History" left out the block, since the trail takes a tuple's object as a resource and the link asked for a subject. A block on a misspelled name
+was a green "Done", so the preview now says that the name is new. The warning that a block would be lifted first came with its proof, 6 lines that buried it.

@@ -66,7 +66,7 @@ test("a role and a parent are made and unmade", async ({ page, cluster }) => {
   await press(page, "New role");
   await confirm(page, "Save", { Role: "midwife", Actions: "weigh\nwash" });
   await visit(page, "resource", { name: "cot/3" });
-  await press(page, "Put under a parent");
+  await press(page, "Add a parent");
   await enter(page.getByRole("dialog"), { Parent: "nurser" });
   await expect(preview(page)).toContainText("nurser is a new name");
   await enter(page.getByRole("dialog"), { Parent: "nursery" });

@@ -78,9 +78,10 @@ export class Cluster {
   }
 
   /** What a worker on each server is told now. */
-  answers(subject, action, resource) {
+  answers(subject, action, resource, store) {
+    const scope = store ? ["--store", store] : [];
     const ask = ({ cache }) =>
-      spawnSync(BINARY, ["check", subject, action, resource, "--cache", cache]);
+      spawnSync(BINARY, ["check", subject, action, resource, "--cache", cache, ...scope]);
     return this.servers.map((server) => ANSWERS[ask(server).status]);
   }
 

@@ -8,6 +8,7 @@ const wall = (page) => section(page, "Servers").getByRole("img");
 test("a frozen server is shown refusing, and its wait is charted", async ({ page, cluster }) => {
   await expect(wall(page)).toHaveAccessibleName("3 current, 0 refusing, 0 lagging");
   await expect(section(page, "Nodes").getByText("Leader")).toHaveCount(1);
+  await expect(page.locator(".figures")).toContainText("Median lease2.0 sAll are as long");
   await whileFrozen(cluster.servers[1], async () => {
     // Through another node than the console's.
     await cluster.write([]);
@@ -24,8 +25,10 @@ test("a lost majority is an outage, with no server current", async ({ page, clus
   const alarm = page.getByLabel("Outage").locator(".bad");
   await whileFrozen(cluster.nodes[1], () =>
     whileFrozen(cluster.nodes[2], async () => {
-      await expect(alarm).toContainText("no majority of nodes serves");
+      await expect(alarm).toContainText("sees too few of them serving");
       await expect(wall(page)).toHaveAccessibleName("0 current, 3 refusing, 0 lagging");
+      const lost = section(page, "Nodes").getByRole("listitem").filter({ hasText: "Unreachable" });
+      await expect(lost).toHaveText([/^node-2[\d.:]+Unreachable$/, /^node-3[\d.:]+Unreachable$/]);
       await expectAccessible(page);
       await visit(page, "check");
       await expect(alarm).toContainText(/every server is refusing checks.*What to do: .*downtime/);

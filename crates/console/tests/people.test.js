@@ -166,3 +166,11 @@ test("a history has what happened to the person's groups", async ({ page, cluste
   await press(page, "Filter");
   await expect(lines).toHaveText(["Add hal to icu"]);
 });
+
+test("the node prepares for searches before anybody has opened that page", async ({ page }) => {
+  const warmed = page.waitForResponse(
+    (reply) => /names\?kind=subject/.test(reply.url()) && reply.ok(),
+  );
+  await page.mouse.move(300, 300);
+  await warmed;
+});

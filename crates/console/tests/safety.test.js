@@ -23,6 +23,8 @@ test("it has the rights of its administrator, and no others", async ({ page, clu
   await page.goto(await cluster.appoint("onlooker", {}));
   await expect(page.getByText("onlooker")).toBeVisible();
   await expect(page.getByRole("status")).toHaveText("Live");
+  const menu = page.getByRole("navigation").getByRole("link");
+  await expect(menu).toHaveText(["Fleet", "Break the glass"]);
   await visit(page, "subject", { name: "ana" });
   await expect(page.getByRole("alert")).toContainText("Not permitted");
   await expect(page.getByRole("main").getByRole("button")).toHaveCount(0);

@@ -1,4 +1,4 @@
-// Takes the pictures in docs/console from the demo, all but that of 1,200 servers: `npm run screenshots`.
+// Takes the pictures in docs/console from the demo: `npm run screenshots`.
 
 import { grant, whileFrozen } from "./cluster.js";
 import { confirm, DONE, enter, expect, headline, press, test, visit } from "./harness.js";
@@ -44,7 +44,7 @@ test("a tour", async ({ page, cluster }) => {
   await shoot(page, "preview", "light");
   await press(page, "Cancel");
 
-  await visit(page, "offboard", { group: "northwind-staffing" });
+  await visit(page, "offboard", { group: "group/northwind-staffing" });
   await enter(page, { Reason: "Contract ended, ticket HR-2291" });
   await shoot(page, "offboard-preview", "light");
   await whileFrozen(cluster.servers[6], async () => {
@@ -57,6 +57,20 @@ test("a tour", async ({ page, cluster }) => {
   await press(page, "Close");
   await visit(page, "audit");
   await shoot(page, "audit", "light");
+});
+
+test("a patient's block", async ({ page, cluster }) => {
+  await page.goto(await cluster.appoint("priya.nair", { read: true, change: true }));
+  await expect(page.getByText("priya.nair")).toBeVisible();
+  await visit(page, "store", { store: "hospital", object: "patient:17" });
+  await shoot(page, "store", "light");
+  const asked = { subject: "user:grace.tanaka", action: "reader", resource: "chart:17-general" };
+  await visit(page, "check", { store: "hospital", ...asked });
+  await shoot(page, "blocked", "light");
+  await visit(page, "subject", { name: "grace.tanaka" });
+  await press(page, "Delete user:grace.tanaka blocked_by patient:17");
+  await enter(page, { Reason: "The patient has withdrawn it" });
+  await shoot(page, "lift-block", "light");
 });
 
 test("administrators, and an outage", async ({ page, cluster }) => {

@@ -55,3 +55,5 @@ export function signOut() {
 // These only spare people a button that cannot work. The nodes judge every request.
 export const mayChangeAll = () => me.rights.change;
 export const mayGrant = (rights = me.rights) => rights.change || rights.change_under.length > 0;
+export const mayWriteTuples = () =>
+  me.rights.change || me.rights.change_under.some((scope) => scope.startsWith("tuples:"));

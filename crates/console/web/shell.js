@@ -5,10 +5,11 @@ import { audit } from "./pages/audit/page.js";
 import { breakGlass } from "./pages/break-glass/page.js";
 import { reviews } from "./pages/break-glass/review.js";
 import { check } from "./pages/check.js";
-import { directory } from "./pages/directory.js";
+import { directory, warmSearch } from "./pages/directory.js";
 import { fleet } from "./pages/fleet/page.js";
 import { offboard } from "./pages/offboard/page.js";
 import { resource, role, subject } from "./pages/profile/page.js";
+import { store, stores } from "./pages/stores/page.js";
 import { current, link } from "./route.js";
 import { me, signOut } from "./session.js";
 import { h } from "./ui/dom.js";
@@ -26,6 +27,8 @@ const PAGES = new Map(
     subject,
     resource,
     role,
+    stores,
+    store,
     check,
     offboard,
     audit,
@@ -35,23 +38,26 @@ const PAGES = new Map(
   }),
 );
 
-/** An entry leads to the first of its pages. */
+/** An entry leads to the first of its pages, and is shown to those who have the rights it `needs`. */
 const MENU = [
-  { label: "Fleet", symbol: "fleet", pages: ["fleet"] },
+  { label: "Fleet", symbol: "fleet", pages: ["fleet"], needs: [] },
   {
     label: "People and resources",
     symbol: "search",
     pages: ["directory", "subject", "resource", "role"],
+    needs: ["read"],
   },
-  { label: "Try a check", symbol: "shield", pages: ["check"] },
-  { label: "Offboard a firm", symbol: "leave", pages: ["offboard"] },
-  { label: "Audit trail", symbol: "trail", pages: ["audit"] },
-  { label: "Administrators", symbol: "key", pages: ["administrators"] },
-  { label: "Break the glass", symbol: "warn", pages: ["break-glass"] },
-  { label: "Emergency reviews", symbol: "good", pages: ["reviews"] },
+  { label: "Stores", symbol: "store", pages: ["stores", "store"], needs: ["read"] },
+  { label: "Try a check", symbol: "shield", pages: ["check"], needs: ["read"] },
+  { label: "Offboard a firm", symbol: "leave", pages: ["offboard"], needs: ["read", "change"] },
+  { label: "Audit trail", symbol: "trail", pages: ["audit"], needs: ["read"] },
+  { label: "Administrators", symbol: "key", pages: ["administrators"], needs: ["operate"] },
+  // This takes a grant, which its holder may have no right to look up.
+  { label: "Break the glass", symbol: "warn", pages: ["break-glass"], needs: [] },
+  { label: "Emergency reviews", symbol: "good", pages: ["reviews"], needs: ["read"] },
 ];
 
-const isOffered = ({ pages }) => me.rights.operate || !pages.includes("administrators");
+const isOffered = ({ needs }) => needs.every((right) => me.rights[right]);
 
 export function shell() {
   const [menu, main] = [h("nav", { "aria-label": "Pages" }), h("main")];
@@ -61,6 +67,8 @@ export function shell() {
     visit = show(menu, main);
     (main.querySelector("[autofocus]") ?? main.querySelector("h1")).focus();
   });
+  // Not sooner: a screen on a wall never searches.
+  if (me.rights.read) addEventListener("pointermove", warmSearch, { once: true });
   const skip = h("button.skip", { onclick: () => main.querySelector("h1").focus() }, "Skip menu");
   return [h("header.sidebar", skip, brand(), menu, account()), main];
 }

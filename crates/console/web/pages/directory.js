@@ -43,6 +43,11 @@ export function directory({ text = "" }, left) {
   ];
 }
 
+/** A node prepares for searches at the first one, which takes 1 s for 3 million names. */
+export function warmSearch() {
+  for (const kind of ["subject", "resource"]) get("names", { kind, limit: 1 }).catch(() => {});
+}
+
 async function search(contains) {
   const find = (kind) => get("names", { kind, contains, limit: FETCHED });
   const [subjects, groups, resources, roles] = await Promise.all(

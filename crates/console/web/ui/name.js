@@ -22,6 +22,8 @@ export const action = (text) => h("span.action", name(text));
 
 export const roleLink = (text) => h("a", { href: link("role", { name: text }) }, name(text));
 
+export const storeLink = (store) => h("a", { href: link("store", { store }) }, name(store));
+
 function spelled(character) {
   const code = character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
   return h("span.unseen", `U+${code}`);

@@ -30,7 +30,9 @@ export function offer({ foresee, ...question }, requestOf) {
     if (inputs.querySelector(":invalid")) return say(h("p.muted", "Fill in the fields to see it."));
     const [values, edit] = [valuesOf(form), edits];
     const parts = [
-      ...[...inputs.querySelectorAll("[data-kind]")].map(unfamiliar),
+      ...[...inputs.querySelectorAll("[data-kind]")].map((it) =>
+        unfamiliar(it.dataset.kind, it.value),
+      ),
       foresee?.(values),
       tried(requestOf(values)),
     ];
@@ -47,7 +49,7 @@ export function offer({ foresee, ...question }, requestOf) {
 }
 
 /** A change may name anything, so a misspelling would succeed. */
-async function unfamiliar({ value, dataset: { kind } }) {
+export async function unfamiliar(kind, value) {
   if (!me.rights.read) return;
   const { names } = await get("names", { kind, prefix: value, limit: 1 });
   return (

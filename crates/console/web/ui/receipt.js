@@ -5,6 +5,7 @@ import { h, joined } from "./dom.js";
 import { count, number } from "./format.js";
 import { notice } from "./layout.js";
 import { action, name, resourceLink, subjectLink } from "./name.js";
+import { relationOn, tuples } from "./tuple.js";
 
 /** Findings of one kind beyond these are only counted. */
 const LISTED = 5;
@@ -12,9 +13,13 @@ const LISTED = 5;
 /** Whether a change may have left somebody's access other than it suggests. */
 export const fellShort = (reply) =>
   reply.changed === 0 ||
-  [reply.still_allowed, reply.still_denied, reply.reached_nobody, reply.unchecked].some(
-    (it) => it?.length > 0,
-  );
+  [
+    reply.still_allowed,
+    reply.still_denied,
+    reply.now_allowed,
+    reply.reached_nobody,
+    reply.unchecked,
+  ].some((it) => it?.length > 0);
 
 /** Nothing, for a reply that has no receipt because it is not about grants. */
 export function receipt(reply, changes) {
@@ -25,13 +30,19 @@ export function receipt(reply, changes) {
   const { still_allowed: allowed, still_denied: denied, reached_nobody: nobody, unchecked } = reply;
   const tense = (real, dry) => (reply.dry_run ? dry : real);
   const warn = (title, items, line) => items.length > 0 && notice("warn", title, list(items, line));
-  const subject = (index) => name(changes[index].subject);
+  const subject = (index) => name(changes[index].subject ?? changes[index].user);
+  const finding = (verb, otherwise) => (it) =>
+    it.check && it.because?.model
+      ? underModel(changes[it.change].store, it, verb)
+      : otherwise(it, subject(it.change));
+  const lifted = reply.now_allowed ?? [];
+  const lift = (it) => lifts(it, subject(it.change), tense);
+  const isLockOut = denied.every((it) => it.because?.suspended ?? !changes[it.change].store);
   return [
-    warn(tense("Access remains", "Access would remain"), allowed, (it) => remains(it, subject)),
-    warn("Still locked out", denied, ({ change, because }) => [
-      subject(change),
-      because ? [": ", subjectLink(because.suspended), " is suspended."] : " is suspended.",
-    ]),
+    lifted.length > 0 &&
+      notice("bad", tense("A block was lifted", "This would lift a block"), list(lifted, lift)),
+    warn(tense("Access remains", "Access would remain"), allowed, finding(" still has ", remains)),
+    warn(isLockOut ? "Still locked out" : "Still denied", denied, finding(" still lacks ", barred)),
     warn(tense("Reached nobody", "Would reach nobody"), nobody, (index) => [
       subject(index),
       " has no grant, group or member. Look for a misspelling, or a new name.",
@@ -64,8 +75,35 @@ function tally({ changed, unchanged, people_reached: reached }, tense) {
   );
 }
 
-function remains({ change, check, because }, subject) {
-  if (!because) return [subject(change), " has the access another way."];
+function underModel(store, { check, because: { lacks, tuples: proof } }, verb) {
+  if (!lacks) return [said(check, verb), ", because of:", tuples(store, proof)];
+  const missing = lacks.slice(0, LISTED).map((it) => relationOn(store, it));
+  return [said(check, verb), ". No tuple gives them ", joined(missing, ", "), "."];
+}
+
+function lifts({ check }, subject, tense) {
+  const what = check
+    ? said(check, tense(" now has ", " would have "))
+    : ["A tuple that can deny ", subject, tense(" is gone", " would go")];
+  return [what, ". Access to other objects may follow."];
+}
+
+const said = (check, verb) => [
+  name(check.subject),
+  verb,
+  name(check.action),
+  " on ",
+  name(check.resource),
+];
+
+function barred({ because }, subject) {
+  return because?.suspended
+    ? [subject, ": ", subjectLink(because.suspended), " is suspended."]
+    : [subject, " is denied."];
+}
+
+function remains({ check, because }, subject) {
+  if (!because?.grant) return [subject, " has the access another way."];
   const { grant, groups } = because;
   return [
     [name(check.subject), " may still ", name(check.action), " ", name(check.resource), ": "],

@@ -166,7 +166,9 @@ fn outage(
         )
     } else {
         (
-            format!("{node} knows no server that answers checks, and no majority of nodes serves."),
+            format!(
+                "Servers need a majority of the nodes, and {node} sees too few of them serving."
+            ),
             "start or reconnect the nodes that are not serving",
         )
     };

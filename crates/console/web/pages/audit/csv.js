@@ -22,7 +22,15 @@ const COLUMNS = [
 const PAGE = 10_000;
 
 const quoted = (name) => JSON.stringify(name);
-const STYLE = { subject: quoted, resource: quoted, action: quoted, text: quoted, time: String };
+const STYLE = {
+  subject: quoted,
+  resource: quoted,
+  action: quoted,
+  text: quoted,
+  store: quoted,
+  end: (_, end) => quoted(end),
+  time: String,
+};
 
 /** Resolves to the number of entries. No file is saved unless every page has come. */
 export async function exportTrail(filter) {

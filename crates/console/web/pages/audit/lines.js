@@ -2,6 +2,7 @@
 // turns into links for the page, or quoted text for a file.
 
 import { joined } from "../../ui/dom.js";
+import { objectOf } from "../../ui/tuple.js";
 
 /** What the administrator asked for. */
 export function asked({ changes, administration }, style) {
@@ -13,10 +14,25 @@ export function asked({ changes, administration }, style) {
 /** What really came and went, where that is not just what was asked for. */
 export function effects(entry, style) {
   const line = ({ added, fact, names }) => {
-    const shown = names.map((name, index) => style[NAMES_OF[fact][index]](name));
+    if (fact === "tuple") return [`${added ? "Added" : "Removed"} tuple: `, stored(names, style)];
+    const shown = names.map((name, index) => style[NAMES_OF[fact]?.[index] ?? "text"](name));
     return [`${added ? "Added" : "Removed"} ${fact}: `, joined(shown, " ")];
   };
   return (entry.effects ?? []).map(line);
+}
+
+/** An effect names a tuple's ends as subjects, and the rest as `STORE:patient#treats@group#member`. */
+function stored([user, label, object], style) {
+  const [, store, type, relation, userType, userset = ""] = label.match(LABEL);
+  const ends = { user: objectOf(userType, user) + userset, object: objectOf(type, object) };
+  return spelled({ store, relation, ...ends }, style);
+}
+
+const LABEL = /^(.*?):(.*?)#(.*?)@([^#:]*)(?::\*)?(#.*)?$/;
+
+function spelled({ store, user, relation, object, condition }, { end, action, text }) {
+  const terms = condition ? [" if ", text(condition.name)] : [];
+  return [end(store, user), " ", action(relation), " ", end(store, object), terms];
 }
 
 /** Who issued an API token, and who issued theirs. */
@@ -30,7 +46,8 @@ const NAMES_OF = {
   parent: ["resource", "resource"],
 };
 
-function changed(it, { subject, action, resource, time }) {
+function changed(it, style) {
+  const { subject, action, resource, store, text, time } = style;
   const access = () => [action(it.action), " on ", resource(it.resource)];
   const until = it.expires_at ? [" until ", time(it.expires_at)] : [];
   const sentences = {
@@ -44,6 +61,16 @@ function changed(it, { subject, action, resource, time }) {
     define_role: () => ["Define ", action(it.role), " as ", joined(it.actions.map(action), " ")],
     set_parent: () => ["Put ", resource(it.resource), " under ", resource(it.parent)],
     unset_parent: () => ["Take ", resource(it.resource), " out of ", resource(it.parent)],
+    create_store: () => ["Create the store ", text(it.name)],
+    delete_store: () => ["Delete the store ", text(it.store)],
+    write_model: () => ["Write a new model for ", store(it.store)],
+    retire_model: () => [`Retire the model ${it.model} of `, store(it.store)],
+    bind_groups: () =>
+      it.relation
+        ? ["Follow the directory's groups as ", action(it.relation), " in ", store(it.store)]
+        : ["Stop following the directory's groups in ", store(it.store)],
+    write_tuple: () => ["Add ", spelled(it, style), " in ", store(it.store), until],
+    delete_tuple: () => ["Delete ", spelled(it, style), " in ", store(it.store)],
   };
   return sentences[it.op]();
 }

@@ -7,8 +7,9 @@ import { button, checkbox, field, form, nameField } from "../../ui/form.js";
 import { count, instant, number, time } from "../../ui/format.js";
 import { badge, heading } from "../../ui/layout.js";
 import { loading } from "../../ui/loading.js";
-import { action, name, resourceLink, subjectLink } from "../../ui/name.js";
+import { action, name, resourceLink, storeLink, subjectLink } from "../../ui/name.js";
 import { pagedTable } from "../../ui/table.js";
+import { endLink } from "../../ui/tuple.js";
 import { exportTrail } from "./csv.js";
 import { asked, effects, issuers } from "./lines.js";
 
@@ -21,7 +22,15 @@ const OUTCOMES = {
   rejected: ["warn", "Rejected"],
 };
 
-const STYLE = { subject: subjectLink, resource: resourceLink, action, text: name, time };
+const STYLE = {
+  subject: subjectLink,
+  resource: resourceLink,
+  action,
+  text: name,
+  store: storeLink,
+  end: endLink,
+  time,
+};
 
 const COLUMNS = {
   When: (entry) => [time(entry.time), h("small", `Position ${number(entry.position)}`)],

@@ -14,8 +14,11 @@ const STATES = {
 export function nodeList({ nodes, leader }) {
   if (nodes.length === 0) return empty("This node has not joined a cluster yet.");
   const item = ({ name, address, voter, state }) => {
-    const part = name === leader ? "Leader" : voter ? "Follower" : "Joining or leaving";
-    const who = h("div", h("strong", name), h("small", `${part} · ${address}`));
+    const follower = leader ? "Follower" : "Waiting";
+    const part = name === leader ? "Leader" : voter ? follower : "Joining or leaving";
+    // Nobody knows what an unreachable node is doing.
+    const about = state === "unreachable" ? address : `${part} · ${address}`;
+    const who = h("div", h("strong", name), h("small", about));
     return h("li", who, badge(...STATES[state]));
   };
   return h("ul.nodes", nodes.map(item));

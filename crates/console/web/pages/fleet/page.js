@@ -91,8 +91,11 @@ function summarize({ node, leader, term, committed, in_force: inForce, leases },
     [
       "Median lease",
       leases ? duration(leases.median_ms) : "None",
-      leases ? `${duration(leases.shortest_ms)} to ${duration(leases.longest_ms)}` : "None is held",
+      leases ? spread(leases) : "None is held",
     ],
     ["Leader", leader ?? "None", leader ? `Term ${number(term)}` : "No change can be made"],
   );
 }
+
+const spread = ({ shortest_ms: shortest, longest_ms: longest }) =>
+  shortest === longest ? "All are as long" : `${duration(shortest)} to ${duration(longest)}`;

@@ -5,6 +5,9 @@ import { count, number } from "../../ui/format.js";
 import { chips, figures, notice } from "../../ui/layout.js";
 import { name, resourceLink, subjectLink } from "../../ui/name.js";
 
+const KEPT =
+  "They are locked out of every store too. Nothing is deleted: their grants, tuples and blocks are kept.";
+
 export function impactOf({
   people,
   already_suspended: already,
@@ -19,12 +22,12 @@ export function impactOf({
     figures(
       ["People locked out", number(people.total), `${number(already)} suspended already`],
       ["Groups", number(groups.total), "Nested ones included"],
-      ["Grants lost", number(grants), "Their own and their groups'"],
+      ["Grants frozen", number(grants), "Their own and their groups'"],
       ["Resources", number(resources.total), "And everything under them"],
     ),
     unknown.total > 0 && strangers(unknown),
+    h("p", KEPT),
     part("People", people, subjectLink),
-
     part("Groups", groups, subjectLink),
     part("Resources", resources, resourceLink),
   );

@@ -11,7 +11,7 @@ import { loading } from "../../ui/loading.js";
 import { name, resourceLink, roleLink, subjectLink } from "../../ui/name.js";
 import * as changes from "./changes.js";
 import { reach } from "./reach.js";
-import { access, grants } from "./tables.js";
+import { access, grants, tuples } from "./tables.js";
 
 const SUBJECT = {
   kind: "subject",
@@ -28,8 +28,8 @@ const RESOURCE = {
   kind: "resource",
   about: "Who can reach this resource, and why.",
   show: resourceLink,
-  above: { title: "Part of", add: "Put under a parent", own: "resource", other: "parent" },
-  below: { title: "Contains", add: "Add a resource", own: "parent", other: "resource" },
+  above: { title: "Part of", add: "Add a parent", own: "resource", other: "parent" },
+  below: { title: "Contains", add: "Put a resource inside", own: "parent", other: "resource" },
   nesting: { may: mayGrant, add: changes.setParent, remove: changes.unsetParent },
   reach: "Who can reach it",
   grants: "Grants that reach it",
@@ -53,10 +53,15 @@ function page(words, own) {
         (kind === "resource" || profile.below.total > 0) &&
           neighbours(words, words.below, own, profile.below),
       ),
-      card(words.reach, [
-        reach(kind, own, profile.reach),
-        profile.reach.total > 0 && everyCheck(kind, own, profile),
-      ]),
+      tuples(profile.tuples),
+      card(
+        words.reach,
+        [
+          reach(kind, own, profile.reach),
+          profile.reach.total > 0 && everyCheck(kind, own, profile),
+        ],
+        profile.tuples.total > 0 && h("span.muted", "By grants, and not by tuples"),
+      ),
       card(words.grants, grants(kind, own, profile.grants)),
     ];
   });

@@ -1,4 +1,4 @@
-// A name's grants as they were made, and every check that they allow.
+// A name's grants and tuples as they were made, and every check that the grants allow.
 
 import { get } from "../../api.js";
 import { link } from "../../route.js";
@@ -6,9 +6,10 @@ import { mayGrant } from "../../session.js";
 import { h } from "../../ui/dom.js";
 import { button } from "../../ui/form.js";
 import { number, time } from "../../ui/format.js";
-import { empty } from "../../ui/layout.js";
-import { action, resourceLink, subjectLink } from "../../ui/name.js";
+import { card, empty } from "../../ui/layout.js";
+import { action, resourceLink, storeLink, subjectLink } from "../../ui/name.js";
 import { pagedTable, table } from "../../ui/table.js";
+import { addButton, TUPLE_COLUMNS } from "../stores/tuples.js";
 import { changeExpiry, revoke } from "./changes.js";
 
 const ROWS = 25;
@@ -24,6 +25,18 @@ export function grants(kind, own, { some, total }) {
   };
   const rest = `${number(some.length)} of ${number(total)} are shown. "List every allowed check" has the rest.`;
   return [table(columns, some), total > some.length && empty(rest)];
+}
+
+/** A card for each store that has any. */
+export function tuples({ some, total }) {
+  const one = ([store, rows]) =>
+    card(
+      ["Tuples in ", storeLink(store)],
+      table(TUPLE_COLUMNS, rows),
+      addButton(store, { user: rows[0].user }),
+    );
+  const rest = `${number(some.length)} of ${number(total)} tuples are shown, blocks first. Each object's page has its own.`;
+  return [[...Map.groupBy(some, (it) => it.store)].map(one), total > some.length && empty(rest)];
 }
 
 export function access(kind, own, { some, total }) {
