@@ -18,6 +18,9 @@ const MAX_DEFINITIONS: usize = 16;
 /// Bounds the work where many groups are nested in the same few.
 const MAX_READS: usize = 16 * MAX_GROUPS;
 
+/// Reading a group takes 2 cache misses in a row. This many groups take them together.
+const PREFETCH: usize = 16;
+
 pub(super) struct Groups {
     ids: ArrayVec<Id, MAX_GROUPS>,
     /// Where each definition's groups are in `ids`, unless they did not fit.
@@ -83,7 +86,12 @@ impl<S: Source, R: Recorder> Collector<'_, S, R> {
             }
         }
         let (Some(label), mut next) = (nesting, self.start) else { return Ok(fits) };
+        let mut prefetched = next;
         while fits && let Some(&group) = self.groups.ids.get(next) {
+            if next == prefetched {
+                prefetched = self.groups.ids.len().min(next + PREFETCH);
+                self.source.prefetch_subjects(&self.groups.ids[next..prefetched]);
+            }
             let record = self.source.record(Space::Subject, group)?;
             fits = self.add_all(record, Edge::link(Relation::Nestings, group, label))?;
             next += 1;

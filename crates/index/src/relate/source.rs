@@ -39,6 +39,9 @@ pub trait Source {
         plan::search(self, record, nth)
     }
 
+    /// Asks for the memory of records that are about to be read. Only speed depends on this.
+    fn prefetch_subjects(&self, _: &[Id]) {}
+
     /// Begins to find two subjects.
     fn look_up<'n>(&self, names: [&'n str; 2]) -> Result<Lookup<'n>, Damaged> {
         Ok(Lookup { names, hashes: Default::default(), likely: None })
@@ -104,6 +107,13 @@ impl<'a> Source for State<'a> {
             return plan::search(self, (id, record), nth);
         }
         Ok([place, place + 1].map(|it| Edge::with_key(Relation::Plan, id, root.key(it))))
+    }
+
+    #[inline]
+    fn prefetch_subjects(&self, ids: &[Id]) {
+        let Ok(heads) = self.heads(Space::Subject) else { return };
+        ids.iter().for_each(|&id| heads.prefetch(self.region, id));
+        ids.iter().for_each(|&id| heads.prefetch_record(self.region, id));
     }
 
     #[inline]
