@@ -278,3 +278,9 @@ Each test fails without its fix.
 | A node went on signing useless tokens and certificates with a revoked issuer. `cert renew` kept that issuer, and one from another authority too. | The node declines, and the renewal replaces the issuer. | `a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it` in `crates/cli/tests/cluster/enrolment.rs` |
 | A node whose clock was days ahead replaced a server's good certificate with one that no other node accepted. | The server first tries a new certificate on another node. | `a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead` in `crates/cli/tests/cluster/enrolment.rs` |
 | The console's audit page and its export failed at the first entry about a store or a tuple. | They have words for each. | "the trail tells of stores, models, tuples and their expiry" in `crates/console/tests/stores.test.js` |
+| **One refused tuple, from any administrator, crashed each node that was then asked for the audit trail.** Its context had serde_json's reserved key, which sorting put first. A model could do the same, also by growing past its limit. | JSON enters the log only if it reads back as the same. | `no_json_enters_the_log_that_a_node_cannot_read_again` in `crates/cli/tests/cluster/stores.rs` |
+| A model with a field `id` that is no ULID crashed the node that showed it through OpenFGA's API. | The stored id replaces the field before it is read. | the same test |
+| **Once any team could be blocked, `revoke_all` left every membership of every team**, and a deleted group that carried a block left its members in all its parents. | [Only what a real block depends on stays.](relations.md#a-tuple-that-both-grants-and-denies-at-an-offboarding) | `an_offboarding_spares_only_what_a_block_depends_on` in `crates/ledger/tests/ledger/relations/reasons.rs` |
+| **`revoke_all` of a group left what was shared with its members, and the receipt said nothing.** | It takes the group's usersets too. | the same test |
+| **A `leave` after a `revoke_all` of its group could keep the membership's tuple, and the receipt said nothing.** | Every spared tuple that can grant is judged. | `a_receipt_tells_of_a_membership_that_a_leave_had_to_spare` in `crates/ledger/tests/ledger/relations/reasons.rs` |
+| **Suspending a firm that had its members only by tuples said "locks out 1 person", and locked out nobody.** A `leave` lifted a block on its group, unasked. | The safeguards refuse both, and the receipt says "reached nobody". | `safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_object` in `crates/ledger/tests/ledger/relations/reasons.rs` |

@@ -51,10 +51,18 @@ A worker from before this change refuses, as `damaged`, a check whose subject ha
 
 Only the last was built. In the request fuzzer, with 2 bound stores and 250,000 changes to a request, every entry kept to its budget; the longest, a rename
 with 125,000 tuples, held the log for 0.85 to 0.98 s.
-One conflict has no good answer: a tuple that both grants and denies, at an offboarding. It stays, the receipt says so,
-and the provider cannot give its name to anybody else until an administrator has looked.
-The label alone was too coarse for a deleted group: once any group can be blocked, every membership can deny, so its members kept all that its parents gave.
-A deletion therefore first searches upwards from that group for a real block, and spares nothing if there is none.
+
+## A tuple that both grants and denies, at an offboarding
+
+| option | verdict |
+| --- | --- |
+| Spare every tuple whose label can deny | Built first. Once any team could be blocked, `revoke_all` removed nobody's membership of any team. |
+| Search for a real block, but only when the provider deletes a group | Built next. It spared all of the group's tuples or none, so the members of a blocked group kept its parents. |
+| **Search upwards from each tuple's object, for every offboarding** | Chosen. One rule serves `revoke_all`, the provider's deletions, receipts and the safeguard. It needs the reverse index, which also lets `revoke_all` take a group's usersets. |
+| Copy the group's blocks to the person | No: a model cannot say whether a subtracted relation is a block or, as in `viewer but not editor`, a permission. The copy could keep access. |
+| Keep the tuple, marked so that it evaluates to *undecided* | Not built. It alone would deny without granting. But plain groups, exports and the past would each need a second case, and every check a further lookup. |
+
+So the membership of a team that is really blocked still stays, with what it grants. The receipt says so, and the provider cannot give that name to anybody else until an administrator has looked.
 
 ## Reasons, receipts and the past
 

@@ -18,7 +18,7 @@ use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple, TupleKey};
 use crate::reverse::Reverse;
-use crate::stores::Stores;
+use crate::stores::{Harmless, Stores};
 use crate::{Effects, Fact, STRIDE};
 
 pub(crate) struct Batch<'a> {
@@ -29,6 +29,7 @@ pub(crate) struct Batch<'a> {
     reverse_pin: Option<Pinned>,
     names: &'a mut Names,
     pub(crate) stores: &'a mut Stores,
+    harmless: Harmless,
     /// Labels that are forgotten once the batch no longer needs them.
     dropped_labels: Vec<u32>,
     /// If the batch is one change to a store or a model, the facts that it adds (true) and removes.
@@ -73,7 +74,7 @@ impl<'a> Batch<'a> {
         names: &'a mut Names,
         stores: &'a mut Stores,
     ) -> Self {
-        let (reverse_pin, dropped_labels, restructured) = Default::default();
+        let (reverse_pin, harmless, dropped_labels, restructured) = Default::default();
         let (fresh, steps, terms, emptied, changes) = Default::default();
         Self {
             view,
@@ -81,6 +82,7 @@ impl<'a> Batch<'a> {
             reverse_pin,
             names,
             stores,
+            harmless,
             dropped_labels,
             restructured,
             fresh,
@@ -93,6 +95,10 @@ impl<'a> Batch<'a> {
 
     /// Adds changes that the leader appended at `unix_ms`.
     pub(crate) fn extend(&mut self, ops: &[Op<'a>], unix_ms: u64) {
+        if self.stores.are_offboarded_by(ops) {
+            let reverse = self.reverse_pin.insert(self.reverse.pin());
+            self.harmless = Harmless::of(self.stores, [self.view, reverse.view()], ops);
+        }
         for ops in ops.chunks(STRIDE) {
             Op::prefetch(self.view, ops);
             ops.iter().for_each(|op| self.push(op, unix_ms));
@@ -174,9 +180,9 @@ impl<'a> Batch<'a> {
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
         for (place, step) in steps.iter_mut().enumerate() {
-            let emptied =
-                Owner::of(step.edge, self.stores).and_then(|owner| self.emptied.get(&owner));
+            let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
             if emptied.is_some_and(|&emptied| place < emptied)
+                && (step.edge.relation != Relation::Usersets || self.stores.is_share(step.edge))
                 && self.lock_of(step.edge.from) != Some(step.edge)
                 && !self.stores.can_deny(step.edge)
             {
@@ -236,7 +242,8 @@ impl<'a> Batch<'a> {
         for tuple in self.stores.bound_tuples(membership, names) {
             // Leaving a group that this request has emptied is that group's offboarding.
             let is_disbanded = self.emptied.contains_key(&Owner::Subject(group));
-            if !(outcome == Presence::Absent && is_disbanded && self.stores.can_deny(tuple)) {
+            let is_spared = || is_disbanded && self.harmless.spares(self.stores, tuple);
+            if !(outcome == Presence::Absent && is_spared()) {
                 self.step(tuple, outcome);
             }
         }
@@ -253,10 +260,11 @@ impl<'a> Batch<'a> {
         let held = [Relation::Grants, Relation::Groups, Relation::Objects];
         let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
         let (lock, stores) = (self.lock_of(subject), self.stores.clone());
-        let memberships = view.edges(Relation::Groups, subject);
-        let held = held.chain(memberships.flat_map(|it| stores.bound_nestings(it)));
-        let is_spared = |edge| Some(edge) == lock || stores.can_deny(edge);
+        let (reverse, harmless) = (self.reverse_pin.clone(), std::mem::take(&mut self.harmless));
+        let held = held.chain(reverse.iter().flat_map(|it| stores.shares(it.view(), subject)));
+        let is_spared = |edge| Some(edge) == lock || harmless.spares(&stores, edge);
         self.empty(Owner::Subject(subject), held.filter(|&edge| !is_spared(edge)));
+        self.harmless = harmless;
     }
 
     /// A provider's deactivation has the form of a membership, but is a lock like a suspension, so
@@ -335,12 +343,12 @@ fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
 }
 
 impl Owner {
-    fn of(edge: Edge, stores: &Stores) -> Option<Self> {
+    fn of(edge: Edge) -> Option<Self> {
         match edge.relation {
             Relation::Grants | Relation::Groups | Relation::Objects => {
                 Some(Self::Subject(edge.from))
             }
-            Relation::Usersets if stores.is_bound(edge.to) => Some(Self::Subject(edge.action)),
+            Relation::Usersets => Some(Self::Subject(edge.action)),
             Relation::Roles => Some(Self::Role(edge.to)),
             _ => None,
         }

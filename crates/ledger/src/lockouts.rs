@@ -5,10 +5,11 @@
 //! of `leave` and `revoke_all` need judging, however many members they have.
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::{DEACTIVATED, Safeguard};
+use inforce_api::{DEACTIVATED, Safeguard, TypedId};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
+use crate::stores::Blocks;
 use crate::{Ledger, Op, STRIDE};
 
 /// The memberships that judging one request may read, besides [`STEPS_PER_CHANGE`].
@@ -71,6 +72,10 @@ pub enum Hazard {
     TooManyConditions,
     /// That relation cannot follow the directory, or too many stores do.
     CannotBind,
+    /// The change would take somebody out of a group through which a block reaches them.
+    LiftsBlock,
+    /// The change would suspend an object whose members are only tuples, and so nobody.
+    MereObject,
 }
 
 /// Why a request is refused.
@@ -101,13 +106,67 @@ impl Ledger {
         let wanted = |safeguard| safeguards.contains(&safeguard).then_some(());
         let unknown = || {
             wanted(Safeguard::UnknownSubject)?;
-            first_unknown(view, changes, exists).map(|it| (Hazard::UnknownSubject, it))
+            let unknown =
+                first_unknown(view, changes, exists).map(|it| (Hazard::UnknownSubject, it));
+            unknown.or_else(|| Some((Hazard::MereObject, self.first_mere_object(changes)?)))
         };
-        let lifts = || wanted(Safeguard::LiftsLockout).and_then(|()| first_lift(view, changes));
+        let lifts = || {
+            wanted(Safeguard::LiftsLockout)?;
+            let unblocking = || Some((Hazard::LiftsBlock, self.first_unblocking(changes)?));
+            first_lift(view, changes).or_else(unblocking)
+        };
         let (hazard, change) =
             joins.or_else(|| self.first_unfit(changes)).or_else(unknown).or_else(lifts)?;
         Some(Objection { hazard, change: change as u32 })
     }
+
+    /// The first suspension of a [mere object](is_mere_object) that the request gives no member.
+    fn first_mere_object(&self, ops: &[Op<'_>]) -> Option<usize> {
+        let is_typed = |op: &Op<'_>| matches!(op, Op::Suspend { subject } if subject.contains('/'));
+        let reverse =
+            (self.has_stores() && ops.iter().any(is_typed)).then(|| self.reverse.pin())?;
+        let (views, mut joined) = ([self.index.view(), reverse.view()], HashSet::default());
+        ops.iter().position(|op| match *op {
+            Op::Join { group, .. } => {
+                joined.insert(group);
+                false
+            }
+            Op::Suspend { subject } if !joined.contains(subject) => {
+                views[0].id(Space::Subject, subject).is_some_and(|id| is_mere_object(views, id))
+            }
+            _ => false,
+        })
+    }
+
+    /// The first `leave` that deletes a bound tuple on which a block depends.
+    fn first_unblocking(&self, ops: &[Op<'_>]) -> Option<usize> {
+        let leaves = || ops.iter().any(|op| matches!(op, Op::Leave { .. }));
+        let reverse = (self.has_bound_stores() && leaves()).then(|| self.reverse.pin())?;
+        let view = self.index.view();
+        let mut blocks = Blocks::new(&self.stores, [view, reverse.view()], &[]);
+        let id = |name| view.id(Space::Subject, name);
+        ops.iter().position(|op| {
+            let Op::Leave { subject, group } = *op else { return false };
+            let Some((from, to)) = id(subject).zip(id(group)) else { return false };
+            let membership = Edge::link(Relation::Groups, from, to);
+            let mut tuples = self.stores.bound_tuples(membership, [subject, group]).into_iter();
+            tuples.any(|tuple| view.contains(tuple) && blocks.need(tuple.to, to))
+        })
+    }
+}
+
+/// Whether `subject` is an object of tuples, such as a team, and neither a user nor anything in the
+/// directory. A suspension does not follow tuples, so it would reach none of that team.
+pub(crate) fn is_mere_object([index, reverse]: [View<'_>; 2], subject: Id) -> bool {
+    let has = |relation: Relation| {
+        let view = if relation.is_forward() { index } else { reverse };
+        view.edges(relation, subject).next().is_some()
+    };
+    let is_no_user = |name: String| TypedId::of_subject(&name).is_some_and(|it| it.kind != "user");
+    subject.0 < index.id_limit(Space::Subject)
+        && [Relation::Users, Relation::Usersets, Relation::Shares].into_iter().any(has)
+        && ![Relation::Grants, Relation::Groups, Relation::Members].into_iter().any(has)
+        && index.name(Space::Subject, subject).is_some_and(is_no_user)
 }
 
 /// The first change that would lock out a name which neither the state nor an earlier change has.

@@ -18,6 +18,7 @@ use inforce_index::{Edge, Id, Pinned, Relation};
 use self::overlay::{Intent, Overlay};
 use self::paths::Paths;
 use crate::expiries::ExpiryByGrant;
+use crate::lockouts::is_mere_object;
 use crate::stores::Stores;
 use crate::{Ledger, Op};
 
@@ -36,7 +37,8 @@ pub struct Baseline {
     index: Pinned,
     expiries: ExpiryByGrant,
     stores: Stores,
-    /// Only if the request suspends somebody, or may revoke on a resource that has children.
+    /// Only if the request suspends somebody, offboards where there are stores, or may revoke on a
+    /// resource that has children.
     reverse: Option<io::Result<Receiver<Pinned>>>,
 }
 
@@ -51,7 +53,9 @@ impl Ledger {
             }
             _ => false,
         };
-        let reverse = changes.iter().any(looks_down).then(|| self.reverse.pin_later());
+        let needs_reverse =
+            changes.iter().any(looks_down) || self.stores.are_offboarded_by(changes);
+        let reverse = needs_reverse.then(|| self.reverse.pin_later());
         let (expiries, stores) = (self.expiries.by_grant().clone(), self.stores.clone());
         Baseline { index: self.index.pin(), expiries, stores, reverse }
     }
@@ -65,7 +69,7 @@ impl Baseline {
         let mut state = Overlay::new(self.index.view(), &self.expiries, &self.stores);
         let mut receipt = Receipt::default();
         let mut intents = Vec::with_capacity(changes.len());
-        state.apply(changes, unix_ms, |intent, changed| {
+        state.apply(changes, unix_ms, reverse.as_ref().map(Pinned::view), |intent, changed| {
             receipt.changed += u32::from(changed);
             receipt.unchanged.extend((!changed).then_some(intents.len() as u32));
             intents.push(intent);
@@ -75,6 +79,8 @@ impl Baseline {
             find_parts(&state, reverse.as_ref(), &intents, &mut receipt);
         } else {
             receipt.unchecked.extend(unsettled(&intents, &receipt).iter().map(|it| it.0));
+            let emptied = (0..).zip(&intents).filter(|it| matches!(it.1, Intent::Empty(_)));
+            receipt.unchecked.extend(emptied.map(|it| it.0));
         }
         count_people(&state, reverse.as_ref(), &intents, &mut receipt);
         if !state.touched.is_empty() {
@@ -166,7 +172,9 @@ fn count_people(
         if !state.contains(Edge::suspension(subject)) {
             continue;
         }
-        let is_nobody = !state.holds_anything(subject) && members(subject).next().is_none();
+        let is_object = |reverse: &Pinned| is_mere_object([state.before, reverse.view()], subject);
+        let is_nobody = (!state.holds_anything(subject) || reverse.is_some_and(is_object))
+            && members(subject).next().is_none();
         let mut unvisited = Vec::from_iter((!is_nobody && seen.insert(subject)).then_some(subject));
         while let Some(next) = unvisited.pop() {
             let mut members = members(next).peekable();

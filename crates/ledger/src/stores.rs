@@ -4,6 +4,7 @@
 //! that admit it, for as long as it has tuples. These types are part of a snapshot's format.
 
 mod binding;
+mod blocks;
 mod export;
 mod judge;
 mod lists;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::binding::Binding;
 pub use self::binding::MAX_BOUND_STORES;
+pub(crate) use self::blocks::{Blocks, Harmless};
 pub use self::judge::vet;
 pub use self::lists::{Lister, MAX_LISTED, Unlisted, UserIds, UserKind};
 pub use self::pages::{Selection, TupleCursor};
@@ -174,6 +176,11 @@ impl Stores {
         self.by_id.is_empty() && self.models_written == 0
     }
 
+    /// Whether `ops` may take tuples that they do not spell out, which needs the reverse index.
+    pub(crate) fn are_offboarded_by(&self, ops: &[Op<'_>]) -> bool {
+        !self.by_id.is_empty() && ops.iter().any(|op| matches!(op, Op::RevokeAll { .. }))
+    }
+
     /// The home of a tuple, if its store has its label.
     pub(crate) fn home(&self, view: View<'_>, key: TupleKey<'_>) -> Option<Home> {
         let tuple = key.parse().ok()?;
@@ -192,17 +199,20 @@ impl Stores {
         edge.mirrored().is_some() && self.labels[&edge.to.0].has_conditions
     }
 
-    /// Whether removing `edge` could give somebody access.
+    /// Whether `edge` is a tuple at its home whose user is a userset, and not a wildcard.
+    pub(crate) fn is_share(&self, edge: Edge) -> bool {
+        edge.relation == Relation::Usersets && !self.labels[&edge.to.0].name.ends_with(":*")
+    }
+
+    /// The tuples that name a userset of `subject`, at their homes.
+    pub(crate) fn shares(&self, reverse: View<'_>, subject: Id) -> impl Iterator<Item = Edge> {
+        let homes = reverse.edges(Relation::Shares, subject).filter_map(Edge::reversed);
+        homes.filter(|&it| self.is_share(it))
+    }
+
+    /// Whether removing `edge` could give somebody access, for all that its label tells.
     pub(crate) fn can_deny(&self, edge: Edge) -> bool {
         edge.relation.holds_tuples() && self.labels[&edge.to.0].can_deny
-    }
-}
-
-impl Label {
-    /// Whether its tuples just put one group within another, and deny nothing by themselves.
-    fn only_nests(&self) -> bool {
-        !self.denies_at_home
-            && self.name.split_once('@').is_some_and(|(outer, inner)| outer == inner)
     }
 }
 

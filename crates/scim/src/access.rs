@@ -135,26 +135,17 @@ impl<'a> Access<'a> {
 
     /// Vacates a group's name, and takes every member out, whoever put them there.
     pub(crate) fn disband(&mut self, group: &Name) -> Result<(), Error> {
-        let (ledger, members) = (self.ledger, self.ledger.members_of(group, usize::MAX));
-        let spares_blocks = self.pin().is_none_or(|pin| pin.carries_block(group));
-        self.delete_tuples(group, spares_blocks);
-        if spares_blocks {
-            // After `revoke_all`, a `leave` keeps a bound tuple that can deny.
-            self.vacate(group)?;
-            return self.remove(members, [group; 2]);
-        }
-        self.remove(members, [group; 2])?;
-        for parent in ledger.groups_of(group).filter(|it| it.as_str() != DEACTIVATED) {
-            self.take_away(Change::Leave { subject: group.clone(), group: parent })?;
-        }
-        self.vacate(group)
+        self.delete_tuples_on(group);
+        // After `revoke_all`, a `leave` keeps a bound tuple on which a block depends.
+        self.vacate(group)?;
+        self.remove(self.ledger.members_of(group, usize::MAX), [group; 2])
     }
 
-    /// Deletes the tuples that `revoke_all` would leave, such as what is shared with a group's members.
-    pub(crate) fn delete_tuples(&mut self, name: &Name, spares_blocks: bool) {
-        let doomed =
-            self.tuples(name).filter(|it| !(it.is_bound || (spares_blocks && it.can_deny)));
-        let deletions = Vec::from_iter(doomed.filter_map(|it| it.delete()));
+    /// Deletes the tuples whose object is `name`, which `revoke_all` would leave, but lifts no block.
+    pub(crate) fn delete_tuples_on(&mut self, name: &Name) {
+        let doomed = self.pin().into_iter().flat_map(|pin| pin.harmless_on(name));
+        let deletions =
+            Vec::from_iter(doomed.filter(|it| !it.is_bound).filter_map(|it| it.delete()));
         self.changes.extend(deletions);
     }
 

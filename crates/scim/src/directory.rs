@@ -392,7 +392,7 @@ impl Directory {
         let record = self.take(id).ok_or(Error::NotFound)?;
         match id.kind {
             Kind::User => {
-                access.delete_tuples(&record.subject, true);
+                access.delete_tuples_on(&record.subject);
                 access.vacate(&record.subject)?;
                 self.deactivate(&record.subject, entry, access)?;
             }

@@ -131,14 +131,40 @@ impl Store {
         matches!(op, Op::Store(StoreOp::WriteModel(it)) if !self.follows_units && it.follows_units())
     }
 
-    pub(crate) fn apply(&mut self, op: &Op) {
+    /// Applies one request. What its offboardings must spare is judged by the state before it.
+    pub(crate) fn apply<'a>(&mut self, request: impl Iterator<Item = &'a Op> + Clone) {
+        let mut harmless = self.harmless(request.clone());
+        request.for_each(|op| self.change(op, &mut harmless));
+    }
+
+    /// The memberships on which no block depends, and to whose teams `request` gives nothing.
+    fn harmless<'a>(&self, request: impl Iterator<Item = &'a Op>) -> BTreeSet<Tuple> {
+        let of_teams = [Kind::Nested, Kind::TeamTreats, Kind::TeamBlocked];
+        let written = request.filter_map(|op| match op {
+            Op::Store(StoreOp::WriteTuple(tuple)) => {
+                Some(tuple).filter(|it| of_teams.contains(&it.0))
+            }
+            _ => None,
+        });
+        let blocks = self.tuples.iter().filter(|it| of_teams[1..].contains(&it.0));
+        let blocks = blocks.filter(|it| self.can_deny.contains(&it.0));
+        let blocked = BTreeSet::from_iter(blocks.chain(written).map(|it| it.1));
+        let is_clear = |team| self.above(vec![team]).iter().all(|it| !blocked.contains(it));
+        self.tuples.iter().copied().filter(|it| it.0 == Kind::Member && is_clear(it.2)).collect()
+    }
+
+    fn change(&mut self, op: &Op, harmless: &mut BTreeSet<Tuple>) {
         match op {
             Op::Suspend { subject } => _ = self.suspended.insert(*subject),
             Op::Resume { subject } => _ = self.suspended.remove(subject),
-            Op::RevokeAll { subject } => self.tuples.retain(|Tuple(kind, user, _)| {
-                let of_users = [Kind::Member, Kind::Staff, Kind::Treats, Kind::Blocked];
-                user != subject || !of_users.contains(kind) || self.can_deny.contains(kind)
-            }),
+            Op::RevokeAll { subject } => {
+                self.tuples.retain(|tuple @ Tuple(kind, user, _)| {
+                    let of_users = [Kind::Member, Kind::Staff, Kind::Treats, Kind::Blocked];
+                    let is_spared = self.can_deny.contains(kind) && !harmless.contains(tuple);
+                    user != subject || !of_users.contains(kind) || is_spared
+                });
+                harmless.retain(|tuple| tuple.1 != *subject);
+            }
             Op::Store(StoreOp::Create) => self.exists = true,
             Op::Store(StoreOp::Delete) => {
                 *self = Self { suspended: self.suspended.clone(), ..Self::default() };
@@ -156,9 +182,11 @@ impl Store {
     fn add_model(&mut self, model: &Model) {
         for (relation, _) in model.relations().filter(|&(_, denies)| denies) {
             self.can_deny.extend(match relation {
-                Formula::Treats if model.teams_treat => &[Kind::Treats, Kind::Member][..],
+                Formula::Treats if model.teams_treat => {
+                    &[Kind::Treats, Kind::TeamTreats, Kind::Member][..]
+                }
                 Formula::Treats => &[Kind::Treats],
-                Formula::Blocked => &[Kind::Blocked, Kind::Member],
+                Formula::Blocked => &[Kind::Blocked, Kind::TeamBlocked, Kind::Member],
                 Formula::StaffFromUnit => &[Kind::Staff],
                 _ => &[],
             });
@@ -201,11 +229,14 @@ impl Store {
     }
 
     fn teams(&self, user: u8) -> Vec<u8> {
-        let mut teams = Vec::new();
+        let own = (0..GROUPS).filter(|&it| self.tuples.contains(&Tuple(Kind::Member, user, it)));
+        self.above(own.collect())
+    }
+
+    /// These teams, and all that they are nested in.
+    fn above(&self, mut teams: Vec<u8>) -> Vec<u8> {
         while let Some(&Tuple(.., team)) = self.tuples.iter().find(|&&Tuple(kind, from, team)| {
-            !teams.contains(&team)
-                && (kind == Kind::Member && from == user
-                    || kind == Kind::Nested && teams.contains(&from))
+            kind == Kind::Nested && teams.contains(&from) && !teams.contains(&team)
         }) {
             teams.push(team);
         }

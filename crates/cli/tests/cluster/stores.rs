@@ -100,6 +100,9 @@ async fn no_rename_and_no_offboarding_by_the_provider_lifts_a_block() {
     assert_eq!(provider.send(Method::DELETE, &ana, Value::Null).await.0, 204);
     provider.create("Users", json!({"userName": "anna", "active": true})).await;
     assert!(!cluster.reads("anna", 1).await && !cluster.reads("anna", 2).await);
+    // It is the block that denies, and no deactivation.
+    cluster.inforce("revoke user:anna blocked patient:1 --store h").run().await.succeeded();
+    assert!(cluster.reads("anna", 1).await && !cluster.reads("anna", 2).await);
 }
 
 #[tokio::test]
@@ -142,16 +145,26 @@ async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
     cluster.inforce("suspend group/agency").run().await.ended(0, "locks out 2 people");
     assert_eq!(reads("anna").await, [false, false]);
     cluster.inforce("resume group/agency").run().await.succeeded();
+    cluster.inforce("leave anna group/agency").run().await.ended(1, "add --lift-lockout");
+    assert_eq!(reads("anna").await, [false, true]);
 
     // The membership that `bo` leaves behind would give the next `bo` the agency's patients.
     assert_eq!(provider.send(Method::DELETE, &bo, Value::Null).await.0, 204);
     let (status, reply) =
         provider.send(Method::POST, "Users", json!({"userName": "bo", "active": true})).await;
     assert!(status == 409 && reply.to_string().contains("last holder"), "{reply}");
+    cluster.inforce("join group/agency group/staff").run().await.succeeded();
+    cluster.inforce("grant group:staff#member treats patient:2 --store h").run().await.succeeded();
     assert_eq!(provider.send(Method::DELETE, &firm, Value::Null).await.0, 204);
     assert_eq!(reads("anna").await, [false, false]);
     let (status, _) = provider.send(Method::POST, "Groups", json!({"displayName": "agency"})).await;
     assert_eq!(status, 409);
+    cluster
+        .inforce("revoke group:agency#member blocked patient:1 --store h")
+        .run()
+        .await
+        .succeeded();
+    assert_eq!(reads("anna").await, [true, false]);
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 use super::start_of;
 use crate::expiries::ExpiryByGrant;
 use crate::pin::{name_of, prefetched};
-use crate::stores::Stores;
+use crate::stores::{Harmless, Stores, from_user};
 use crate::{Op, STRIDE, Triple, TupleKey};
 
 /// What a change is meant to achieve, in ids.
@@ -45,6 +45,9 @@ pub(super) struct Overlay<'a> {
     pub(super) before: View<'a>,
     expiries: &'a ExpiryByGrant,
     pub(super) stores: &'a Stores,
+    /// The reverse of `before`, if the request offboards where there are stores.
+    reverse: Option<View<'a>>,
+    pub(super) harmless: Harmless,
     /// In the order of their changes.
     pub(super) touched: Vec<Touched>,
     /// What the request has left of the terms of each tuple that can have any.
@@ -61,7 +64,7 @@ pub(super) struct Overlay<'a> {
     removed: HashSet<Edge>,
     /// Subjects and roles that have lost all that they had in `before`.
     emptied: HashSet<(Space, Id)>,
-    /// The tuples that an emptied subject has been given since, so that emptying it again is cheap.
+    /// The tuples that the request has given each user since it was last emptied, if it offboards.
     revocable: HashMap<Id, Vec<Edge>>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
@@ -75,6 +78,8 @@ impl<'a> Overlay<'a> {
             before,
             expiries,
             stores,
+            reverse: None,
+            harmless: Harmless::default(),
             fresh_ids,
             fresh_names,
             deactivated,
@@ -96,8 +101,13 @@ impl<'a> Overlay<'a> {
         &mut self,
         ops: &[Op<'a>],
         unix_ms: u64,
+        reverse: Option<View<'a>>,
         mut each: impl FnMut(Intent, bool),
     ) {
+        self.reverse = reverse.filter(|_| self.stores.are_offboarded_by(ops));
+        if let Some(reverse) = self.reverse {
+            self.harmless = Harmless::of(self.stores, [self.before, reverse], ops);
+        }
         for ops in ops.chunks(STRIDE) {
             Op::prefetch(self.before, ops);
             for op in ops {
@@ -164,10 +174,28 @@ impl<'a> Overlay<'a> {
     }
 
     fn set_bound(&mut self, membership: Edge, names: [&str; 2], presence: Option<Expiry>) -> bool {
-        let mut tuples = self.stores.bound_tuples(membership, names);
-        let is_disbanded = || self.emptied.contains(&(Space::Subject, membership.to));
-        tuples.retain(|&it| presence.is_some() || !(is_disbanded() && self.stores.can_deny(it)));
-        tuples.into_iter().filter(|&tuple| self.touch(tuple, presence, None)).count() > 0
+        let tuples = self.stores.bound_tuples(membership, names);
+        match presence {
+            None if self.emptied.contains(&(Space::Subject, membership.to)) => {
+                self.offboard(tuples, |state, it| state.harmless.spares(state.stores, it))
+            }
+            _ => tuples.into_iter().filter(|&tuple| self.touch(tuple, presence, None)).count() > 0,
+        }
+    }
+
+    /// Removes `tuples` unless they are spared, and says whether any was there.
+    fn offboard(&mut self, tuples: Vec<Edge>, is_spared: impl Fn(&Self, Edge) -> bool) -> bool {
+        let mut changed = false;
+        for tuple in tuples {
+            if !self.contains(tuple) {
+            } else if !is_spared(self, tuple) {
+                changed |= self.touch(tuple, None, None);
+            } else if self.stores.labels[&tuple.to.0].can_grant {
+                // The receipt must say what access it leaves.
+                self.touched.push(Touched { change: self.changes, tuple, is_written: false });
+            }
+        }
+        changed
     }
 
     fn set_tuple(
@@ -190,11 +218,11 @@ impl<'a> Overlay<'a> {
             tuple: edge,
             is_written: presence.is_some(),
         });
-        if self.emptied.contains(&(Space::Subject, edge.from))
-            && edge.relation == Relation::Objects
-            && !self.stores.can_deny(edge)
+        if self.reverse.is_some()
+            && presence.is_some()
+            && (edge.relation == Relation::Objects || self.stores.is_share(edge))
         {
-            self.revocable.entry(edge.from).or_default().push(edge);
+            self.revocable.entry(from_user(edge).from).or_default().push(edge);
         }
         let has_new_terms = presence.is_some() && self.terms_of(edge) != terms;
         if self.stores.may_have_terms(edge) {
@@ -211,24 +239,17 @@ impl<'a> Overlay<'a> {
             .then(|| self.terms.get(&tuple).cloned().unwrap_or_else(old))?
     }
 
-    /// Spares a deactivation, which is a lock like a suspension, and the tuples that can deny.
+    /// Spares a deactivation, which is a lock like a suspension, and the tuples that a block needs.
     fn revoke_all(&mut self, subject: Id) -> bool {
-        let is_again = self.emptied.contains(&(Space::Subject, subject));
-        let old = (!is_again).then(|| self.edges(Relation::Objects, subject)).into_iter().flatten();
-        let new = self.revocable.get(&subject).into_iter().flatten().copied();
-        let stores = self.stores;
-        let groups = (!stores.bindings.is_empty()).then(|| self.edges(Relation::Groups, subject));
-        let nestings = groups.into_iter().flatten().flat_map(|it| stores.bound_nestings(it));
-        let nestings = nestings.filter(|&it| self.contains(it));
-        let (spared, tuples): (Vec<_>, Vec<_>) =
-            old.chain(nestings).chain(new).partition(|&it| stores.can_deny(it));
-        // The receipt must say what access these leave.
-        let (change, granting) =
-            (self.changes, spared.into_iter().filter(|it| stores.labels[&it.to.0].can_grant));
-        self.touched.extend(granting.map(|tuple| Touched { change, tuple, is_written: false }));
-        let removed = tuples.into_iter().filter(|&tuple| self.touch(tuple, None, None)).count();
-        self.revocable.remove(&subject);
-        let changed = removed > 0 || self.holds_more_than_tuples(subject);
+        let mut old = Vec::new();
+        if !self.emptied.contains(&(Space::Subject, subject)) {
+            old.extend(self.before.edges(Relation::Objects, subject));
+            old.extend(self.reverse.into_iter().flat_map(|it| self.stores.shares(it, subject)));
+        }
+        let new = self.revocable.remove(&subject).unwrap_or_default();
+        let changed = self.offboard(old, |state, it| state.harmless.spares(state.stores, it))
+            | self.offboard(new, |state, it| state.stores.can_deny(it))
+            | self.holds_more_than_tuples(subject);
         let lock = Edge::link(Relation::Groups, subject, self.deactivated);
         let locked = self.presence(lock);
         self.empty(subject, &[Relation::Grants, Relation::Groups]);

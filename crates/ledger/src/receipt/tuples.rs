@@ -115,7 +115,7 @@ impl Judge<'_> {
         if let Some(checked) = unmet.filter(|_| !is_met) {
             found.still_denied.get_or_insert_with(|| self.finding(change, model, checked));
         }
-        if is_removed && marks.can_deny && readers.reach_further {
+        if is_removed && state.harmless.spares(state.stores, tuple) && readers.reach_further {
             found.now_allowed.get_or_insert(Finding::bare(change));
         }
         Ok(())

@@ -63,15 +63,14 @@ impl Binding {
                 Id(self.labels[0]),
                 membership.to,
             )),
-            [Some("group"), Some("group")] if names[0] != names[1] => {
-                Some(self.nesting(membership))
-            }
+            [Some("group"), Some("group")] if names[0] != names[1] => Some(Edge::tuple(
+                Relation::Usersets,
+                membership.to,
+                Id(self.labels[1]),
+                membership.from,
+            )),
             _ => None,
         }
-    }
-
-    fn nesting(&self, membership: Edge) -> Edge {
-        Edge::tuple(Relation::Usersets, membership.to, Id(self.labels[1]), membership.from)
     }
 
     /// The tuples for the next memberships.
@@ -108,11 +107,6 @@ impl Stores {
     /// The tuples for a `membership` whose member and group have these names.
     pub(crate) fn bound_tuples(&self, membership: Edge, names: [&str; 2]) -> Vec<Edge> {
         self.bindings.values().filter_map(|it| it.tuple(membership, names)).collect()
-    }
-
-    /// The tuples that a `membership` has if its member is a group. They are not in that group's record.
-    pub(crate) fn bound_nestings(&self, membership: Edge) -> impl Iterator<Item = Edge> {
-        self.bindings.values().map(move |it| it.nesting(membership))
     }
 
     /// Whether a binding has this label.

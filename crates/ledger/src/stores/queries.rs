@@ -2,7 +2,6 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
-use foldhash::HashSet;
 use inforce_api::{
     Change, HeldTuple, ListedTuple, Name, StoreInfo, StoreName, StoresPage, StoresQuery, Ulid, time,
 };
@@ -12,12 +11,9 @@ use inforce_index::relate::{
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Tuple, TupleCondition};
 
-use super::{Binding, Store};
+use super::{Binding, Blocks, Store};
 use crate::pin::name_of;
 use crate::{Pin, TupleKey};
-
-/// The tuples that the search for a block reads before it assumes one: a few milliseconds.
-const MAX_BLOCK_READS: usize = 100_000;
 
 /// A tuple that is in a store, spelled as it was written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -175,24 +171,11 @@ impl Pin {
             .filter_map(|it| self.tuple(it))
     }
 
-    /// Whether a block may reach anybody through this group: a tuple that can deny names it, or a
-    /// group that it is nested in. If not, all its tuples can go, whatever their labels could do.
-    pub fn carries_block(&self, group: &str) -> bool {
-        let mut unvisited = Vec::from_iter(self.index.view().id(Space::Subject, group));
-        let (mut seen, mut reads) = (HashSet::from_iter(unvisited.clone()), 0);
-        while let Some(group) = unvisited.pop() {
-            let shares = self.reverse.view().edges(Relation::Shares, group);
-            for tuple in self.index.view().edges(Relation::Objects, group).chain(shares) {
-                let label = &self.stores.labels[&tuple.to.0];
-                reads += 1;
-                if reads > MAX_BLOCK_READS || (label.can_deny && !label.only_nests()) {
-                    return true;
-                }
-                unvisited
-                    .extend((label.can_deny && seen.insert(tuple.action)).then_some(tuple.action));
-            }
-        }
-        false
+    /// The tuples of every store whose object is `subject`, and on which no block depends.
+    pub fn harmless_on(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
+        let mut blocks = Blocks::new(&self.stores, [self.index.view(), self.reverse.view()], &[]);
+        let tuples = self.edges_at(subject, [Relation::Usersets, Relation::Users]);
+        tuples.filter(move |it| !blocks.need(it.to, it.from)).filter_map(|it| self.tuple(it))
     }
 
     /// The tuples of every store whose object is `subject`.

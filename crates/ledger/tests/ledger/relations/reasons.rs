@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use inforce_api::Safeguard::{LiftsLockout, UnknownSubject};
 use inforce_api::{Because, Change, Finding, HeldTuple, Receipt, WriteRequest};
 use inforce_index::relate::Scope;
 use inforce_ledger::{Hazard, Request};
@@ -145,7 +146,8 @@ fn a_receipt_says_what_a_tuple_left_as_it_was_and_what_its_removal_gave() {
     );
     assert_eq!(node.warnings(delete(block)), [""; 0]);
 
-    // A membership of a group that can be blocked is spared, and so is the access that it gives.
+    // A membership of a blocked group is spared, and so is the access that it gives.
+    node.write(["group:ward#member blocked patient:2"]).unwrap();
     let found = node.warnings(json!({"op": "revoke_all", "subject": "ana"}));
     assert!(
         found.len() == 1 && found[0].starts_with("allowed user:ana member group:ward"),
@@ -216,6 +218,8 @@ fn emptying_a_group_takes_it_out_of_its_bound_parents_unless_that_could_lift_a_b
         let mut node = Node::new();
         node.model(&Model::parse(model).json()).unwrap();
         node.bind();
+        let blocks = ["group:all#member blocked patient:1", "group:c#member blocked patient:1"];
+        assert_eq!(node.write(blocks).is_ok(), is_spared);
         let empty = |subject| json!({"op": "revoke_all", "subject": subject});
         let joins =
             [("ana", "group/a"), ("bo", "group/b"), ("cy", "group/c"), ("group/a", "group/all")];
@@ -230,4 +234,94 @@ fn emptying_a_group_takes_it_out_of_its_bound_parents_unless_that_could_lift_a_b
             assert_eq!(node.check(question), Ok(is_spared), "{question}");
         }
     }
+}
+
+/// `agency` is blocked, and `ward` and `staff` only could be.
+fn bound_hospital() -> Node {
+    let mut node = hospital(&[
+        "user:* clinician patient:1",
+        "user:ana treats patient:9",
+        "group:agency#member blocked patient:1",
+        "group:agency#member treats patient:2",
+        "group:ward#member treats patient:3",
+        "group:staff#member treats patient:4",
+    ]);
+    node.bind();
+    let joins = [
+        ("ana", "group/nights"),
+        ("ana", "group/ward"),
+        ("group/nights", "group/agency"),
+        ("group/agency", "group/staff"),
+    ];
+    node.send(joins.map(|(member, group)| membership("join", member, group)).into()).unwrap();
+    node
+}
+
+fn revoke_all(subject: &str) -> Value {
+    json!({"op": "revoke_all", "subject": subject})
+}
+
+fn treated(node: &Node) -> Vec<u32> {
+    assert_eq!(node.check("user:ana blocked patient:1"), Ok(true));
+    (1..10).filter(|n| node.check(&format!("user:ana treats patient:{n}")).unwrap()).collect()
+}
+
+#[test]
+fn an_offboarding_spares_only_what_a_block_depends_on() {
+    let mut node = bound_hospital();
+    assert_eq!(treated(&node), [2, 3, 4, 9]);
+    let found = node.warnings(revoke_all("ana"));
+    assert_eq!(found, ["allowed user:ana member group:nights"]);
+    assert_eq!(treated(&node), [2, 4]);
+    assert_eq!(node.warnings(revoke_all("group/agency")), [""; 0]);
+    assert_eq!(treated(&node), [0; 0]);
+}
+
+#[test]
+fn an_offboarding_spares_what_a_block_of_its_own_request_depends_on() {
+    let blocks = [
+        change("write_tuple", "group:ward#member blocked patient:1"),
+        membership("join", "group/ward", "group/agency"),
+    ];
+    for block in blocks {
+        let mut node = bound_hospital();
+        node.send(json!([membership("leave", "ana", "group/nights")])).unwrap();
+        node.send(json!([revoke_all("ana"), block])).unwrap();
+        assert!(treated(&node).contains(&3));
+    }
+}
+
+#[test]
+fn a_receipt_tells_of_a_membership_that_a_leave_had_to_spare() {
+    let mut node = bound_hospital();
+    let changes = json!([revoke_all("group/nights"), membership("leave", "ana", "group/nights")]);
+    let found = node.receipt(changes).still_allowed;
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.change)), [0, 1]);
+    assert_eq!(treated(&node), [2, 3, 4, 9]);
+}
+
+#[test]
+fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_object() {
+    let mut node = bound_hospital();
+    node.model(&Model::parse(&[&HOSPITAL[..], &["chart#owner: [group]"]].concat()).json()).unwrap();
+    node.write(["user:bo member group:firm", "group:firm owner chart:1"]).unwrap();
+    let suspend = |subject| json!({"op": "suspend", "subject": subject});
+    let cases = [
+        (membership("leave", "ana", "group/nights"), Some(Hazard::LiftsBlock)),
+        (membership("leave", "group/nights", "group/agency"), Some(Hazard::LiftsBlock)),
+        (membership("leave", "bo", "group/nights"), None),
+        (membership("leave", "ana", "group/ward"), None),
+        (suspend("group/firm"), Some(Hazard::MereObject)),
+        (suspend("group/ward"), None),
+        (suspend("bo"), None),
+    ];
+    for (change, hazard) in cases {
+        let request = WriteRequest::new(vec![serde_json::from_value(change.clone()).unwrap()]);
+        let (ops, both) = (Request::new(&request, "root").changes, [UnknownSubject, LiftsLockout]);
+        let objection = node.ledger.objection(&ops, &both, |_| false, |_| false);
+        assert_eq!(objection.map(|it| it.hazard), hazard, "{change}");
+    }
+    let receipt = node.receipt(json!([suspend("group/firm")]));
+    assert_eq!(node.check("user:bo member group:firm"), Ok(true));
+    assert_eq!((receipt.people_reached, receipt.reached_nobody), (Some(0), vec![0]));
 }
