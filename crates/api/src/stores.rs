@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::str::FromStr;
 
+use inforce_model::canonical_json;
 use inforce_protocol::Position;
 use jiff::Timestamp;
 use serde::de::Error;
@@ -78,11 +79,11 @@ impl FromStr for ModelJson {
     type Err = serde_json::Error;
 
     fn from_str(json: &str) -> Result<Self, Self::Err> {
-        if json.len() > MAX_SENT_BYTES {
-            return Err(Error::custom(format!("a model may take {MAX_SENT_BYTES} bytes")));
-        }
-        let object: serde_json::Map<_, _> = serde_json::from_str(json)?;
-        serde_json::to_string(&object).map(|json| Self(json.into()))
+        let too_long = || Error::custom(format!("a model may take {MAX_SENT_BYTES} bytes"));
+        let sent = (json.len() <= MAX_SENT_BYTES).then_some(json).ok_or_else(too_long)?;
+        let json = canonical_json(serde_json::Value::Object(serde_json::from_str(sent)?))?;
+        // A number can grow, and the audit trail must be able to read this again.
+        (json.len() <= MAX_SENT_BYTES).then(|| Self(json.into())).ok_or_else(too_long)
     }
 }
 

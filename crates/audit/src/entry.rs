@@ -85,6 +85,9 @@ fn weight_of_change(op: &Op<'_>) -> usize {
         Op::RevokeAll { subject } => weight([*subject]),
         Op::DefineRole { role, actions } => weight(actions.iter().chain([role]).copied()),
         Op::WriteModel { definition, .. } => weight([*definition]),
+        Op::WriteTuple { tuple, condition: Some((name, context)), .. } => {
+            weight([tuple.store, tuple.user, tuple.relation, tuple.object, name, context])
+        }
         Op::WriteTuple { tuple, .. } | Op::DeleteTuple { tuple, .. } => {
             weight([tuple.store, tuple.user, tuple.relation, tuple.object])
         }

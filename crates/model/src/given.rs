@@ -8,6 +8,9 @@ use std::ops::Deref;
 #[cfg(feature = "json")]
 use serde::{Deserialize, Serialize};
 
+#[cfg(feature = "json")]
+pub use self::json::canonical_json;
+
 /// The longest JSON of a context. It is OpenFGA's default too.
 pub const MAX_CONTEXT_BYTES: usize = 32 << 10;
 /// The most contextual tuples of a check. It is OpenFGA's limit too.

@@ -16,6 +16,8 @@ pub use compiler::{
     BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Readers,
 };
 pub use condition::{Condition, Failure, Kind, Parameter, Type};
+#[cfg(feature = "json")]
+pub use given::canonical_json;
 pub use given::{
     Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition,
 };

@@ -81,9 +81,11 @@ pub struct Model {
 }
 
 impl Model {
-    /// Reads back a model that has been written.
+    /// Reads back a model that has been written. Its JSON may have an `id` of any kind.
     pub fn stored(id: Ulid, json: &str) -> Self {
-        Self { id: Some(id), ..serde_json::from_str(json).expect("it has been compiled") }
+        let mut fields: Map<_, _> = serde_json::from_str(json).expect("it is canonical");
+        fields.insert("id".to_owned(), (*id).into());
+        serde_json::from_value(fields.into()).expect("it has been compiled")
     }
 
     /// The model as the log takes it.

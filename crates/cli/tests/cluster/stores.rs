@@ -334,6 +334,32 @@ async fn a_scoped_administrator_changes_only_their_relations_and_learns_nothing_
 }
 
 #[tokio::test]
+async fn no_json_enters_the_log_that_a_node_cannot_read_again() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&[]).await;
+    // As text, since a `Value` would put the reserved key first.
+    let post = async |change: String| {
+        let id = inforce_api::RequestId::random();
+        let request = cluster.http(0, Method::POST, "/v1/changes");
+        reply(request.body(format!(r#"{{"id":"{id}","changes":[{change}]}}"#))).await.0
+    };
+    let reserved = r#"{"b":1,"$serde_json::private::RawValue":5}"#;
+    let tuple = r#""op":"write_tuple","store":"h","user":"user:a","relation":"treats","object":"patient:1""#;
+    let condition = format!(r#""condition":{{"name":"c","context":{{"a":{reserved}}}}}"#);
+    assert_eq!(post(format!("{{{tuple},{condition}}}")).await, 400);
+    let growing = format!("[{}1]", "1e15,".repeat(100_000));
+    for (field, value, status) in [("x", reserved, 400), ("x", &growing, 400), ("id", "5", 200)] {
+        let definition = format!(r#"{{"{field}":{value},{}"#, &model(true).to_string()[1..]);
+        let change = format!(r#"{{"op":"write_model","store":"h","definition":{definition}}}"#);
+        assert_eq!(post(change).await, status, "{field}");
+    }
+    for path in ["/v1/audit", "/v1/export?store=h", "/stores/h/authorization-models"] {
+        let response = cluster.http(0, Method::GET, path).send().await.unwrap();
+        assert!(response.error_for_status().unwrap().text().await.unwrap().contains("treats"));
+    }
+}
+
+#[tokio::test]
 async fn the_past_is_answered_by_the_store_the_model_and_the_tuples_of_that_time() {
     let cluster = Cluster::start(0).await;
     let mut moments = Vec::new();

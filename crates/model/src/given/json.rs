@@ -15,16 +15,26 @@ const MAX_SENT_BYTES: usize = 4 * MAX_CONTEXT_BYTES;
 /// Workers read a context recursively, on their callers' stacks.
 const MAX_DEPTH: usize = 16;
 
+/// `value` on one line and with its keys in order, if that reads back as the same.
+///
+/// Nodes read again what the log has, and cannot go on if that fails. It can: serde_json gives one
+/// key a meaning of its own, but only where it comes first.
+pub fn canonical_json(mut value: Value) -> Result<String, serde_json::Error> {
+    value.sort_all_objects();
+    let json = value.to_string();
+    let is_stable = serde_json::from_str(&json).is_ok_and(|again: Value| again == value);
+    is_stable.then_some(json).ok_or_else(|| Error::custom("a key is reserved by the JSON parser"))
+}
+
 impl TryFrom<Map<String, Value>> for Context {
     type Error = serde_json::Error;
 
     fn try_from(values: Map<String, Value>) -> Result<Self, Self::Error> {
-        let (is_empty, mut object) = (values.is_empty(), Value::Object(values));
+        let (is_empty, object) = (values.is_empty(), Value::Object(values));
         if depth(&object) > MAX_DEPTH {
             return Err(Error::custom(format!("a context may nest {MAX_DEPTH} levels deep")));
         }
-        object.sort_all_objects();
-        let json = object.to_string();
+        let json = canonical_json(object)?;
         if json.len() > MAX_CONTEXT_BYTES {
             return Err(too_long());
         }
