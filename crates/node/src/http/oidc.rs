@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use inforce_api::client::{BadConfig, secure_url, trusting};
@@ -59,6 +60,8 @@ pub struct Provider {
     http: reqwest::Client,
     keys: Mutex<Option<Arc<Keys>>>,
     last_fetch: tokio::sync::Mutex<Option<Instant>>,
+    /// Whether the last fetch failed.
+    is_down: AtomicBool,
 }
 
 struct Keys {
@@ -76,7 +79,8 @@ impl Provider {
         let discovery = secure_url(&format!("{issuer}/.well-known/openid-configuration"))?;
         let http = trusting(std::slice::from_ref(&discovery), None)?.timeout(FETCH_TIMEOUT);
         let http = http.build().map_err(BadConfig::from)?;
-        Ok(Self { config, discovery, http, keys: Mutex::default(), last_fetch: None.into() })
+        let (keys, last_fetch, is_down) = Default::default();
+        Ok(Self { config, discovery, http, keys, last_fetch, is_down })
     }
 
     /// Who `token` says that its bearer is, if the provider signed it for this service.
@@ -121,13 +125,20 @@ impl Provider {
     /// The provider's keys, fetched again first if they are old or lack `id`.
     async fn keys_with(&self, id: &Option<String>) -> Result<Arc<Keys>, Problem> {
         let younger = |age| self.keys.lock().clone().filter(|keys| keys.fetched.elapsed() < age);
-        if let Some(keys) = younger(KEYS_FRESH).filter(|keys| keys.by_id.contains_key(id)) {
+        // One request at a time waits to see whether a provider that is down has come back.
+        let is_being_retried = self.is_down.load(Relaxed) && self.last_fetch.try_lock().is_err();
+        let age = if is_being_retried { KEYS_KEPT } else { KEYS_FRESH };
+        if let Some(keys) = younger(age).filter(|keys| keys.by_id.contains_key(id)) {
             return Ok(keys);
         }
         let mut last_fetch = self.last_fetch.lock().await;
         if last_fetch.is_none_or(|last| last.elapsed() >= BETWEEN_FETCHES) {
             *last_fetch = Some(Instant::now());
-            match self.fetch_keys().await {
+            let fetched = self.fetch_keys().await;
+            // Again, or after a slow fetch each request that waited would make its own.
+            *last_fetch = Some(Instant::now());
+            self.is_down.store(fetched.is_err(), Relaxed);
+            match fetched {
                 Ok(keys) => *self.keys.lock() = Some(Arc::new(keys)),
                 Err(error) => tracing::warn!(%error, "cannot fetch the identity provider's keys"),
             }
@@ -180,4 +191,30 @@ fn is_id_token(header: &Header, claims: &Value, audience: &str) -> bool {
     // An ID token's audience is the client that it was issued to.
     let looks_like_id = has_any(&["nonce"]) || claims["azp"] == audience;
     says_id || has_any(&["at_hash", "c_hash"]) || (looks_like_id && !says_access)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_provider_that_hangs_holds_up_one_request_and_not_everybodys() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let issuer = format!("http://{}", silent.local_addr().unwrap());
+        let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
+        let (provider, stranger) = (Provider::new(config).unwrap(), Some("unknown".to_owned()));
+        let by_id = [(None, DecodingKey::from_secret(&[7; 64]).unwrap())].into();
+        let keys = Keys { fetched: Instant::now(), by_id, verified: Mutex::default() };
+        *provider.keys.lock() = Some(Arc::new(keys));
+        sleep(KEYS_FRESH).await;
+        provider.keys_with(&None).await.unwrap();
+
+        sleep(BETWEEN_FETCHES).await;
+        let asked = Instant::now();
+        let administrator = async { provider.keys_with(&None).await.map(|_| asked.elapsed()) };
+        let (_, waited) = tokio::join!(biased; provider.keys_with(&stranger), administrator);
+        assert_eq!(waited.unwrap(), Duration::ZERO);
+    }
 }
