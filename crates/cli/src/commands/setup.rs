@@ -23,6 +23,8 @@ const SETTINGS: [(&str, &str); 3] = [
     ("servers/server.toml", include_str!("../../../../deploy/systemd/server.toml")),
     ("upkeep/upkeep.toml", include_str!("../../../../deploy/systemd/upkeep.toml")),
 ];
+/// Each node's keys go into a directory of its name, beside these.
+const DIRECTORIES: [&str; 5] = ["ca", "operator", "nodes", "servers", "upkeep"];
 const OPERATOR_SETTINGS: &str = "operator.toml";
 const ROOT_TOKEN: &str = "nodes/root.token";
 const CHECKS_TOKEN: &str = "servers/checks.token";
@@ -57,6 +59,7 @@ impl FromStr for Node {
         let (name, host) = text.split_once('=').unwrap_or((text, text));
         let is_host = !host.is_empty() && host.matches(':').count() != 1;
         ensure!(is_host, "give a host with no port: nodes use {LINK_PORT} and {HTTP_PORT}");
+        ensure!(!DIRECTORIES.contains(&name), "a node cannot be called {name}, as a directory is");
         Ok(Self { name: name.parse()?, host: host.into() })
     }
 }

@@ -132,4 +132,6 @@ async fn setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit() {
         assert!(settings.contains(r#"["https://a:7401", "https://[::1]:7401"]"#), "{settings}");
     }
     setup("a=10.0.0.1:7400").await.ended(2, "no port");
+    // Its key would be copied to every server.
+    setup("a servers").await.ended(2, "cannot be called");
 }
