@@ -284,3 +284,6 @@ Each test fails without its fix.
 | **`revoke_all` of a group left what was shared with its members, and the receipt said nothing.** | It takes the group's usersets too. | the same test |
 | **A `leave` after a `revoke_all` of its group could keep the membership's tuple, and the receipt said nothing.** | Every spared tuple that can grant is judged. | `a_receipt_tells_of_a_membership_that_a_leave_had_to_spare` in `crates/ledger/tests/ledger/relations/reasons.rs` |
 | **Suspending a firm that had its members only by tuples said "locks out 1 person", and locked out nobody.** A `leave` lifted a block on its group, unasked. | The safeguards refuse both, and the receipt says "reached nobody". | `safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_object` in `crates/ledger/tests/ledger/relations/reasons.rs` |
+| **After a plain or `--hold` restore of a sealed cluster, a later `--replay` still trusted the seal, and served without the revocations made in between.** | Every restore uses up the seals in its archive. | `a_restore_that_replays_nothing_uses_up_the_seal_too` in `crates/cli/tests/cluster/archives.rs` |
+| While an identity provider hung, every signed-in request queued for 3 s behind each attempt to fetch its keys. | Once a fetch has failed, only one request waits for the next. | `a_provider_that_hangs_holds_up_one_request_and_not_everybodys` in `crates/node/src/http/oidc.rs` |
+| `setup` put the keys of a node called `servers` into the directory that goes to every server. | Its own directories' names are refused. | `setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit` in `crates/cli/tests/cluster/deployment.rs` |

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use inforce_log::Committed;
-use inforce_protocol::{History, Position};
+use inforce_protocol::{History, Origin, Position};
 
 use crate::file::{Name, Records};
 use crate::{Batch, Point};
@@ -25,6 +25,13 @@ pub enum End {
     /// The cluster was restored or rolled back, or the archive is another cluster's.
     #[error("{} is of another history, so this backup may not be the latest", .0.display())]
     OtherHistory(PathBuf),
+}
+
+/// The histories that the archive in `dir` has entries of, oldest first.
+pub fn origins(dir: &Path) -> io::Result<Vec<Origin>> {
+    let mut origins = Vec::from_iter(Name::list(dir)?.iter().map(|file| file.origin));
+    origins.dedup();
+    Ok(origins)
 }
 
 /// The entries after one position of one history.

@@ -14,7 +14,7 @@ use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
 use tempfile::TempDir;
 
-use self::replay::{Reach, write_left_out};
+use self::replay::{Reach, use_every_seal, write_left_out};
 use super::archive::ARCHIVE_DIR;
 use super::audit::show::describe;
 use super::backup::{SEGMENTS_DIR, open};
@@ -88,6 +88,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         eprintln!("WARNING: {}", warning(&reach));
         Prepared { backup, reach, held: false, left_out: Vec::new() }
     };
+    use_every_seal(&args.file.with_file_name(ARCHIVE_DIR));
     leases_run_out.await;
 
     let dirs = [scratch.path().join(SEGMENTS_DIR), args.file.with_file_name(SEGMENTS_DIR)];

@@ -199,6 +199,23 @@ async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_coun
 }
 
 #[tokio::test]
+async fn a_restore_that_replays_nothing_uses_up_the_seal_too() {
+    for flags in ["", "--hold"] {
+        let cluster = Cluster::start(1).await;
+        cluster.write([reader("ana").grant()]).await;
+        cluster.archiver().await.kill();
+        cluster.inforce("seal --for-good").run().await.succeeded();
+        cluster.inforce("backup sealed.backup").run().await.succeeded();
+        cluster.restore_from(1, flags).await.succeeded();
+        cluster.inforce("release").run().await.succeeded();
+        cluster.write([reader("ana").revoke()]).await;
+
+        cluster.restore_from(1, "--replay").await.ended(0, "may have gone on from the seal");
+        cluster.wait_until_held().await;
+    }
+}
+
+#[tokio::test]
 async fn a_store_is_backed_up_and_replayed_with_its_models_blocks_and_expiries() {
     let cluster = Cluster::start(1).await;
     let tuples = [

@@ -71,6 +71,14 @@ fn use_seal(archive: &Path, origin: Origin) -> Option<String> {
     marked.err().map(|error| format!("{why} ({}: {error})", marker.display()))
 }
 
+/// Any restore outdates every seal in `archive`, even one that it did not replay. An archive that is
+/// absent or read-only has no seal that could count.
+pub(super) fn use_every_seal(archive: &Path) {
+    for origin in inforce_archive::origins(archive).unwrap_or_default() {
+        use_seal(archive, origin);
+    }
+}
+
 /// Writes the changes that `archive` holds after `position` to `file`, as `inforce apply` reads
 /// them. Returns the other requests, which concern administrators and certificates.
 pub(super) fn write_left_out(
