@@ -97,6 +97,7 @@ Each was shown with a failing test before it was fixed. Both gave a wrong answer
 | what went wrong | the fix | test |
 | --- | --- | --- |
 | On starved cores the administrator held up its own connection to a node while it parsed an export, and seven attempts broke `Wait`. | [It parses on another thread.](judging-from-outside.md#a-wait-that-was-the-administrators-own) | None: it depends on how the runtime queues its tasks. |
+| `verify --binary` could not drive the last release: its workers were given `--fallback`, and their records were misread. | Those workers get no neighbours, a fixed lease and a folder of their own. | None: it needs that release's binary |
 
 ## By asking what one request can cost
 

@@ -22,7 +22,7 @@ for each link. In return, expiry, the reverse index, the audit trail and `revoke
 | A new space of names, and a new kind of sealed block, as the study proposed | Changes the seals, the header, and the formats of deltas, snapshots and checkpoints. Each needs a version, and agents and workers must upgrade together. |
 | **Records among the actions, under names that start with NUL, with each step as 2 edges** | Chosen. Everything that carries grants carries plans, ids are freed by the same counts, and no format changes but by 7 more relations. |
 
-The price is 2 seeks for each step, and 3 lookups by name for each check: the store, the relation and the user's type.
+The price is 2 edges to read for each step, and 3 lookups by name for each check: the store, the relation and the user's type.
 A worker from before this change refuses, as `damaged`, a check whose subject has a tuple. It never answers wrongly.
 
 ## A model that follows tuples which have no mirror yet
@@ -74,7 +74,51 @@ So the membership of a team that is really blocked still stays, with what it gra
   So are the labels that may have conditions. Asking the model of that time was wrong: it ignores a tuple with a condition that only an earlier model admitted.
 - A scope for tuples is a spelling within `change_under`, because a new field in `Rights` would change the format of every old appointment.
 
+## How fast it is
+
+[`inforce-lab bench models`](../docs/benchmark.md#models) on a 32-core AMD EPYC virtual machine that ran nothing else. Each dataset had 3 nodes, 2 servers and 60.2 to 60.8 million tuples.
+Cells list 3 turns of 300,000 checks, or the medians of 3 turns of 5 bursts. Every answer was right.
+
+At commit 72f2426, in 2 runs (the first 3 rows, and the last 2):
+
+| | region | check p50, µs | check p99, µs | 20,000 deletions, ms |
+| --- | --- | --- | --- | --- |
+| grants | 527 MB | 0.93, 0.95, 0.91 | 1.6, 1.5, 1.4 | 77, 77, 84 |
+| the same as tuples | 533 MB | 1.20, 1.33, 1.25 | 1.9, 2.4, 1.8 | 91, 102, 116 |
+| hospital | 2,252 MB | 3.4, 3.3, 3.3 | 13.8, 13.4, 13.0 | 118, 97, 107 |
+| github | 1,303 MB | 3.5, 3.3, 3.2 | 14.6, 13.4, 12.7 | 105, 91, 119 |
+| gdrive | 2,222 MB | 2.2, 2.1, 2.1 | 11.0, 10.6, 10.4 | 96, 99, 127 |
+
+The worst burst took 109 ms with grants, and 324 ms with tuples. With 400 servers and 500,000 tuples, a burst took 240 to 242 ms with grants, 241 to 281 ms with direct tuples, and 205 to 220 ms in the hospital.
+
+**Direct tuples miss their target**, which is 10% over grants in speed. They meet it in memory. The study measured 2%, but left out finding the store and the model.
+
+| change (on a busy machine, with 5 to 30 million tuples) | direct ÷ grants, p50 | hospital p99 |
+| --- | --- | --- |
+| as first built | 1.79 | 14.5 µs |
+| Read a step by its place, find the plan while the subjects are prefetched, and parse by a table | 1.23 | 9.7 µs |
+| Spell names in place, and hash each in one call | 1.20 | |
+| Search a bucket without branches (dropped, and never committed) | 1.21 | |
+| Prefetch a user's groups 16 at a time (other data: 15 to 17 µs before) | | 7.8 µs |
+
+We expected the 3 lookups of the plan to hide wholly behind the subjects' 3 cache misses. But the profile shows the processor stalled at the prefetches themselves, probably on page walks, so only a part hides.
+Remembering the plan from one check to the next would close much of the gap, but only in a benchmark: at 500 changes a second, the position moves between most of a worker's checks.
+What is left to try is one record for a store's newest definitions, which would save 2 lookups and cost a write for each relation at each change of model.
+
+**Beside OpenFGA** 1.23.0, on PostgreSQL 15 with fsync on and its cache off, at commit 72f2426: the same models and 300,000 tuples, in 3 alternating turns, with 1,000 checks over HTTP in each, one at a time. It gave the naive evaluator's answer every time.
+
+| | worker p50, µs | agent over HTTP p50, ms | OpenFGA p50, ms | OpenFGA p99, ms | 20,000 deletions, ms | the same in OpenFGA |
+| --- | --- | --- | --- | --- | --- | --- |
+| hospital | 2.2, 2.2, 2.2 | 0.25, 0.26, 0.25 | 4.2, 4.8, 5.1 | not kept | 99, 80, 88 | 826, 796, 752 |
+| github | 2.2, 2.3, 2.2 | 0.25, 0.24, 0.24 | 2.3, 2.5, 2.6 | 5.6, 6.3, 6.1 | 95, 91, 73 | 630, 678, 622 |
+| gdrive | 1.6, 1.7, 1.8 | 0.24, 0.25, 0.26 | 2.3, 2.3, 2.6 | 8.2, 7.8, 8.4 | 90, 81, 72 | 618, 634, 613 |
+
+The worker's p99 was 5.7 to 8.8 µs, and the agent's 0.48 to 1.16 ms. OpenFGA took each burst as 200 requests, 8 at a time. The comparison was not made at 60 million tuples.
+
 ## How we know
+
+`inforce-lab verify` changes tuples and models [under all its faults](../docs/testing.md#real-processes-verify). At commit 8a33695 its 4 usual runs passed, with 744 faults and 4.2 million checks under models.
+Of those, 52,303 were denied only for an exclusion, 300,387 only for an intersection, and 32,917 were pinned to a model that had just been retired.
 
 150 random histories of 3 models each, with a restart in each, ask 144,000 questions under every pinned model. A naive evaluator, which iterates to a fixed
 point over all objects, agrees with every one. 8,347 are allows, and 51 of the models needed a copy. The mutants in `xtask/mutants.toml` show that the tests notice
