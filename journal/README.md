@@ -9,6 +9,7 @@ and trials that preceded the project, and is not in this repository.
 | --- | --- |
 | [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
 | [Short leases](short-leases.md) | How can a lease be 100 ms, and what happens under overload? |
+| [Overload](overload.md) | Why did starved nodes refuse checks, and why do starved links still? |
 | [The length of a lease](lease-length.md) | Why was it a fixed 500 ms? |
 | [Renewing in turn](renewing-in-turn.md) | How can a write wait less than a lease, at no cost to a check? |
 | [The decision log](decision-log.md) | How is every check recorded without slowing or blocking one? |

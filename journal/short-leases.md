@@ -23,7 +23,7 @@ Three parties may lengthen it, each for what only that party knows:
 | the feeder | its batch interval, and that a burst is coming | 4.5 intervals, more above 50 ms; 500 ms ahead of a burst |
 | any node | that the fleet trails the log by over 50 ms | 16 times that lag, for a direct request |
 
-With a fifth of its lease left, a cache asks every node directly. A fixed `--lease` does not ride at all. That kept every existing fault test as it was,
+With a fifth of its lease left, a cache asks the nodes directly. A fixed `--lease` does not ride at all. That kept every existing fault test as it was,
 and the same code is the adaptive cache's fallback.
 
 The first full runs on a quiet host gave a storm p99 of 101 to 107, and steady runs took 13.3 to 13.8 cores for nodes and agents, against 15.6 to 16.5 at a fixed 500 ms.
@@ -57,12 +57,7 @@ Each row adds to the one above. Refusals are per 100,000 healthy checks, in the 
 | longer leases above an interval of 50 ms | | | | 12 and 0 |
 | *for comparison: a fixed 500 ms* | | 64,491, then 27,463 | 13, then 26 | no result within 70 to 100 s, in 2 runs; nor in 2 of `b708eb6` |
 
-4,800 agents refused nothing. **Both starved scenarios miss their targets**, and a node that is suddenly starved of CPU refuses more in its first 2 s than it does with a fixed lease.
-
-- **The first 2 s.** All 1,200 caches ask all 3 nodes at once, behind the ranges that are already queued, and the last replies take 310 to 450 ms. That is past the 300 ms for which a check waits.
-  A cache cannot know that it needs a longer lease until one round trip has shown it. Asking only a majority would cut that crowd by a third; we have not tried it.
-- **Afterwards, with starved links.** The waits reach 2.5 s, and a cache that trails the log by 2 s must refuse (N2). We think that the changes alone fill a quarter of the link, but did not measure that.
-  Only holding writes back before they are committed would help, and that would add to the 2 s of promise 5.
+4,800 agents refused nothing. Both starved scenarios missed their targets, and [overload.md](overload.md) takes up from there.
 
 ## Wrong guesses
 

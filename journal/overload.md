@@ -1,0 +1,93 @@
+# Overload: why starved nodes refused checks, and what stopped it
+
+**Chosen:** a rescue asks only a majority and then waits, feeds and writes yield to a wave of rescues, and a full link gets one range at a time.
+Starved nodes now meet their targets. **Starved links still miss them**, badly so if the changes alone fill the link.
+
+Every figure is a **single run** with 1,200 agents and 9,600 workers on a 32-core virtual machine. The variants were switches in a throwaway build with extra
+counters, so they have no commits, and their faults lasted 2 to 10 s. Refusals are per 100,000 healthy checks. The targets are 1,000 in the first 2 s, and 1 afterwards.
+
+## The problem
+
+[Short leases](short-leases.md#overload) refused 4% of checks in the first 2 s after the nodes lost 75% of their CPU time. With starved links they refused 9%, and never stopped.
+We logged every lapse of every cache, and each node's messages every 50 ms.
+
+- **The cure was the overload.** A cache has about 350 ms: 50 of lease, and 300 for which a check waits. A message costs a node 50 to 100 µs, mostly to wake its receiver,
+  so a starved node handles 1,000 to 1,500 in that time. It got 1,200 rescues, up to as many again 100 ms later, and its feeds went on delivering 100 ms grants that had run out.
+- **Caches blamed their feeders.** Replies were spread over 300 ms, so the feeder's often came last. The handshakes with new feeders took 15% of the nodes' time.
+- **The refusals are all in the tail.** The median lapse was 141 ms, and the 90th percentile 428. Taking a third off the work was therefore nearly enough.
+- **The changes barely fit into a quarter of the link.** They are 2.6 kB/s for each cache, of 4.7 to 5.8 on a quiet host. Each range adds about 500 bytes of headers, grants and gossip,
+  so the link has room for 4 ranges a second. The feeder sent up to 7, and caches whose feed was late added 1,000 direct requests a second to each node.
+
+## What we tried
+
+There are two ways to get a long lease to every cache in time. *Directly*, each node answers 800 rescues, and the feed stays out of the way.
+*By the feed*, nodes lengthen relayed grants as they do rescues, and each feeder needs only 400 messages.
+
+| nodes starved | refused in the first 2 s | 90% of lapses ended within, ms |
+| --- | --- | --- |
+| as it was | 2,224 | 428 |
+| 2 feed threads and 1 lease thread, not 4 and 4 | 2,928 | 552 |
+| *directly:* a majority is asked, slow links rest, and feeds yield | 970, 1,242 | 380, 412 |
+| the same, without yielding | 9, 1,065 | 73, 328 |
+| with yielding, and no second rescue for 250 ms | 0, 818 | 237, 292 |
+| **and new writes yield too** | 0, 433 | 184, 252 |
+| **as committed** (`36f9ed1`), on a noisier host | 0, 0, 840 | 213, 236, 352 |
+| *by the feed:* relayed grants lengthened, and nothing else | 1,770 | 408 |
+| and a majority is asked | 1,324 | 304 |
+| and slow links rest, and no second rescue for 250 ms | 571, 733 | 253, 269 |
+| the same, and writes yield | 0, 14 | 164, 189 |
+| the same, but 1 node is asked first | 0, 396 | 239, 251 |
+| the same, but the feeder repeats every request at the first sign of lag | 0, 0 | 138, 205 |
+| that, and nodes put rescues off for 200 ms | 0, 8 | 129, 193 |
+| that, but caches put them off | 0, 0 | 107, 173 |
+
+No variant refused anything after the first 2 s. The run with 9 began with leases that a noisy host had already lengthened.
+
+| links starved | refused in the first 2 s, then afterwards |
+| --- | --- |
+| as it was | 5,561 then 7,928 |
+| *directly*, with ranges held for up to 250 ms | 1,030 then 183; 1,035 then 623 |
+| the same, without yielding | 2,347 then 2,441 |
+| held for up to 330 ms | 0 then 0; 3,036 then 351 |
+| spaced by the fleet's lag, up to 330 ms | 0 then 0 |
+| the same up to 400 ms, without yielding | 1,708 then 0 |
+| *by the feed*, and nothing else | 2,604 then 1,520 |
+| and a majority is asked, and slow links rest | 179 then 0 |
+| and spaced by the lag | 417 then 0; 766 then 0 (1 node first); 869 then 0 (rescues put off) |
+| **as committed**, on a noisy host | 10,669 then 9,617; 2,174 then 3,860 |
+| the same, held for up to 400 ms | 4,024 then 11,163 |
+| the same, spaced by the lag | 4,558 then 18,027; 5,332 then 13,011; 4,558 then 10,774 (400 ms) |
+
+**No spacing of ranges helps once the changes fill the link.** The scenario leaves a quarter of what a node was sending, and on a noisy host a node sends fewer ranges.
+Two of those runs were traced: they were left 2.4 to 3.4 kB/s for each cache. The fleet fell 2 s behind, and waits reached 17 s. Only slowing the writers can help then,
+and admission control does not, since it lets 39,000 small writes be in flight.
+
+What is committed holds a range until the fleet has the last one. Spacing by the lag goes on after the fleet has caught up: a frozen leader cost 418 ms that way, against 328.
+
+**The feed is the better way for starved nodes, and we did not take it.** It gives all 1,200 caches 800 ms whenever the fleet lags by 50 ms, which on a noisy host is often,
+and a server that fails just then costs a write that long. We did not measure that cost. The direct way lengthens only the leases that were about to lapse, and did better on starved links.
+If its margin proves too thin, repeating every request is the next thing to build.
+
+## Wrong guesses
+
+**That asking a majority would do.** It changed little, because 100 ms later each cache asked again, and asked the node that it had spared. The gain came with waiting for the first answer.
+
+**That a lag is a level.** Under backpressure it is a sawtooth. Leases followed it down to 200 ms, lapsed at the next peak, and set off another wave. The last peak now counts for 500 ms.
+
+**That yielding is harmless.** Feeds that yield make the fleet lag, so one server that kept asking could have kept them waiting for good. Each server now counts once in a spell of congestion.
+
+## Steady writes
+
+The target is a p50/p99 of 22/35 ms on 13 cores, and **we miss it**. Latency and processor time trade against each other, through the interval between ranges.
+
+| | p50/p99, ms | cores, nodes + agents |
+| --- | --- | --- |
+| **4 feed threads** | 27.8/39.4, 28.5/40.9, 28.7/40.9, 28.9/42.2 | 6.0 + 7.5 to 8.0 |
+| 2 feed threads | 34.5/46.3, 37.3/49.2 | 4.6 + 6.0 |
+| and an interval of 4 times the queueing, not 5 | 32.0/42.3 | 4.8 + 6.7 |
+| and the cache's timer set less often; or gossip every 2 ms | 36.0/49.6; 37.2/50.7 | 4.4 + 5.8 |
+| 8 feed threads | 30.3/43.0 | 6.6 + 8.0 |
+| and all nodes cut their ranges together, every 24 ms; every 20 ms, on a noisy host | 32.8/46.3; 38.7/78.5 | 5.9 + 7.3; 6.4 + 8.8 |
+
+A node cuts 40 ranges a second, and each costs 120 µs of a node and 160 µs of an agent for every cache. A write waits for the last of 3 feeders, so on average for 75% of an interval.
+By that arithmetic, 22 ms needs an interval of about 16 ms, and 20 cores. Cutting together should save 25% of an interval, but on one machine the 3 fan-outs then compete for its cores.
