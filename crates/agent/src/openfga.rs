@@ -49,7 +49,8 @@ async fn batch_check(
     let mut reply = BatchReply::default();
     for (id, check) in batch.into_checks()? {
         reply.add(id, allows(&api, &store, check).await)?;
-        tokio::task::consume_budget().await;
+        // A check can be costly, and the agent serves every caller from one thread.
+        tokio::task::yield_now().await;
     }
     Ok(Json(reply))
 }

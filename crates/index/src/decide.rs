@@ -50,7 +50,7 @@ pub enum Verdict {
 }
 
 /// Whether `question` is allowed. A name that the state does not know holds nothing.
-/// `spent` is the work of the conditions in the same call.
+/// `spent` is the work of the models and the conditions in the same call.
 #[inline]
 pub(crate) fn allows(state: State, question: &Question, spent: &mut usize) -> Result<bool, Stop> {
     if let Some(scope) = question.scope {

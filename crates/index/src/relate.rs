@@ -22,12 +22,15 @@ use inforce_model::{ContextualTuple, Failure, Given, Malformed, Parameter, Step,
 
 pub use self::conditions::{Conditions, Terms};
 use self::machine::{Asker, Machine};
-pub use self::machine::{MAX_DEPTH, MAX_VISITS};
+pub use self::machine::{MAX_DEPTH, MAX_VISITS, MAX_WORK};
 pub use self::overlay::Overlay;
 pub use self::source::{Lookup, Source};
 pub use self::truth::Truth;
 use crate::walk::Reached;
 use crate::{Damaged, Edge, Id, Relation, Space};
+
+/// The work that a check does not count towards its call's, so that any number of ordinary ones fit.
+const FREE_WORK: usize = 256;
 
 /// Which tuples and which model answer a check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +70,7 @@ pub enum Unanswerable {
     #[error("the model does not define the user's type, or the relation of its userset")]
     UnknownUser,
     #[error(
-        "the check goes over {MAX_DEPTH} tuples deep, makes over {MAX_VISITS} visits, or has conditions that take too much work"
+        "the check goes over {MAX_DEPTH} tuples deep, makes over {MAX_VISITS} visits, or it or its call takes too much work"
     )]
     TooComplex,
     #[error("a condition needs `{0}`, which neither the tuple's context nor the check's has")]
@@ -199,7 +202,7 @@ pub fn check<S: Source>(
     check_and_count(source, scope, question, recorder, &mut 0)
 }
 
-/// The same, and adds the work of its conditions to `spent`.
+/// The same, and adds its work, and that of its conditions, to `spent`.
 #[inline]
 pub(crate) fn check_and_count<S: Source>(
     source: &S,
@@ -248,9 +251,12 @@ fn evaluate<S: Source>(
     let stranger = || if user.object == object { object_id } else { Id(u32::MAX - 1) };
     let (id, record) = (holder.map_or_else(stranger, |it| it.0), holder.map(|it| it.1));
     let mut conditions = Conditions::under(chosen, scope);
-    let truth = Machine::new(source, recorder, &mut conditions, Asker { id, record, kind })
-        .run((object_id, target.map(|it| it.1)), definition)?;
-    *spent += conditions.spent();
+    let (truth, work) = {
+        let mut machine =
+            Machine::new(source, recorder, &mut conditions, Asker { id, record, kind });
+        (machine.run((object_id, target.map(|it| it.1)), definition)?, machine.work())
+    };
+    *spent += work.saturating_sub(FREE_WORK) + conditions.spent();
     match truth {
         Truth::Yes => Ok(true),
         Truth::No | Truth::Undecided => Ok(false),

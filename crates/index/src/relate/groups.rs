@@ -25,7 +25,7 @@ pub(super) struct Groups {
     ids: ArrayVec<Id, MAX_GROUPS>,
     /// Where each definition's groups are in `ids`, unless they did not fit.
     collected: ArrayVec<(Id, Option<Range<usize>>), MAX_DEFINITIONS>,
-    reads: usize,
+    pub(super) reads: usize,
     /// Whether another model may have put conditions on memberships, which then do not count.
     skips_conditional: bool,
 }
@@ -76,6 +76,11 @@ impl<S: Source, R: Recorder> Collector<'_, S, R> {
         let steps = (definition, self.source.record(Space::Action, definition)?);
         let (mut fits, mut nesting) = (user.kind != definition || self.add(user.id), None);
         for nth in 1..plan::step(self.source, steps, 0)?.end().ok_or(Damaged)? {
+            self.groups.reads += 1;
+            fits &= self.groups.reads <= MAX_READS;
+            if !fits {
+                break;
+            }
             match plan::step(self.source, steps, nth)? {
                 Step::Direct { label, kind } if Id(kind) == user.kind => {
                     fits &=

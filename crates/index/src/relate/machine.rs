@@ -11,6 +11,8 @@ use crate::{Damaged, Edge, Id, Relation, Space};
 pub const MAX_DEPTH: u8 = 25;
 /// The most times that one check may turn to a relation on an object.
 pub const MAX_VISITS: usize = 1_024;
+/// The most steps and seeks of one check. A visit alone can take 20,000 steps.
+pub const MAX_WORK: usize = 50_000;
 /// The most steps that may be open at once.
 const MAX_FRAMES: usize = 256;
 
@@ -74,6 +76,7 @@ pub(super) struct Machine<'a, 'c, S: Source, R> {
     /// Goals that are `Yes` or `No`. The other values depend on the way by which a goal is reached.
     settled: ArrayVec<(Goal, Truth), MAX_VISITS>,
     visits: usize,
+    work: usize,
     groups: Groups,
     /// The records that were read last. Keeping them in every frame would take 5 times the stack.
     object: (Id, Option<S::Record>),
@@ -97,6 +100,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             frames: ArrayVec::new(),
             settled: ArrayVec::new(),
             visits: 0,
+            work: 0,
             object: (Id(u32::MAX), None),
             definition: None,
         }
@@ -113,8 +117,17 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         while let Some(frame) = self.frames.last_mut() {
             let is_settled = yielded.is_some_and(|truth| frame.absorb(truth));
             yielded = if is_settled { Some(self.close()) } else { self.advance()? };
+            self.work += 1;
+            if self.work > MAX_WORK {
+                return Err(Unanswerable::TooComplex.into());
+            }
         }
         Ok(yielded.expect("the last frame has closed"))
+    }
+
+    /// The steps and seeks that it has made. Reading a membership costs far less than those.
+    pub(super) fn work(&self) -> usize {
+        self.work + self.groups.reads / 8
     }
 
     fn visit(&mut self, goal: Goal, depth: u8) -> Result<Option<Truth>, Stop> {
@@ -246,6 +259,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             return Ok(None);
         };
         loop {
+            self.work += 1;
             groups = &groups[groups.partition_point(|&it| it < tuple.action)..];
             let Some(&action) = groups.first() else { return Ok(Some(None)) };
             if action == tuple.action {

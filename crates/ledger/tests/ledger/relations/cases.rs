@@ -1,10 +1,10 @@
 //! What random models do not show: lock-outs, limits, copies, deletion and refusals.
 
 use inforce_api::{NameKind, NamesQuery, WriteRequest};
-use inforce_index::Writer;
 use inforce_index::relate::{self, Scope, Unanswerable};
+use inforce_index::{Question, Writer};
 use inforce_ledger::{Edition, Hazard, MAX_MODELS, Objection, Outcome, Request};
-use inforce_protocol::{Incarnation, Origin, Position};
+use inforce_protocol::{Incarnation, Moment, Origin, Position};
 use serde_json::{Value, json};
 
 use super::naive::Model;
@@ -191,6 +191,32 @@ fn a_block_that_is_too_deep_to_reach_is_an_error_and_never_an_allow() {
     assert_eq!(node.check("user:bo reader doc:10"), Ok(true));
     node.write((0..2_000).map(|n| format!("doc:wide-{n} parent doc:10"))).unwrap();
     assert_eq!(node.check("user:bo reader doc:10"), Err(Unanswerable::TooComplex));
+}
+
+#[test]
+fn the_steps_of_a_check_and_of_a_call_are_bounded_however_few_their_visits() {
+    let mut node = Node::new();
+    let mut wide = model(&["team#member: [user,user:*]", "doc#reader: [team#member]"]);
+    let types = wide["type_definitions"].as_array_mut().unwrap();
+    let team = types.iter_mut().find(|it| it["type"] == "team").unwrap();
+    team["relations"]["member"] = json!({"union": {"child": vec![json!({"this": {}}); 3_000]}});
+    node.model(&wide).unwrap();
+    node.write((0..100).map(|n| format!("team:{n}#member reader doc:{}", n.min(1)))).unwrap();
+    assert_eq!(node.check("user:ana reader doc:0"), Ok(false));
+    assert_eq!(node.check("user:ana reader doc:1"), Err(Unanswerable::TooComplex));
+
+    let (mut snapshot, mut cache) =
+        (Vec::new(), Writer::create(None, Origin(0), Incarnation([0; 16])).unwrap());
+    node.ledger.pin().write_cache_snapshot(&mut snapshot).unwrap();
+    cache.load(&snapshot[..], Position(1)).unwrap();
+    cache.gate().set_deadline(Moment(u64::MAX));
+    let is_answered = |resource, count| {
+        let scope = Some(Scope::new("s"));
+        let question = Question { subject: "user:ana", action: "reader", resource, scope };
+        cache.reader().check(&vec![question; count], &mut vec![false; count]).is_ok()
+    };
+    assert!(is_answered("doc:0", 10) && is_answered("doc:2", 200_000));
+    assert!(!is_answered("doc:0", 100));
 }
 
 #[test]

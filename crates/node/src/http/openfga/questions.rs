@@ -17,7 +17,8 @@ use tokio::task::spawn_blocking;
 
 use super::{Call, Reply, models};
 
-/// A list that takes longer is an error. OpenFGA has the same limit, but then sends what it has.
+/// A list that takes longer is an error, and so is the rest of a batch. OpenFGA has the same limit,
+/// but then sends as much of a list as it has.
 const LIST_TIME: Duration = Duration::from_secs(3);
 
 pub(super) async fn check(call: Call) -> Reply<Allowed> {
@@ -30,9 +31,10 @@ pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
     let (batch, _memory) = call.question::<BatchCheck>().await?;
     let store = call.path.store.clone();
     let ask = move |pin: &Pin| {
-        let mut reply = BatchReply::default();
+        let (mut reply, began) = (BatchReply::default(), Instant::now());
         for (id, check) in batch.into_checks()? {
-            reply.add(id, allows(pin, &store, check))?;
+            let answer = (began.elapsed() < LIST_TIME).then(|| allows(pin, &store, check));
+            reply.add(id, answer.unwrap_or_else(|| Err(Unanswerable::TooComplex.into())))?;
         }
         Ok(Json(reply))
     };
