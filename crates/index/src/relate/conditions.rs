@@ -79,11 +79,24 @@ impl<'a> Conditions<'a> {
 
     #[inline(never)]
     fn judge(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
-        let Some(terms) = source.terms(tuple)? else {
-            return admits_bare(source, self.model, tuple.to).map(Truth::of);
+        let truth = self.meets(source, tuple.to, source.terms(tuple)?)?;
+        let stored = if truth == Truth::No { source.displaced(tuple)? } else { None };
+        let stored = stored.map_or(Ok(Truth::No), |terms| self.meets(source, tuple.to, terms))?;
+        // A stored tuple that a false one displaces no longer grants, but it still blocks.
+        Ok(if stored == Truth::No { truth } else { Truth::Undecided })
+    }
+
+    fn meets(
+        &mut self,
+        source: &impl Source,
+        label: Id,
+        terms: Option<Terms>,
+    ) -> Result<Truth, Damaged> {
+        let Some(terms) = terms else {
+            return admits_bare(source, self.model, label).map(Truth::of);
         };
         let (name, context) = terms.parts();
-        let Some(condition) = plan::condition(source, self.model.number, tuple.to, name)? else {
+        let Some(condition) = plan::condition(source, self.model.number, label, name)? else {
             return Ok(Truth::No);
         };
         let outcome = engine::holds(&mut self.evaluator, Condition(&condition), context);

@@ -126,4 +126,14 @@ impl<S: Source> Source for Overlay<'_, S> {
     fn terms(&self, tuple: Edge) -> Result<Option<Terms>, Damaged> {
         self.added.get(&tuple).cloned().map_or_else(|| self.below.terms(tuple), Ok)
     }
+
+    fn displaced(&self, tuple: Edge) -> Result<Option<Option<Terms>>, Damaged> {
+        let record = self.added.get(&tuple).map(|_| self.record(Space::Subject, tuple.from));
+        match record.transpose()?.flatten() {
+            Some(record) if self.below.seek(record, tuple)? == Some(tuple) => {
+                self.below.terms(tuple).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
 }

@@ -31,6 +31,11 @@ pub trait Source {
         Terms::read(self, tuple)
     }
 
+    /// The terms of the stored tuple that a contextual one takes the place of, if there is one.
+    fn displaced(&self, _tuple: Edge) -> Result<Option<Option<Terms>>, Damaged> {
+        Ok(None)
+    }
+
     /// The two edges of entry `nth` of a record of the [`plan`].
     fn plan_keys(&self, record: (Id, Self::Record), nth: u32) -> Result<[Edge; 2], Damaged>
     where

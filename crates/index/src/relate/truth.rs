@@ -5,7 +5,7 @@
 pub enum Truth {
     /// It does not hold.
     No,
-    /// It depends on itself. That stays so under an exclusion, and denies in the end.
+    /// It depends on itself, or on a displaced tuple. That stays so under an exclusion, and denies in the end.
     Undecided,
     /// It lies too deep to tell. Only an operand that settles the operator alone overrules this.
     TooDeep,

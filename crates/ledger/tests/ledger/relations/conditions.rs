@@ -108,6 +108,19 @@ fn contextual_tuples_count_once_and_lift_no_suspension() {
 }
 
 #[test]
+fn a_false_contextual_tuple_hides_a_stored_grant_but_no_block() {
+    let node = node(&["user:ana reads doc:1", "user:ana blocked doc:1", "user:bo reads doc:1"]);
+    let sees = |user, relation| {
+        let hiding = given(&json!({"x": 9}), [format!("user:{user} {relation} doc:1+low")]);
+        node.check_given(None, &format!("user:{user} sees doc:1"), &hiding).unwrap()
+    };
+    assert_eq!(
+        [sees("ana", "blocked"), sees("bo", "reads"), sees("bo", "blocked")],
+        [false, false, true]
+    );
+}
+
+#[test]
 fn a_long_context_survives_a_restart_and_is_read_back() {
     let (mut node, text) = (node_with_texts(), "é☃".repeat(6_000) + "!");
     node.write([format!("user:ana reads doc:1+low+{}", json!({"x": text}))]).unwrap();

@@ -286,13 +286,22 @@ impl History {
         let stored = self.tuples.iter().filter(|it| !extra.contains_key(key(it)));
         let tuples =
             Vec::from_iter(stored.filter(|it| model.admits(it)).chain(extra.values().copied()));
+        let holds = |tuple: &str| match tuple.split('+').collect::<Vec<_>>()[..] {
+            [_, name, own] => condition(name, &own.parse().unwrap(), &context),
+            _ => YES,
+        };
+        let displaces = |tuple: &str| {
+            let stored = self.tuples.iter().find(|it| key(it) == key(tuple));
+            stored.is_some_and(|it| model.admits(it) && holds(it) != NO)
+        };
         let [exact, if_true, if_false] = [UNDECIDED, YES, NO].map(|failed| {
             let judged = tuples.iter().map(|tuple| {
-                let holds = match tuple.split('+').collect::<Vec<_>>()[..] {
-                    [_, name, own] => condition(name, &own.parse().unwrap(), &context),
-                    _ => YES,
+                let value = match holds(tuple) {
+                    UNDECIDED => failed,
+                    NO if displaces(tuple) => UNDECIDED,
+                    value => value,
                 };
-                (parts(key(tuple)), if holds == UNDECIDED { failed } else { holds })
+                (parts(key(tuple)), value)
             });
             model.values(&Vec::from_iter(judged), &objects, &user)
         });
