@@ -290,3 +290,5 @@ Each test fails without its fix.
 | `setup` put the keys of a node called `servers` into the directory that goes to every server. | Its own directories' names are refused. | `setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit` in `crates/cli/tests/cluster/deployment.rs` |
 | **One check under a wide model took 3.3 s, and a call of 20 stopped its agent's HTTP port for 65 s.** Only visits were counted. Under an ordinary model, 1,000 checks of an object with 1,000 teams took 1.2 s. | A check's steps are bounded, and count towards its call's. OpenFGA's batches yield at an agent, and end after 3 s at a node. | `the_steps_of_a_check_and_of_a_call_are_bounded_however_few_their_visits` in `crates/ledger/tests/ledger/relations/cases.rs` |
 | **A contextual tuple with a false condition hid a stored block.** | The displaced tuple is undecided: it denies under `but not`, and grants nothing. | `a_false_contextual_tuple_hides_a_stored_grant_but_no_block` in `crates/ledger/tests/ledger/relations/conditions.rs` |
+| **With `may_ask: [user:*] but not viewer`, `viewer` passed for a block: `revoke_all` kept it, and the receipt said nothing.** | A subtracted relation that remains is `unchecked`. | `a_receipt_is_not_silent_about_a_permission_that_another_relation_subtracts` in `crates/ledger/tests/ledger/relations/reasons.rs` |
+| A model that dropped a condition or a kind of user from `blocked` lifted those blocks, and its receipt said nothing. | It is in `now_allowed`. | `the_receipt_of_a_model_that_ignores_a_block_says_so` in `crates/ledger/tests/ledger/relations/reasons.rs` |

@@ -40,7 +40,7 @@ pub struct Receipt {
     /// Likewise each tuple that was written, or deleted as a block, whose user is still denied.
     pub still_denied: Vec<Finding>,
     /// Each removal of a tuple that gave access, because the tuple was a block. Without a `check`,
-    /// it may have done so on other objects, which are not searched.
+    /// it may have done so on other objects, which are not searched. Likewise a model that ignores blocks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub now_allowed: Vec<Finding>,
     /// How many people the request's suspensions lock out, if it has any. Each person counts once.
@@ -49,7 +49,7 @@ pub struct Receipt {
     /// Each `suspend` of a name that has no grant, group or member, as after a rename.
     pub reached_nobody: Vec<u32>,
     /// The changes whose consequences were not followed to the end, because the work is bounded
-    /// or came to a tuple with a condition.
+    /// or came to a tuple with a condition, or because they leave a block that may also grant.
     /// They may belong in the lists above. If a `suspend` is here, `people_reached` is a minimum.
     pub unchecked: Vec<u32>,
     /// The caller lacks the right `read`, so paths and all that concerns suspensions are left out.

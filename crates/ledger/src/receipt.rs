@@ -12,14 +12,14 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use foldhash::HashSet;
-use inforce_api::Receipt;
+use inforce_api::{Finding, Receipt};
 use inforce_index::{Edge, Id, Pinned, Relation};
 
 use self::overlay::{Intent, Overlay};
 use self::paths::Paths;
 use crate::expiries::ExpiryByGrant;
 use crate::lockouts::is_mere_object;
-use crate::stores::Stores;
+use crate::stores::{Store, Stores};
 use crate::{Ledger, Op};
 
 /// The edges that each of a receipt's searches may read: some tens of milliseconds.
@@ -37,6 +37,8 @@ pub struct Baseline {
     index: Pinned,
     expiries: ExpiryByGrant,
     stores: Stores,
+    /// If the request is a model, the labels of its store that have tuples, sorted.
+    labels_in_use: Vec<u32>,
     /// Only if the request suspends somebody, offboards where there are stores, or may revoke on a
     /// resource that has children.
     reverse: Option<io::Result<Receiver<Pinned>>>,
@@ -57,7 +59,9 @@ impl Ledger {
             changes.iter().any(looks_down) || self.stores.are_offboarded_by(changes);
         let reverse = needs_reverse.then(|| self.reverse.pin_later());
         let (expiries, stores) = (self.expiries.by_grant().clone(), self.stores.clone());
-        Baseline { index: self.index.pin(), expiries, stores, reverse }
+        let labels = remodelled(&stores, changes).into_iter().flat_map(|it| &it.0.labels).copied();
+        let labels_in_use = labels.filter(|&it| self.names.has_tuples(Id(it))).collect();
+        Baseline { index: self.index.pin(), expiries, stores, labels_in_use, reverse }
     }
 }
 
@@ -87,6 +91,13 @@ impl Baseline {
             let before = Overlay::new(self.index.view(), &self.expiries, &self.stores);
             tuples::follow_tuples([&before, &state], &mut receipt);
         }
+        if let Some((store, json)) = remodelled(&self.stores, changes)
+            && store
+                .model(None)
+                .is_some_and(|it| tuples::lifts_blocks(it, json, &self.labels_in_use))
+        {
+            receipt.now_allowed.push(Finding::bare(0));
+        }
         // One change, such as a `revoke_all`, can concern both grants and tuples.
         for findings in [&mut receipt.still_allowed, &mut receipt.still_denied] {
             findings.sort_by_key(|finding| finding.change);
@@ -96,6 +107,12 @@ impl Baseline {
         receipt.unchecked.dedup();
         receipt
     }
+}
+
+/// The store to which a request writes a model, and that model's JSON.
+fn remodelled<'a>(stores: &'a Stores, changes: &[Op<'a>]) -> Option<(&'a Store, &'a str)> {
+    let [Op::WriteModel { store, definition, .. }] = *changes else { return None };
+    Some((stores.find(store)?, definition))
 }
 
 /// Finds the access that is still allowed, and the subjects that are still locked out.

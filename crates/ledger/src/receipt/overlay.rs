@@ -188,9 +188,11 @@ impl<'a> Overlay<'a> {
         let mut changed = false;
         for tuple in tuples {
             if !self.contains(tuple) {
-            } else if !is_spared(self, tuple) {
+                continue;
+            }
+            if !is_spared(self, tuple) {
                 changed |= self.touch(tuple, None, None);
-            } else if self.stores.labels[&tuple.to.0].can_grant {
+            } else {
                 // The receipt must say what access it leaves.
                 self.touched.push(Touched { change: self.changes, tuple, is_written: false });
             }

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use inforce_api::{Finding, Grant, Receipt};
 use inforce_index::relate::{self, Scope, Source, Terms};
 use inforce_index::{Damaged, Edge, Id, Space};
-use inforce_model::{Readers, Tuple};
+use inforce_model::{Label, Plan, Readers, Tuple};
 
 use super::overlay::{Overlay, Touched};
 use super::paths::Paths;
@@ -32,6 +32,7 @@ struct Findings {
     still_allowed: Option<Finding>,
     still_denied: Option<Finding>,
     now_allowed: Option<Finding>,
+    is_unchecked: bool,
 }
 
 /// A check that has been made.
@@ -59,11 +60,27 @@ pub(super) fn follow_tuples([before, state]: [&Overlay<'_>; 2], receipt: &mut Re
     for tuples in state.touched.chunk_by(|one, other| one.change == other.change) {
         let mut found = Findings::default();
         let judged = tuples.iter().try_for_each(|&tuple| judge.judge(tuple, &mut found));
-        receipt.unchecked.extend(judged.err().map(|Unchecked| tuples[0].change));
+        receipt
+            .unchecked
+            .extend((judged.is_err() || found.is_unchecked).then_some(tuples[0].change));
         receipt.still_allowed.extend(found.still_allowed);
         receipt.still_denied.extend(found.still_denied);
         receipt.now_allowed.extend(found.now_allowed);
     }
+}
+
+/// Whether the model `json` would ignore some tuples of these `labels` that the `newest` subtracts.
+pub(super) fn lifts_blocks(newest: &Model, json: &str, labels: &[u32]) -> bool {
+    let Ok(plan) = Plan::compile(json) else { return false };
+    let keeps = |old: &Label| {
+        plan.label(&old.name).map(|place| &plan.labels[place]).is_some_and(|new| {
+            new.can_deny
+                && new.is_unconditional >= old.is_unconditional
+                && old.conditions.iter().all(|it| new.conditions.contains(it))
+        })
+    };
+    let mut old = newest.plan().labels.iter().zip(newest.label_ids());
+    old.any(|(label, id)| label.can_deny && labels.binary_search(id).is_ok() && !keeps(label))
 }
 
 impl Judge<'_> {
@@ -80,10 +97,13 @@ impl Judge<'_> {
         let spelled = Tuple::of_label(&label, &user, &object).expect("it is a label");
         let readers = self.readers(model, tuple.to, &label)?;
         let is_removed = !is_written && state.before.contains(tuple) && !state.contains(tuple);
+        // A tuple that was spared counts on other objects, or under a pinned model.
+        found.is_unchecked |= !is_written && readers.relations.is_empty() && state.contains(tuple);
         let (mut unmet, mut is_met) = (None, false);
         for &(definition, subtracts) in &readers.relations {
-            // Having a mere block is no access.
-            if !subtracts && marks.can_deny && !marks.can_grant {
+            // No model says whether a subtracted relation is only a block, or a permission too.
+            let is_doubtful = !subtracts && marks.can_deny && !marks.can_grant;
+            if is_doubtful && is_written {
                 continue;
             }
             let relation = model.plan().definitions[definition]
@@ -93,6 +113,10 @@ impl Judge<'_> {
                 .1;
             let checked = check(state, scope, Tuple { relation, ..spelled })?;
             let list = match (is_written != subtracts, checked.allowed) {
+                (false, true) if is_doubtful => {
+                    found.is_unchecked = true;
+                    continue;
+                }
                 (false, true) => &mut found.still_allowed,
                 (true, false) if checked.prover.is_barred() => &mut found.still_denied,
                 (true, true)

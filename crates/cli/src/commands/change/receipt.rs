@@ -60,7 +60,7 @@ pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> 
     let nobody = "reached nobody: that name has no grant, group or member";
     warnings.add(nobody, receipt.reached_nobody.iter().map(bare));
     warnings.add(
-        "too large to follow to the end, or it depends on a condition",
+        "too large to follow to the end, or it depends on a condition, or leaves a tuple that blocks and may also grant",
         receipt.unchecked.iter().map(bare),
     );
     warnings.lines

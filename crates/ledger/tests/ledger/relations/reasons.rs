@@ -273,7 +273,7 @@ fn an_offboarding_spares_only_what_a_block_depends_on() {
     let found = node.warnings(revoke_all("ana"));
     assert_eq!(found, ["allowed user:ana member group:nights"]);
     assert_eq!(treated(&node), [2, 4]);
-    assert_eq!(node.warnings(revoke_all("group/agency")), [""; 0]);
+    assert_eq!(node.receipt(json!([revoke_all("group/agency")])).still_allowed, []);
     assert_eq!(treated(&node), [0; 0]);
 }
 
@@ -324,4 +324,32 @@ fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_obj
     let receipt = node.receipt(json!([suspend("group/firm")]));
     assert_eq!(node.check("user:bo member group:firm"), Ok(true));
     assert_eq!((receipt.people_reached, receipt.reached_nobody), (Some(0), vec![0]));
+}
+
+#[test]
+fn a_receipt_is_not_silent_about_a_permission_that_another_relation_subtracts() {
+    let mut node = Node::new();
+    let model = ["doc#viewer: [user,user:*]", "doc#may_ask: [user:*] but viewer"];
+    node.model(&Model::parse(&model).json()).unwrap();
+    node.write(["user:ana viewer doc:1", "user:bo viewer doc:2", "user:* viewer doc:2"]).unwrap();
+    let delete = |tuple| change("delete_tuple", tuple);
+    let changes = json!([revoke_all("ana"), delete("user:bo viewer doc:2")]);
+    assert_eq!(node.receipt(changes).unchecked, [0, 1]);
+    assert_eq!(node.check("user:ana viewer doc:1"), Ok(true));
+    assert_eq!(node.warnings(delete("user:ana viewer doc:1")), [""; 0]);
+}
+
+#[test]
+fn the_receipt_of_a_model_that_ignores_a_block_says_so() {
+    let model = |kinds: &str| {
+        let lines = [&format!("doc#blocked: [{kinds}]"), "doc#reader: [user:*] but blocked"];
+        json!({"op": "write_model", "store": "s", "definition": Model::parse(&lines).json()})
+    };
+    for (kinds, lifts) in [("user", true), ("user:*", true), ("user,user+low", false)] {
+        let mut node = Node::new();
+        node.send(json!([model("user,user+low,user:*")])).unwrap();
+        node.write([r#"user:ana blocked doc:1+low+{"x":0}"#, "user:* reader doc:1"]).unwrap();
+        assert_eq!(node.warnings(model(kinds)) == ["lifted ?"], lifts, "{kinds}");
+        assert_eq!(node.check("user:ana reader doc:1"), Ok(lifts));
+    }
 }
