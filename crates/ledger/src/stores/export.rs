@@ -1,17 +1,18 @@
 //! A store as the changes that would make it again.
 
-use foldhash::HashMap;
-use inforce_api::{Change, Ulid};
-use inforce_index::{Relation, Space};
+use foldhash::HashSet;
+use inforce_api::Change;
+use inforce_index::{Edge, Space};
 
-use super::Store;
+use super::{HOMES, Store};
 use crate::Pin;
 use crate::pin::prefetched;
 
 impl Pin {
     /// Creates `store`, writes the models that answer, and then the tuples that any of those admits.
     ///
-    /// The tuples that can deny come first, so that half an import lifts no block.
+    /// The tuples that can deny come first, so that half an import lifts no block. A block that
+    /// no model admits is there too: an import must stop at it, since an old model may come back.
     pub fn export<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
         let info = store.info();
         let id = || info.id.parse().expect("an id is a name");
@@ -29,23 +30,28 @@ impl Pin {
         heading.into_iter().chain(tuples).chain(binding)
     }
 
-    /// A tuple names its model only if the newest does not admit it.
     fn writes<'a>(
         &'a self,
         store: &'a Store,
         denying: bool,
     ) -> impl Iterator<Item = Change> + use<'a> {
-        let mut models = HashMap::<u32, Option<Ulid>>::default();
-        for (nth, model) in store.models.iter().enumerate().rev() {
-            let labels =
-                model.labels.iter().filter(|&it| self.stores.labels[it].can_deny == denying);
-            models.extend(labels.map(|&label| (label, (nth > 0).then(|| model.id()))));
-        }
+        let is_wanted = |label: &u32| self.stores.labels[label].can_deny == denying;
+        let labels = HashSet::from_iter(store.labels.iter().copied().filter(is_wanted));
         let view = self.index.view();
-        let homes = [Relation::Objects, Relation::Usersets].into_iter().take(2 * models.len());
+        let homes = HOMES.into_iter().take(HOMES.len() * labels.len());
         let edges = homes.flat_map(move |home| view.all_edges(home));
-        let edges = edges.filter_map(move |edge| Some((edge, models.get(&edge.to.0)?.clone())));
-        prefetched(view, edges, |(edge, _)| (Space::Subject, edge.action))
-            .filter_map(|(edge, model)| self.tuple(edge)?.write(model))
+        let edges = edges.filter(move |edge| labels.contains(&edge.to.0));
+        prefetched(view, edges, |edge| (Space::Subject, edge.action))
+            .filter_map(|edge| self.write(store, edge))
+    }
+
+    /// A tuple names its model only if the newest does not admit it.
+    fn write(&self, store: &Store, edge: Edge) -> Option<Change> {
+        let (tuple, view) = (self.tuple(edge)?, self.index.view());
+        let condition = tuple.condition.as_ref().map(|it| (&*it.name, &*it.context));
+        match store.models.iter().position(|it| it.admits(view, edge.to, condition) == Ok(true)) {
+            Some(nth) => tuple.write((nth > 0).then(|| store.models[nth].id())),
+            None => tuple.write(None).filter(|_| self.stores.labels[&edge.to.0].denies_at_home),
+        }
     }
 }

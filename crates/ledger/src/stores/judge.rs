@@ -6,7 +6,7 @@
 use inforce_api::{Change, Problem, ProblemKind, Ulid};
 use inforce_condition::Misfit;
 use inforce_index::relate::plan::{self, ModelNumber};
-use inforce_index::{Id, Space};
+use inforce_index::{Id, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
 
 use super::{
@@ -99,11 +99,8 @@ impl Ledger {
         let tuple @ Tuple { user, relation, object } =
             key.parse().map_err(|_| Hazard::MalformedTuple)?;
         let label = store.label(self.index.view(), &tuple.label());
-        let is_admitted = match (label, condition) {
-            (Some(label), Some(condition)) => self.admits_condition(model, label, condition)?,
-            (Some(Id(id)), None) => model.admitted.binary_search(&id).is_ok(),
-            (None, _) => false,
-        };
+        let admits = |label| model.admits(self.index.view(), label, condition);
+        let is_admitted = label.map_or(Ok(false), admits)?;
         if is_admitted {
             unless(user.object == object && user.relation == Some(relation), Hazard::ImplicitTuple)
         } else if model.plan().label(&tuple.label()).is_some() {
@@ -112,23 +109,6 @@ impl Ledger {
             Err(Hazard::UserNotAdmitted)
         } else {
             Err(Hazard::UnknownRelation)
-        }
-    }
-
-    /// Whether `model` admits a condition on `label`. It is an error if the context does not fit it.
-    fn admits_condition(
-        &self,
-        model: &Model,
-        label: Id,
-        (name, context): (&str, &str),
-    ) -> Result<bool, Hazard> {
-        let condition =
-            plan::condition(&self.index.view(), ModelNumber::of(model.nth), label, name);
-        let Some(condition) = condition.expect("the index is intact") else { return Ok(false) };
-        match inforce_condition::fits(Condition(&condition), context) {
-            Ok(()) => Ok(true),
-            Err(Misfit::Unknown) => Err(Hazard::UnknownParameter),
-            Err(Misfit::Mistyped) => Err(Hazard::MistypedParameter),
         }
     }
 
@@ -160,6 +140,27 @@ impl Ledger {
         let new = plan.labels.iter().filter(|label| is_new(&label.name)).count();
         unless(store.labels.len() + new > MAX_LABELS, Hazard::Full)?;
         unless(!self.unmirrored(store, &plan).is_empty(), Hazard::Copying)
+    }
+}
+
+impl Model {
+    /// Whether it admits a tuple of `label`. It is an error if the context does not fit the condition.
+    pub(super) fn admits(
+        &self,
+        view: View<'_>,
+        label: Id,
+        condition: Option<(&str, &str)>,
+    ) -> Result<bool, Hazard> {
+        let Some((name, context)) = condition else {
+            return Ok(self.admitted.binary_search(&label.0).is_ok());
+        };
+        let condition = plan::condition(&view, ModelNumber::of(self.nth), label, name);
+        let Some(condition) = condition.expect("the index is intact") else { return Ok(false) };
+        match inforce_condition::fits(Condition(&condition), context) {
+            Ok(()) => Ok(true),
+            Err(Misfit::Unknown) => Err(Hazard::UnknownParameter),
+            Err(Misfit::Mistyped) => Err(Hazard::MistypedParameter),
+        }
     }
 }
 

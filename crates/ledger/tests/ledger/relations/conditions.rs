@@ -203,3 +203,25 @@ fn a_model_is_vetted_for_the_types_of_its_conditions() {
     model["conditions"]["low"]["parameters"]["x"]["type_name"] = "TYPE_NAME_LIST".into();
     assert_eq!(Node::new().try_model(&model), Err(Hazard::InvalidModel));
 }
+
+#[test]
+fn an_export_names_a_model_that_admits_each_condition_and_drops_no_block() {
+    let mut node = node(&[r#"user:ana blocked doc:1+low+{"x":0}"#, "user:ana member team:1"]);
+    node.model(&Model::parse(&["doc#blocked: [user]", "doc#sees: [user] but blocked"]).json())
+        .unwrap();
+    node.write(["user:ana sees doc:1"]).unwrap();
+    let import = |node: &Node| {
+        let (pin, mut other) = (node.ledger.pin(), Node::new());
+        other.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
+        pin.export(pin.store("s").unwrap()).try_for_each(|it| other.send(json!([it])).map(drop))
+    };
+    assert_eq!(import(&node), Ok(()));
+
+    node.model(&Model::parse(&["doc#sees: [user]"]).json()).unwrap();
+    for model in &node.ledger.pin().store("s").unwrap().info().models[1..] {
+        node.send(json!([{"op": "retire_model", "store": "s", "model": model}])).unwrap();
+    }
+    assert_eq!(import(&node), Err(Hazard::UnknownRelation));
+    node.send(json!([change("delete_tuple", "user:ana blocked doc:1")])).unwrap();
+    assert_eq!(import(&node), Ok(()));
+}
