@@ -34,7 +34,7 @@ mod subtree;
 mod suspensions;
 
 pub use ancestry::AncestryError;
-pub use crowding::TooManyActions;
+pub use crowding::Crowded;
 pub use edition::Edition;
 pub use effects::{Effects, Fact, Implied};
 pub use ledger::{Error, Ledger, Outcome};

@@ -254,3 +254,20 @@ fn an_id_that_the_log_gives_never_replaces_one_that_was_chosen() {
     let (outcome, _) = node.ledger.apply(position, 0, &request).unwrap();
     assert_eq!(outcome, Outcome::Refused(Objection { hazard: Hazard::IdTaken, change: 0 }));
 }
+
+#[test]
+fn a_scoped_request_crowds_no_object_with_usersets_or_links() {
+    for tuple in ["team:N#member reader patient:1", "patient:N patient chart:1"] {
+        let nth = |op, n: u32| change(op, &tuple.replace('N', &n.to_string()));
+        let mut node = hospital(&[]);
+        node.send((0..100).map(|n| nth("write_tuple", n)).collect()).unwrap();
+        let passes = |end, more: &[Value]| {
+            let changes = (0..end).map(|n| nth("write_tuple", n)).chain(more.to_vec()).collect();
+            let request = WriteRequest::new(serde_json::from_value(changes).unwrap());
+            node.ledger.check_crowding(&Request::new(&request, "desk").changes).is_ok()
+        };
+        let users = (0..200).map(|n| change("write_tuple", &format!("user:{n} reader patient:1")));
+        assert!(passes(128, &Vec::from_iter(users)) && !passes(129, &[]));
+        assert!(passes(129, &[nth("delete_tuple", 0)]));
+    }
+}
