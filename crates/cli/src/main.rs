@@ -16,6 +16,7 @@ mod settings;
 mod startup;
 mod times;
 mod watermarks;
+mod wording;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

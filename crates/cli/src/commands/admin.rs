@@ -17,6 +17,7 @@ use super::change::Write;
 use crate::connection::Connection;
 use crate::output::{Output, harmless, table};
 use crate::times::future;
+use crate::wording::{self, issuers};
 
 /// Appoint and dismiss administrators, and issue their tokens
 #[derive(clap::Subcommand)]
@@ -167,26 +168,15 @@ fn issued_for_others(issuer: &Name, mut all: Administrators) -> Administrators {
     all
 }
 
-/// Who issued a token, and who issued theirs.
-pub(super) fn issuers(token: &ApiToken) -> String {
-    let names: Vec<_> = token.issued_by.iter().map(|name| harmless(name)).collect();
-    if names.is_empty() { "an unknown issuer".to_owned() } else { names.join(" via ") }
-}
-
 fn describe(administrators: &[Administrator]) -> String {
     let token =
         |it: &ApiToken| format!("{} from {} until {:.0}", it.id, issuers(it), it.expires_at);
     let row = |Administrator { name, rights, tokens }: &Administrator| {
-        [harmless(name), spell(rights), tokens.iter().map(token).collect::<Vec<_>>().join(", ")]
+        [
+            harmless(name),
+            wording::rights(rights),
+            tokens.iter().map(token).collect::<Vec<_>>().join(", "),
+        ]
     };
     table(["NAME", "RIGHTS", "TOKENS"], administrators.iter().map(row))
-}
-
-pub(super) fn spell(Rights { read, change, change_under, operate, provision }: &Rights) -> String {
-    let whole =
-        [(read, "read"), (change, "change"), (operate, "operate"), (provision, "provision")];
-    let whole = whole.into_iter().filter(|(held, _)| **held).map(|(_, right)| right.to_owned());
-    let scoped = change_under.iter().map(|scope| format!("change under {}", harmless(scope)));
-    let rights: Vec<_> = whole.chain(scoped).collect();
-    if rights.is_empty() { "none".to_owned() } else { rights.join(", ") }
 }

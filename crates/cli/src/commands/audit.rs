@@ -12,10 +12,11 @@ use inforce_api::{
 };
 
 use self::show::CHANGES_SHOWN;
-use super::query::{Check, explain};
+use super::query::Check;
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::times::past;
+use crate::wording;
 
 /// Show who changed what, when and why, newest first
 #[derive(clap::Args)]
@@ -101,7 +102,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let ExplainQuery { subject, action, resource, store, model, .. } = check.clone();
             let query = PastQuery { subject, action, resource, store, model, at };
             let explanation = connection.client()?.explain_past(&query).await?;
-            output.show(&explanation, explain(&check.names(), &explanation))
+            output.show(&explanation, wording::explanation(&check.names(), &explanation))
         }
         Some(Command::Verify(args)) => verify::run(args, output).await,
         Some(Command::Trim { before, reason, connection }) => {

@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use inforce_api::{
-    Access, AccessPage, Because, Cursor, ExplainQuery, Explanation, Grant, HeldGrant, HeldTuple,
-    HoldersQuery, Name, NameKind, NamesQuery, PageSize, PermissionsQuery, StoreName, Ulid,
+    Access, AccessPage, Cursor, ExplainQuery, HoldersQuery, Name, NameKind, NamesQuery, PageSize,
+    PermissionsQuery, StoreName, Ulid,
 };
 
 use super::change::Names;
 use crate::connection::Connection;
-use crate::output::{Output, harmless, table};
+use crate::output::{Output, table};
+use crate::wording;
 
 /// The commands that ask the nodes a question.
 #[derive(clap::Subcommand)]
@@ -111,7 +112,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
         Command::Explain { check, context, connection } => {
             let check = ExplainQuery { context, ..check.into() };
             let explanation = connection.client()?.explain_in(&check).await?;
-            output.show(&explanation, explain(&check.names(), &explanation))
+            output.show(&explanation, wording::explanation(&check.names(), &explanation))
         }
         Command::Names { kind, prefix, contains, connection } => {
             let (prefix, contains) = (prefix.unwrap_or_default(), contains.unwrap_or_default());
@@ -152,79 +153,13 @@ async fn show_names(mut query: NamesQuery, connection: &Connection, output: Outp
 
 fn describe(page: &AccessPage) -> String {
     let row = |Access { subject, action, resource, grant }: &Access| {
-        [subject.to_string(), action.to_string(), resource.to_string(), spell(grant)]
+        [subject.to_string(), action.to_string(), resource.to_string(), wording::held_grant(grant)]
     };
     match &page.suspended {
         Some(suspended) => format!("no access: {suspended} is suspended"),
         None if page.access.is_empty() => "no access".to_owned(),
         None => table(["SUBJECT", "ACTION", "RESOURCE", "BY GRANT"], page.access.iter().map(row)),
     }
-}
-
-pub(super) fn explain(
-    check: &Grant,
-    Explanation { position, because, .. }: &Explanation,
-) -> String {
-    let verdict = match because {
-        Because::Granted { grant, .. } => {
-            format!("allowed at position {position} by the grant {}", spell(grant))
-        }
-        Because::Suspended { suspended, .. } => {
-            format!("denied at position {position}: {suspended} is suspended")
-        }
-        Because::NotGranted { .. } => format!("denied at position {position}: no grant reaches it"),
-        Because::Related { model, .. } => {
-            format!("allowed at position {position} under the model {model}")
-        }
-        Because::Excluded { model, by, .. } => {
-            format!(
-                "denied at position {position} under the model {model}: {} excludes it",
-                harmless(by)
-            )
-        }
-        Because::NotRelated { model, .. } => {
-            format!("denied at position {position} under the model {model}: no tuples prove it")
-        }
-    };
-    verdict + &chains(check, because)
-}
-
-/// An indented line for each name of `check` that has anything above it, or for each tuple.
-pub(super) fn chains(check: &Grant, because: &Because) -> String {
-    let lists = match because {
-        Because::Granted { groups, roles, parents, .. }
-        | Because::NotGranted { groups, roles, parents } => vec![groups, roles, parents],
-        Because::Suspended { groups, .. } => vec![groups],
-        Because::Related { tuples, .. } | Because::Excluded { tuples, .. } => {
-            return tuples.iter().map(tuple_line).collect();
-        }
-        Because::NotRelated { lacks, .. } => {
-            return lacks
-                .iter()
-                .map(|it| format!("\n  {} is not in {}", check.subject, harmless(it)))
-                .collect();
-        }
-    };
-    let starts =
-        [(&check.subject, "is in"), (&check.action, "is part of"), (&check.resource, "is under")];
-    let lines = starts.into_iter().zip(lists).filter(|(_, names)| !names.is_empty());
-    lines.fold(String::new(), |text, ((start, verb), names)| {
-        let is_chain = !matches!(because, Because::NotGranted { .. });
-        let joint = if is_chain { format!(", which {verb} ") } else { ", ".to_owned() };
-        format!("{text}\n  {start} {verb} {}", names.join(&joint))
-    })
-}
-
-fn tuple_line(HeldTuple { user, relation, object, expires_at, condition }: &HeldTuple) -> String {
-    let with =
-        condition.as_ref().map(|it| format!(" if {}", harmless(&it.name))).unwrap_or_default();
-    let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
-    format!("\n  {} {} {}{with}{until}", harmless(user), harmless(relation), harmless(object))
-}
-
-pub(super) fn spell(HeldGrant { subject, action, resource, expires_at }: &HeldGrant) -> String {
-    let until = expires_at.map(|time| format!(" until {time}")).unwrap_or_default();
-    format!("{subject} {action} {resource}{until}")
 }
 
 fn kind(text: &str) -> serde_json::Result<NameKind> {

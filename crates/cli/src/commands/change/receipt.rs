@@ -2,9 +2,8 @@
 
 use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Receipt};
 
-use crate::commands::audit::show;
-use crate::commands::query::{chains, spell};
 use crate::output::{count, harmless};
+use crate::wording::{self, chains, held_grant};
 
 /// The warnings of one kind that are spelled out. `--json` has them all.
 const SHOWN: usize = 10;
@@ -74,7 +73,7 @@ struct Warnings<'a> {
 impl Warnings<'_> {
     fn add(&mut self, what: &str, mut findings: impl Iterator<Item = Finding>) {
         for finding in findings.by_ref().take(SHOWN) {
-            let change = self.changes.get(finding.change as usize).map(show::change);
+            let change = self.changes.get(finding.change as usize).map(wording::change);
             self.lines.push(format!("{}: {what}{}", change.unwrap_or_default(), path(&finding)));
         }
         let more = findings.count();
@@ -85,7 +84,7 @@ impl Warnings<'_> {
 fn path(Finding { check, because, .. }: &Finding) -> String {
     match (check, because) {
         (Some(check), Some(because @ Because::Granted { grant, .. })) => {
-            format!(", by the grant {}{}", spell(grant), chains(check, because))
+            format!(", by the grant {}{}", held_grant(grant), chains(check, because))
         }
         (_, Some(Because::Suspended { suspended, .. })) => {
             format!(", since {} is suspended", harmless(suspended))

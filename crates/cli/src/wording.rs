@@ -1,0 +1,190 @@
+//! Puts changes, rights and explanations into the words that several commands print.
+
+use inforce_api::{
+    Administration, ApiToken, Because, Change, Explanation, Grant, HeldGrant, HeldTuple, Name,
+    Rights, RightsChange, RosterChange, Timestamp,
+};
+
+use crate::output::harmless;
+
+/// A change as the command that would make it.
+pub(crate) fn change(change: &Change) -> String {
+    let with_id = |id: &Option<_>| id.as_ref().map(|id| format!(" as {id}")).unwrap_or_default();
+    match change {
+        Change::Grant { subject, action, resource, expires_at } => {
+            phrase("grant", [subject, action, resource]) + &until(*expires_at)
+        }
+        Change::Revoke { subject, action, resource } => {
+            phrase("revoke", [subject, action, resource])
+        }
+        Change::RevokeAll { subject } => phrase("revoke-all", [subject]),
+        Change::Suspend { subject } => phrase("suspend", [subject]),
+        Change::Resume { subject } => phrase("resume", [subject]),
+        Change::Join { subject, group } => phrase("join", [subject, group]),
+        Change::Leave { subject, group } => phrase("leave", [subject, group]),
+        Change::DefineRole { role, actions } => {
+            phrase("define-role", [role].into_iter().chain(actions))
+        }
+        Change::SetParent { resource, parent } => phrase("set-parent", [resource, parent]),
+        Change::UnsetParent { resource, parent } => phrase("unset-parent", [resource, parent]),
+        Change::CreateStore { name, id, .. } => {
+            format!("store create {}{}", harmless(name), with_id(id))
+        }
+        Change::BindGroups { store, relation: Some(relation) } => {
+            format!("store bind {} {}", harmless(store), harmless(relation))
+        }
+        Change::BindGroups { store, relation: None } => format!("store unbind {}", harmless(store)),
+        Change::DeleteStore { store } => format!("store delete {}", harmless(store)),
+        Change::WriteModel { store, id, .. } => {
+            format!("model write {}{}", harmless(store), with_id(id))
+        }
+        Change::RetireModel { store, model } => format!("model retire {} {model}", harmless(store)),
+        Change::WriteTuple { store, user, relation, object, expires_at, condition, .. } => {
+            let grant = phrase("grant", [user, relation, object]);
+            let condition = condition.as_ref().map_or_else(String::new, |it| {
+                format!(" --condition {} --context {}", harmless(&it.name), harmless(&it.context))
+            });
+            format!("{grant} --store {}{}{condition}", harmless(store), until(*expires_at))
+        }
+        Change::DeleteTuple { store, user, relation, object, .. } => {
+            format!("{} --store {}", phrase("revoke", [user, relation, object]), harmless(store))
+        }
+    }
+}
+
+pub(crate) fn administration(action: &Administration) -> String {
+    match action {
+        Administration::Rights(RightsChange::Appoint { name, rights }) => {
+            format!("{}: {}", phrase("appoint", [name]), self::rights(rights))
+        }
+        Administration::Rights(RightsChange::Dismiss { name }) => phrase("dismiss", [name]),
+        Administration::Rights(RightsChange::RevokeToken { name, id }) => {
+            format!("{} {id}", phrase("revoke-token", [name]))
+        }
+        Administration::IssueToken { name, expires_at } => {
+            format!("{} until {expires_at:.0}", phrase("issue-token", [name]))
+        }
+        Administration::Trim { before } => format!("trim before {before:.0}"),
+        Administration::Roster(RosterChange { add, remove, force }) => {
+            let add = add.as_ref().map(|node| format!(" add {}", harmless(&node.to_string())));
+            let remove = remove.map(|node| format!(" remove {node}"));
+            let force = if *force { " --force" } else { "" };
+            format!("roster{}{}{force}", add.unwrap_or_default(), remove.unwrap_or_default())
+        }
+        Administration::Backup {} => "backup".to_owned(),
+        Administration::Skip { maybe_acknowledged } => {
+            format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
+        }
+        Administration::Restore { held } => {
+            format!("restore{}", if *held { " --hold" } else { "" })
+        }
+        Administration::Release {} => "release".to_owned(),
+        Administration::BreakGlass { action, resource, seconds } => {
+            format!("{} --for {seconds}s", phrase("break-glass open", [action, resource]))
+        }
+        Administration::Review { position } => format!("break-glass review {position}"),
+        Administration::Seal {} => "seal".to_owned(),
+        Administration::IssueEnrolmentTokens { servers, expires_at } => {
+            let servers = Vec::from_iter(servers.iter().map(|it| it.as_str())).join(" ");
+            format!("cert tokens {servers} --expires {expires_at:.0}")
+        }
+        Administration::Enrol { token, key, issuer } => {
+            format!("enrol with token {token}: key {key}, signed by {issuer}")
+        }
+        Administration::RenewCertificate { key, issuer } => {
+            format!("renew the certificate: key {key}, signed by {issuer}")
+        }
+        Administration::RevokeServer { server } => format!("cert revoke-server {server}"),
+        Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
+    }
+}
+
+pub(crate) fn phrase<'a>(verb: &str, names: impl IntoIterator<Item = &'a Name>) -> String {
+    names.into_iter().fold(verb.to_owned(), |phrase, name| phrase + " " + &harmless(name))
+}
+
+pub(crate) fn rights(Rights { read, change, change_under, operate, provision }: &Rights) -> String {
+    let whole =
+        [(read, "read"), (change, "change"), (operate, "operate"), (provision, "provision")];
+    let whole = whole.into_iter().filter(|(held, _)| **held).map(|(_, right)| right.to_owned());
+    let scoped = change_under.iter().map(|scope| format!("change under {}", harmless(scope)));
+    let rights: Vec<_> = whole.chain(scoped).collect();
+    if rights.is_empty() { "none".to_owned() } else { rights.join(", ") }
+}
+
+/// Who issued a token, and who issued theirs.
+pub(crate) fn issuers(token: &ApiToken) -> String {
+    let names: Vec<_> = token.issued_by.iter().map(|name| harmless(name)).collect();
+    if names.is_empty() { "an unknown issuer".to_owned() } else { names.join(" via ") }
+}
+
+pub(crate) fn explanation(
+    check: &Grant,
+    Explanation { position, because, .. }: &Explanation,
+) -> String {
+    let verdict = match because {
+        Because::Granted { grant, .. } => {
+            format!("allowed at position {position} by the grant {}", held_grant(grant))
+        }
+        Because::Suspended { suspended, .. } => {
+            format!("denied at position {position}: {suspended} is suspended")
+        }
+        Because::NotGranted { .. } => format!("denied at position {position}: no grant reaches it"),
+        Because::Related { model, .. } => {
+            format!("allowed at position {position} under the model {model}")
+        }
+        Because::Excluded { model, by, .. } => {
+            format!(
+                "denied at position {position} under the model {model}: {} excludes it",
+                harmless(by)
+            )
+        }
+        Because::NotRelated { model, .. } => {
+            format!("denied at position {position} under the model {model}: no tuples prove it")
+        }
+    };
+    verdict + &chains(check, because)
+}
+
+/// An indented line for each name of `check` that has anything above it, or for each tuple.
+pub(crate) fn chains(check: &Grant, because: &Because) -> String {
+    let lists = match because {
+        Because::Granted { groups, roles, parents, .. }
+        | Because::NotGranted { groups, roles, parents } => vec![groups, roles, parents],
+        Because::Suspended { groups, .. } => vec![groups],
+        Because::Related { tuples, .. } | Because::Excluded { tuples, .. } => {
+            return tuples.iter().map(tuple_line).collect();
+        }
+        Because::NotRelated { lacks, .. } => {
+            return lacks
+                .iter()
+                .map(|it| format!("\n  {} is not in {}", check.subject, harmless(it)))
+                .collect();
+        }
+    };
+    let starts =
+        [(&check.subject, "is in"), (&check.action, "is part of"), (&check.resource, "is under")];
+    let lines = starts.into_iter().zip(lists).filter(|(_, names)| !names.is_empty());
+    lines.fold(String::new(), |text, ((start, verb), names)| {
+        let is_chain = !matches!(because, Because::NotGranted { .. });
+        let joint = if is_chain { format!(", which {verb} ") } else { ", ".to_owned() };
+        format!("{text}\n  {start} {verb} {}", names.join(&joint))
+    })
+}
+
+fn tuple_line(HeldTuple { user, relation, object, expires_at, condition }: &HeldTuple) -> String {
+    let with =
+        condition.as_ref().map(|it| format!(" if {}", harmless(&it.name))).unwrap_or_default();
+    let [user, relation, object] = [user, relation, object].map(|it| harmless(it));
+    format!("\n  {user} {relation} {object}{with}{}", until(*expires_at))
+}
+
+pub(crate) fn held_grant(
+    HeldGrant { subject, action, resource, expires_at }: &HeldGrant,
+) -> String {
+    format!("{subject} {action} {resource}{}", until(*expires_at))
+}
+
+fn until(expiry: Option<Timestamp>) -> String {
+    expiry.map(|time| format!(" until {time}")).unwrap_or_default()
+}
