@@ -12,9 +12,7 @@ use inforce_api::{
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
-use inforce_worker::{
-    Answered, CheckError, Demand, FALLBACK_HEADER, Question, Reply, Scope, Unanswerable, Wait,
-};
+use inforce_worker::{Answered, CheckError, Demand, FALLBACK_HEADER, Question, Reply, Scope, Wait};
 use tokio::time::{Instant, sleep};
 
 use crate::api::{Api, Caller, Shared};
@@ -205,14 +203,7 @@ fn question<'a>(
 pub(crate) fn problem(error: CheckError) -> Problem {
     match error {
         CheckError::NotCurrent(refusal) => Problem::new(ProblemKind::NotCurrent, refusal),
-        CheckError::Unanswerable(Unanswerable::NoStore | Unanswerable::NoModel) => {
-            Problem::new(ProblemKind::NotFound, error)
-        }
-        CheckError::Unanswerable(Unanswerable::TooComplex) => {
-            Problem::new(ProblemKind::TooComplex, error)
-        }
-        CheckError::BadName(_) | CheckError::Unanswerable(_) => {
-            Problem::new(ProblemKind::BadRequest, error)
-        }
+        CheckError::BadName(why) => Problem::new(ProblemKind::BadRequest, why),
+        CheckError::Unanswerable(why) => why.into(),
     }
 }

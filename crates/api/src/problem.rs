@@ -1,5 +1,6 @@
 //! Errors, as `application/problem+json` (RFC 9457), each saying whether anything was changed.
 
+use inforce_model::Unanswerable;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -141,6 +142,17 @@ impl From<serde_json::Error> for Problem {
         let detail = error.to_string();
         let too_many = detail.starts_with(TOO_MANY);
         Self::new(if too_many { ProblemKind::TooLarge } else { ProblemKind::BadRequest }, detail)
+    }
+}
+
+impl From<Unanswerable> for Problem {
+    fn from(why: Unanswerable) -> Self {
+        let kind = match why {
+            Unanswerable::NoStore | Unanswerable::NoModel => ProblemKind::NotFound,
+            Unanswerable::TooComplex => ProblemKind::TooComplex,
+            _ => ProblemKind::BadRequest,
+        };
+        Self::new(kind, why)
     }
 }
 

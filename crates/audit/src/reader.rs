@@ -50,7 +50,7 @@ impl From<ReadError> for Problem {
             ReadError::Segment(..) => ProblemKind::Unavailable,
             ReadError::NoSuchSegment => ProblemKind::NotFound,
             ReadError::Trimmed(_) => ProblemKind::Gone,
-            ReadError::Unanswerable(why) => return inforce_ledger::problem_of(why),
+            ReadError::Unanswerable(why) => return why.into(),
             ReadError::Conditional => ProblemKind::TooComplex,
             ReadError::Ledger(_) => ProblemKind::Internal,
         };

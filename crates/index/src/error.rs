@@ -2,10 +2,10 @@
 
 use std::io;
 
+use inforce_model::Unanswerable;
 use inforce_protocol::Position;
 
 use crate::Reason;
-use crate::relate::Unanswerable;
 
 /// Words that make no sense: either the region is corrupt, or the reader was overtaken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,8 +6,8 @@
 //! 3. Plain [`groups`] are collected once, upwards from the user, and intersected.
 //! 4. A tuple that is found counts only if its [`conditions`] hold.
 //!
-//! It does not recurse, and allocates only for a condition or for contextual tuples. It reads only through a [`Source`], and tells a
-//! [`Recorder`] what it does.
+//! It does not recurse, and allocates only for a condition or for contextual tuples. It reads
+//! only through a [`Source`], and tells a [`Recorder`] what it does.
 
 mod conditions;
 mod groups;
@@ -18,11 +18,12 @@ mod source;
 pub mod text;
 mod truth;
 
-use inforce_model::{ContextualTuple, Failure, Given, Malformed, Parameter, Step, Tuple};
+pub use inforce_model::Unanswerable;
+use inforce_model::{ContextualTuple, Given, Step, Tuple};
 
 pub use self::conditions::{Conditions, Terms};
 use self::machine::{Asker, Machine};
-pub use self::machine::{MAX_DEPTH, MAX_VISITS, MAX_WORK};
+pub use self::machine::MAX_WORK;
 pub use self::overlay::Overlay;
 pub use self::source::{Lookup, Source};
 pub use self::truth::Truth;
@@ -52,101 +53,6 @@ impl<'a> Scope<'a> {
     #[inline]
     fn contextual_tuples(self) -> &'a [ContextualTuple] {
         self.given.map_or(&[], |given| &given.contextual_tuples)
-    }
-}
-
-/// Why a check under a model is neither allowed nor denied. Asking again will not help.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages explain them")]
-pub enum Unanswerable {
-    #[error(transparent)]
-    Malformed(#[from] Malformed),
-    #[error("there is no such store")]
-    NoStore,
-    #[error("the store has no such model, or it has been retired")]
-    NoModel,
-    #[error("the model does not define this relation for the object's type")]
-    UnknownRelation,
-    #[error("the model does not define the user's type, or the relation of its userset")]
-    UnknownUser,
-    #[error(
-        "the check goes over {MAX_DEPTH} tuples deep, makes over {MAX_VISITS} visits, or it or its call takes too much work"
-    )]
-    TooComplex,
-    #[error("a condition needs `{0}`, which neither the tuple's context nor the check's has")]
-    MissingParameter(Parameter),
-    #[error("the context's `{0}` is not of the type that a condition declares")]
-    MistypedParameter(Parameter),
-    #[error("a condition failed, as on a missing key, an overflow or a malformed argument")]
-    ConditionFailed,
-    #[error("there are over 100 contextual tuples, or the model would not admit one in a write")]
-    InvalidTuple,
-    #[error(
-        "the check meets a condition, and this program was built without the feature `conditions`"
-    )]
-    NoConditions,
-}
-
-impl Unanswerable {
-    /// A stable error code, for metrics and for other languages.
-    pub fn code(self) -> &'static str {
-        match self {
-            Self::Malformed(Malformed::User) => "malformed_user",
-            Self::Malformed(Malformed::Relation) => "malformed_relation",
-            Self::Malformed(Malformed::Object) => "malformed_object",
-            Self::NoStore => "no_store",
-            Self::NoModel => "no_model",
-            Self::UnknownRelation => "unknown_relation",
-            Self::UnknownUser => "unknown_user",
-            Self::TooComplex => "too_complex",
-            Self::MissingParameter(_) => "missing_parameter",
-            Self::MistypedParameter(_) => "mistyped_parameter",
-            Self::ConditionFailed => "condition_failed",
-            Self::InvalidTuple => "invalid_tuple",
-            Self::NoConditions => "no_conditions",
-        }
-    }
-
-    /// Its code and, after a space, any parameter that it names.
-    pub fn spelled(self) -> String {
-        match self {
-            Self::MissingParameter(it) | Self::MistypedParameter(it) => {
-                format!("{} {it}", self.code())
-            }
-            _ => self.code().to_owned(),
-        }
-    }
-
-    /// The error that has this code, or is [`spelled`](Self::spelled) so.
-    pub fn of_code(spelled: &str) -> Option<Self> {
-        let (code, parameter) = spelled.split_once(' ').unwrap_or((spelled, ""));
-        let all = [
-            Self::Malformed(Malformed::User),
-            Self::Malformed(Malformed::Relation),
-            Self::Malformed(Malformed::Object),
-            Self::NoStore,
-            Self::NoModel,
-            Self::UnknownRelation,
-            Self::UnknownUser,
-            Self::TooComplex,
-            Self::MissingParameter(Parameter::new(parameter)),
-            Self::MistypedParameter(Parameter::new(parameter)),
-            Self::ConditionFailed,
-            Self::InvalidTuple,
-            Self::NoConditions,
-        ];
-        all.into_iter().find(|it| it.code() == code)
-    }
-}
-
-impl From<Failure> for Unanswerable {
-    fn from(failure: Failure) -> Self {
-        match failure {
-            Failure::Missing(parameter) => Self::MissingParameter(parameter),
-            Failure::Mistyped(parameter) => Self::MistypedParameter(parameter),
-            Failure::Failed => Self::ConditionFailed,
-            Failure::TooCostly => Self::TooComplex,
-        }
     }
 }
 

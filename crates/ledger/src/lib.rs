@@ -46,7 +46,7 @@ pub use snapshot::Snapshot;
 pub use stores::{
     Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_LISTED, MAX_MODELS, MAX_STORES,
     Model, Selection, Store, StoredTuple, TupleCursor, Unlisted, UserIds, UserKind,
-    condition_bytes, problem_of, vet,
+    condition_bytes, vet,
 };
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;

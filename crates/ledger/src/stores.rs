@@ -30,7 +30,6 @@ pub(crate) use self::blocks::{Blocks, Harmless};
 pub use self::judge::vet;
 pub use self::lists::{Lister, MAX_LISTED, Unlisted, UserIds, UserKind};
 pub use self::pages::{Selection, TupleCursor};
-pub use self::proof::problem_of;
 pub use self::queries::StoredTuple;
 pub(crate) use self::queries::from_user;
 use self::sweep::Sweep;

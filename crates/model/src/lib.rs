@@ -10,6 +10,7 @@ mod condition;
 mod given;
 mod step;
 mod syntax;
+mod unanswerable;
 
 #[cfg(feature = "compiler")]
 pub use compiler::{
@@ -23,3 +24,4 @@ pub use given::{
 };
 pub use step::Step;
 pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
+pub use unanswerable::{MAX_DEPTH, MAX_VISITS, Unanswerable};

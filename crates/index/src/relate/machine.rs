@@ -1,16 +1,12 @@
 //! Runs a plan's steps on a stack of its own, so that no model or graph can overflow the thread's.
 
 use arrayvec::ArrayVec;
-use inforce_model::Step;
+use inforce_model::{MAX_DEPTH, MAX_VISITS, Step};
 
 use super::groups::Groups;
 use super::{Conditions, Recorder, Source, Stop, Truth, Unanswerable, plan};
 use crate::{Damaged, Edge, Id, Relation, Space};
 
-/// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
-pub const MAX_DEPTH: u8 = 25;
-/// The most times that one check may turn to a relation on an object.
-pub const MAX_VISITS: usize = 1_024;
 /// The most steps and seeks of one check. A visit alone can take 20,000 steps.
 pub const MAX_WORK: usize = 50_000;
 /// The most steps that may be open at once.

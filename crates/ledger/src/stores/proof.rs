@@ -1,7 +1,7 @@
 //! Why a check under a model is allowed or denied: a recorder that keeps only what decided it.
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::{Because, Explanation, HeldTuple, Problem, ProblemKind, Ulid, Verdict, time};
+use inforce_api::{Because, Explanation, HeldTuple, Ulid, Verdict, time};
 use inforce_index::relate::{Recorder, Scope, Truth, Unanswerable, plan};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Step, Tuple, TupleCondition};
@@ -247,14 +247,4 @@ impl Pin {
         };
         Ok(Explanation { position: self.position, decision: Verdict::of(allowed), because })
     }
-}
-
-/// What a node says of a question that has no answer.
-pub fn problem_of(why: Unanswerable) -> Problem {
-    let kind = match why {
-        Unanswerable::NoStore | Unanswerable::NoModel => ProblemKind::NotFound,
-        Unanswerable::TooComplex => ProblemKind::TooComplex,
-        _ => ProblemKind::BadRequest,
-    };
-    Problem::new(kind, why)
 }

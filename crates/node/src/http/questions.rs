@@ -9,7 +9,7 @@ use inforce_api::{
 };
 use inforce_http::{Failures, Query};
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_ledger::{Pin, problem_of};
+use inforce_ledger::Pin;
 use inforce_model::{Given, Tuple};
 use inforce_protocol::Reason;
 use inforce_rights::Need;
@@ -69,7 +69,7 @@ pub(super) async fn explain(
         Some((scope, question)) => pin.explain_in(Scope { given: Some(&given), ..scope }, question),
         None => Ok(pin.explain(&check.names())),
     };
-    answer(&api, &caller, explain).await?.0.map(Json).map_err(problem_of)
+    answer(&api, &caller, explain).await?.0.map(Json).map_err(Problem::from)
 }
 
 /// The check as a model takes it, unless it is one of grants.

@@ -7,7 +7,7 @@ use inforce_api::{
 };
 use inforce_http::{Failures, Query};
 use inforce_index::relate::Unanswerable;
-use inforce_ledger::{Pin, Selection, problem_of};
+use inforce_ledger::{Pin, Selection};
 use inforce_model::{Malformed, Object};
 
 use super::Shared;
@@ -73,7 +73,7 @@ pub(super) async fn tuples(
         let (found, next) =
             pin.tuples(store, selection, start.unwrap_or_default(), query.limit.get());
         let tuples = found.into_iter().map(|tuple| pin.listed(tuple)).collect();
-        Ok(TuplesPage { tuples, next: next.map(|next| next.to_string()) })
+        Ok::<_, Unanswerable>(TuplesPage { tuples, next: next.map(|next| next.to_string()) })
     };
-    answer(&api, &caller, list).await?.0.map(Json).map_err(problem_of)
+    answer(&api, &caller, list).await?.0.map(Json).map_err(Problem::from)
 }
