@@ -194,7 +194,7 @@ fn question<'a>(
     let (model, given) = (model.as_deref(), Some(given).filter(|it| !it.is_empty()));
     if (model.is_some() || given.is_some()) && store.is_none() {
         let detail = "`model`, `context` and `contextual_tuples` need a `store`";
-        return Err(Problem::new(ProblemKind::BadRequest, detail));
+        return Err(Problem::bad_request(detail));
     }
     let scope = store.as_deref().map(|store| Scope { store, model, given });
     Ok(Question { subject, action, resource, scope })
@@ -203,7 +203,7 @@ fn question<'a>(
 pub(crate) fn problem(error: CheckError) -> Problem {
     match error {
         CheckError::NotCurrent(refusal) => Problem::new(ProblemKind::NotCurrent, refusal),
-        CheckError::BadName(why) => Problem::new(ProblemKind::BadRequest, why),
+        CheckError::BadName(why) => Problem::bad_request(why),
         CheckError::Unanswerable(why) => why.into(),
     }
 }

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::header::CACHE_CONTROL;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use inforce_api::{Grant, Name, POSITION_HEADER, Problem, ProblemKind, Verdict};
+use inforce_api::{Grant, Name, POSITION_HEADER, Problem, Verdict};
 use inforce_http::Failures;
 
 use crate::api::{Caller, Shared};
@@ -50,7 +50,6 @@ pub(crate) async fn forward_auth(
 fn name(headers: &HeaderMap, header: &str) -> Result<Name, Problem> {
     let mut values = headers.get_all(header).into_iter();
     let only = values.next().filter(|_| values.next().is_none());
-    only.and_then(|value| str::from_utf8(value.as_bytes()).ok()?.parse().ok()).ok_or_else(|| {
-        Problem::new(ProblemKind::BadRequest, format!("send one `{header}`, with a name in UTF-8"))
-    })
+    only.and_then(|value| str::from_utf8(value.as_bytes()).ok()?.parse().ok())
+        .ok_or_else(|| Problem::bad_request(format!("send one `{header}`, with a name in UTF-8")))
 }

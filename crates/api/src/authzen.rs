@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use crate::{Check, Grant, MAX_CHECKS, Name, Problem, ProblemKind, TypedId, bounded};
+use crate::{Check, Grant, MAX_CHECKS, Name, Problem, TypedId, bounded};
 
 /// A subject or a resource. A search leaves out the id of what it looks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -292,5 +292,5 @@ impl Semantic {
 }
 
 fn malformed(what: &str, why: impl std::fmt::Display) -> Problem {
-    Problem::new(ProblemKind::BadRequest, format!("{what}: {why}"))
+    Problem::bad_request(format!("{what}: {why}"))
 }

@@ -130,6 +130,11 @@ impl Problem {
         Self { kind, title: title.to_owned(), status, detail, outcome: Outcome::NotApplied }
     }
 
+    /// A problem with a request that is malformed.
+    pub fn bad_request(detail: impl ToString) -> Self {
+        Self::new(ProblemKind::BadRequest, detail)
+    }
+
     /// A problem with a request that may have been applied all the same.
     pub fn unknown(kind: ProblemKind, detail: impl ToString) -> Self {
         Self { outcome: Outcome::Unknown, ..Self::new(kind, detail) }

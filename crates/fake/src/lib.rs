@@ -70,7 +70,8 @@ impl Fake {
         action: &str,
         resource: &str,
     ) -> Result<ChangesReply, Problem> {
-        self.write(&WriteRequest::new(vec![named(subject, action, resource)?.grant()]))
+        let grant = Grant::new(subject, action, resource).map_err(Problem::bad_request)?;
+        self.write(&WriteRequest::new(vec![grant.grant()]))
     }
 
     /// Writes one revocation.
@@ -80,7 +81,8 @@ impl Fake {
         action: &str,
         resource: &str,
     ) -> Result<ChangesReply, Problem> {
-        self.write(&WriteRequest::new(vec![named(subject, action, resource)?.revoke()]))
+        let grant = Grant::new(subject, action, resource).map_err(Problem::bad_request)?;
+        self.write(&WriteRequest::new(vec![grant.revoke()]))
     }
 
     /// Makes every check refuse, as a server's do without a lease. Writes go on.
@@ -108,8 +110,4 @@ impl Fake {
             }
         })
     }
-}
-
-fn named(subject: &str, action: &str, resource: &str) -> Result<Grant, Problem> {
-    Grant::new(subject, action, resource).map_err(|it| Problem::new(ProblemKind::BadRequest, it))
 }

@@ -5,7 +5,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::Response;
-use inforce_api::{Problem, ProblemKind};
+use inforce_api::Problem;
 
 const REQUEST_ID: &str = "x-request-id";
 
@@ -23,5 +23,5 @@ pub fn expect_json(headers: &HeaderMap) -> Result<(), Problem> {
     if media_type.is_some_and(|it| it.trim().eq_ignore_ascii_case("application/json")) {
         return Ok(());
     }
-    Err(Problem::new(ProblemKind::BadRequest, "send `Content-Type: application/json`"))
+    Err(Problem::bad_request("send `Content-Type: application/json`"))
 }

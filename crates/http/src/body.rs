@@ -157,7 +157,7 @@ impl TimedBody {
         let late = |_| Problem::new(ProblemKind::TooSlow, "the body arrived too slowly");
         let frame = timeout_at(self.due, self.body.frame()).await.map_err(late)?;
         let Some(frame) = frame else { return Ok(None) };
-        let frame = frame.map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
+        let frame = frame.map_err(Problem::bad_request)?;
         let chunk = frame.into_data().unwrap_or_default();
         let earned = Duration::from_secs(chunk.len() as u64) / MIN_BYTES_PER_SECOND;
         self.due = (self.due + earned).min(Instant::now() + IDLE_TIMEOUT);

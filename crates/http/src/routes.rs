@@ -57,7 +57,7 @@ macro_rules! extractor {
             async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
                 match extract::$name::from_request_parts(parts, state).await {
                     Ok(extract::$name(value)) => Ok(Self(value)),
-                    Err(bad) => Err(Problem::new(ProblemKind::BadRequest, bad.body_text())),
+                    Err(bad) => Err(Problem::bad_request(bad.body_text())),
                 }
             }
         }

@@ -56,7 +56,7 @@ impl Code {
 
     /// A failure of this kind, which changed nothing.
     pub fn because(self, message: impl ToString) -> Failure {
-        Failure::new(self, Problem::new(ProblemKind::BadRequest, message))
+        Failure::new(self, Problem::bad_request(message))
     }
 }
 

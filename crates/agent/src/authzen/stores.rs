@@ -110,7 +110,11 @@ impl<'a> DecisionPoint<'a> {
     fn new(api: &'a Api, store: Store, headers: &HeaderMap) -> Result<Self, Problem> {
         let model =
             headers.get(MODEL_HEADER).map(|it| String::from_utf8_lossy(it.as_bytes()).parse());
-        Ok(Self { api, store: name(store)?, model: model.transpose().map_err(bad_request)? })
+        Ok(Self {
+            api,
+            store: name(store)?,
+            model: model.transpose().map_err(Problem::bad_request)?,
+        })
     }
 
     async fn evaluate(
@@ -137,9 +141,5 @@ fn spoiled(problem: Problem) -> Result<Decision, Problem> {
 }
 
 fn name(store: Store) -> Result<Name, Problem> {
-    store.map_err(bad_request)?.parse().map_err(bad_request)
-}
-
-fn bad_request(why: impl std::fmt::Display) -> Problem {
-    Problem::new(ProblemKind::BadRequest, why)
+    store.map_err(Problem::bad_request)?.parse().map_err(Problem::bad_request)
 }

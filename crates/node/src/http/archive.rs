@@ -82,7 +82,7 @@ pub(super) async fn seal(
     if confirm != SealRequest::CONFIRMATION {
         let why =
             "only a restore undoes a seal; the API's description gives the words for `confirm`";
-        return Err(Problem::new(ProblemKind::BadRequest, why));
+        return Err(Problem::bad_request(why));
     }
     act(&api, actor, Administration::Seal {}).await
 }

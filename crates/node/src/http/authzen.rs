@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::{Json, middleware};
 use inforce_api::authzen::{Action, Context, Found, Page, PageRequest, Results, Search};
-use inforce_api::{Name, PageSize, Problem, ProblemKind, TypedId};
+use inforce_api::{Name, PageSize, Problem, TypedId};
 use inforce_http::Failures;
 use inforce_http::authzen::{echo_request_id, expect_json};
 use inforce_ledger::Pin;
@@ -124,9 +124,10 @@ struct Window {
 impl Window {
     fn of(page: &PageRequest) -> Result<Self, Problem> {
         let token = page.token.as_deref().filter(|token| !token.is_empty());
-        let after = token.unwrap_or(TOKEN_PREFIX).strip_prefix(TOKEN_PREFIX).ok_or_else(|| {
-            Problem::new(ProblemKind::BadRequest, "pass the `next_token` of the page before")
-        })?;
+        let after = token
+            .unwrap_or(TOKEN_PREFIX)
+            .strip_prefix(TOKEN_PREFIX)
+            .ok_or_else(|| Problem::bad_request("pass the `next_token` of the page before"))?;
         let limit = page.limit.unwrap_or(DEFAULT_LIMIT).min(PageSize::MAX.get());
         Ok(Self { after: after.to_owned(), limit })
     }

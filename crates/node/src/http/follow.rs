@@ -54,7 +54,7 @@ pub(super) async fn follow(
     let ((proposal, is_dry_run), memory) = api.receive(&caller, body).await?;
     if is_dry_run {
         let detail = "a dry run has no progress to follow; send it to /v1/changes";
-        return Err(Problem::new(ProblemKind::BadRequest, detail));
+        return Err(Problem::bad_request(detail));
     }
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many writes are being followed");
     let _permit = api.progress_streams.clone().try_acquire_owned().map_err(busy)?;

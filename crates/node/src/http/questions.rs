@@ -63,7 +63,7 @@ pub(super) async fn explain(
     Query(check): Query<ExplainQuery>,
 ) -> Result<Json<Explanation>, Problem> {
     let context = check.context.as_deref().unwrap_or("{}").parse();
-    let context = context.map_err(|why| Problem::new(ProblemKind::BadRequest, why))?;
+    let context = context.map_err(Problem::bad_request)?;
     let given = Given { context, ..Given::default() };
     let explain = move |pin: &Pin| match under_model(&check)? {
         Some((scope, question)) => pin.explain_in(Scope { given: Some(&given), ..scope }, question),

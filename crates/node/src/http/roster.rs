@@ -72,7 +72,7 @@ fn driver(node: &Node) -> RosterDriver<'_> {
 
 fn well_formed(change: RosterChange) -> Result<RosterChange, Problem> {
     let address = change.add.as_ref().map(|node| node.to_string().parse::<NodeAddress>());
-    address.transpose().map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
+    address.transpose().map_err(Problem::bad_request)?;
     Ok(change)
 }
 

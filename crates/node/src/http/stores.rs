@@ -64,7 +64,7 @@ pub(super) async fn tuples(
     Query(query): Query<TuplesQuery>,
 ) -> Result<Json<TuplesPage>, Problem> {
     let start = query.after.as_deref().map(str::parse).transpose();
-    let start = start.map_err(|why| Problem::new(ProblemKind::BadRequest, why))?;
+    let start = start.map_err(Problem::bad_request)?;
     let list = move |pin: &Pin| {
         let store = pin.store(&query.store).ok_or(Unanswerable::NoStore)?;
         let object = query.object.as_deref().map(|it| Object::parse(it).ok_or(Malformed::Object));

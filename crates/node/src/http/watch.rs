@@ -55,7 +55,7 @@ pub(super) async fn watch(
     let after = query.after.unwrap_or(now);
     if after > now {
         let detail = format!("the log ends at {now}: is {after} a position of another cluster?");
-        return Err(Problem::new(ProblemKind::BadRequest, detail));
+        return Err(Problem::bad_request(detail));
     }
     let busy = |_| Problem::new(ProblemKind::Overloaded, "too many watchers follow this node");
     let _permit = api.watchers.clone().try_acquire_owned().map_err(busy)?;
