@@ -56,8 +56,8 @@ async fn batch_check(
 }
 
 async fn allows(api: &Api, store: &str, check: Check) -> Result<bool, Failure> {
-    let ((key, premises), mut allowed) = (check.into_question(), [false]);
-    let scope = Some(premises.scope(store));
+    let ((key, scope), mut allowed) = (check.into_question(), [false]);
+    let scope = Some(scope.within(store));
     let question =
         Question { subject: &key.user, action: &key.relation, resource: &key.object, scope };
     match api.ask_and_record("check", &[question], &mut allowed, None, None).await {

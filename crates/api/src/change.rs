@@ -140,10 +140,16 @@ pub enum Change {
 impl Change {
     /// Whether it is about a store, its models or its tuples.
     pub fn concerns_store(&self) -> bool {
-        use Change::{CreateStore, DeleteStore, DeleteTuple, RetireModel, WriteModel, WriteTuple};
-        matches!(self, CreateStore { .. } | DeleteStore { .. } | WriteModel { .. })
-            || matches!(self, RetireModel { .. } | WriteTuple { .. } | DeleteTuple { .. })
-            || matches!(self, Self::BindGroups { .. })
+        matches!(
+            self,
+            Self::CreateStore { .. }
+                | Self::DeleteStore { .. }
+                | Self::WriteModel { .. }
+                | Self::RetireModel { .. }
+                | Self::WriteTuple { .. }
+                | Self::DeleteTuple { .. }
+                | Self::BindGroups { .. }
+        )
     }
 
     pub(crate) fn listed_actions(&self) -> usize {

@@ -15,4 +15,4 @@ mod values;
 #[cfg(feature = "checker")]
 pub use checker::check;
 pub use evaluator::Evaluator;
-pub use values::{Misfit, fits};
+pub use values::{ContextError, fits};

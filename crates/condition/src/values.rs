@@ -32,7 +32,7 @@ const UNITS: [(&str, i128); 8] = [
 
 /// Why a tuple may not have a context.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Misfit {
+pub enum ContextError {
     /// It names something that is no parameter of the condition.
     Unknown,
     /// It gives a parameter a value of another type.
@@ -40,14 +40,14 @@ pub enum Misfit {
 }
 
 /// Whether a tuple with `condition` may have `context`. The time is linear in their lengths.
-pub fn fits(condition: Condition<'_>, context: &str) -> Result<(), Misfit> {
-    let mut values: Values = serde_json::from_str(context).map_err(|_| Misfit::Mistyped)?;
+pub fn fits(condition: Condition<'_>, context: &str) -> Result<(), ContextError> {
+    let mut values: Values = serde_json::from_str(context).map_err(|_| ContextError::Mistyped)?;
     for (name, kind) in condition.parameters() {
         if values.remove(name).is_some_and(|value| convert(kind, &value).is_none()) {
-            return Err(Misfit::Mistyped);
+            return Err(ContextError::Mistyped);
         }
     }
-    if values.is_empty() { Ok(()) } else { Err(Misfit::Unknown) }
+    if values.is_empty() { Ok(()) } else { Err(ContextError::Unknown) }
 }
 
 pub(crate) fn convert<'v>(kind: Type<'_>, json: &'v Value) -> Option<Boxed<'v>> {

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Instant;
 
-use inforce_condition::{Evaluator, Misfit, check, fits};
+use inforce_condition::{ContextError, Evaluator, check, fits};
 use inforce_model::{Condition, Context, Failure, Parameter};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -126,7 +126,10 @@ fn a_value_of_another_type_is_an_error() {
             let mistyped = Err(Failure::Mistyped(Parameter::new("x")));
             assert_eq!(holds(&parameters, "true", &context), mistyped, "{kind} {value}");
             let condition = format!("{parameters}\ntrue");
-            assert_eq!(fits(Condition(&condition), &context.to_string()), Err(Misfit::Mistyped));
+            assert_eq!(
+                fits(Condition(&condition), &context.to_string()),
+                Err(ContextError::Mistyped)
+            );
         }
     }
 }

@@ -29,7 +29,7 @@ impl State {
     }
 
     pub(crate) fn write(&mut self, write: &WriteRequest) -> Result<ChangesReply, Problem> {
-        inforce_ledger::vet(&write.changes)?;
+        inforce_ledger::type_check(&write.changes)?;
         let unix_ms = self.expire()?;
         let request = Request::new(write, "fake");
         let (safeguards, nobody) = (Vec::from_iter(write.refuse.iter().copied()), |_: &str| false);

@@ -22,8 +22,8 @@ pub use inforce_model::Unanswerable;
 use inforce_model::{ContextualTuple, Given, Step, Tuple};
 
 pub use self::conditions::{Conditions, Terms};
-use self::machine::{Asker, Machine};
 pub use self::machine::MAX_WORK;
+use self::machine::{Asker, Machine};
 pub use self::overlay::Overlay;
 pub use self::source::{Lookup, Source};
 pub use self::truth::Truth;

@@ -44,9 +44,9 @@ pub use receipt::Baseline;
 pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
 pub use snapshot::Snapshot;
 pub use stores::{
-    Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_LISTED, MAX_MODELS, MAX_STORES,
-    Model, Selection, Store, StoredTuple, TupleCursor, Unlisted, UserIds, UserKind,
-    condition_bytes, vet,
+    ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_LISTED, MAX_MODELS,
+    MAX_STORES, Model, Selection, Store, StoredTuple, TupleCursor, UserIds, UserKind,
+    condition_bytes, type_check,
 };
 pub use subtree::Subtree;
 pub use suspensions::Suspensions;

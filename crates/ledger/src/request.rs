@@ -182,11 +182,14 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 impl<'a> Op<'a> {
     /// Whether it changes a store or a model, and so must be the only change of its request.
     pub fn stands_alone(&self) -> bool {
-        use Op::{CreateStore, DeleteStore, RetireModel, WriteModel};
         matches!(
             self,
-            CreateStore { .. } | DeleteStore { .. } | WriteModel { .. } | RetireModel { .. }
-        ) || matches!(self, Self::BindGroups { .. })
+            Self::CreateStore { .. }
+                | Self::DeleteStore { .. }
+                | Self::WriteModel { .. }
+                | Self::RetireModel { .. }
+                | Self::BindGroups { .. }
+        )
     }
 
     /// The id or name of the existing store that it changes.

@@ -27,8 +27,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::binding::Binding;
 pub use self::binding::MAX_BOUND_STORES;
 pub(crate) use self::blocks::{Blocks, Harmless};
-pub use self::judge::vet;
-pub use self::lists::{Lister, MAX_LISTED, Unlisted, UserIds, UserKind};
+pub use self::judge::type_check;
+pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
 pub use self::pages::{Selection, TupleCursor};
 pub use self::queries::StoredTuple;
 pub(crate) use self::queries::from_user;
@@ -265,11 +265,6 @@ impl Model {
     /// What that compiles to.
     pub fn plan(&self) -> &Plan {
         self.plan.get_or_init(|| Plan::compile(&self.json).expect("a valid model stays valid"))
-    }
-
-    /// The id in the index of each of its plan's definitions.
-    pub fn definition_ids(&self) -> &[u32] {
-        &self.definitions
     }
 
     /// The id in the index of each of its plan's labels.

@@ -13,18 +13,18 @@ use crate::{Code, Failure, TupleKey};
 
 /// Which model answers a question, and what the caller asserts.
 #[derive(Clone, Debug, Default)]
-pub struct Premises {
+pub struct OwnedScope {
     model: Option<Ulid>,
     given: Given,
 }
 
-impl Premises {
+impl OwnedScope {
     pub(crate) fn new(model: Option<Ulid>, context: Context, tuples: Vec<TupleKey>) -> Self {
         Self { model, given: Given { context, contextual_tuples: tuples } }
     }
 
-    /// Its scope within `store`.
-    pub fn scope<'a>(&'a self, store: &'a str) -> Scope<'a> {
+    /// The same as a [`Scope`] of `store`.
+    pub fn within<'a>(&'a self, store: &'a str) -> Scope<'a> {
         let given = Some(&self.given).filter(|given| !given.is_empty());
         Scope { store, model: self.model.as_deref(), given }
     }
@@ -45,10 +45,10 @@ pub struct Check {
 }
 
 impl Check {
-    /// The tuple that it asks about, and on what premises.
-    pub fn into_question(self) -> (TupleKey, Premises) {
+    /// The tuple that it asks about, and in what scope.
+    pub fn into_question(self) -> (TupleKey, OwnedScope) {
         let (model, tuples) = (self.authorization_model_id, self.contextual_tuples.tuple_keys);
-        (self.tuple_key, Premises::new(model, self.context, tuples))
+        (self.tuple_key, OwnedScope::new(model, self.context, tuples))
     }
 }
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::empty::{or_default, or_none};
 use crate::tuples::TupleKeys;
-use crate::{Failure, Model, Premises};
+use crate::{Failure, Model, OwnedScope};
 
 /// `POST /stores/{store}/expand`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,9 +31,9 @@ type Users<'a> = dyn FnMut(Object<'_>, &str) -> Result<Vec<String>, Failure> + '
 
 impl Expand {
     /// Its model and contextual tuples.
-    pub fn premises(&self) -> Premises {
+    pub fn scope(&self) -> OwnedScope {
         let tuples = self.contextual_tuples.tuple_keys.clone();
-        Premises::new(self.authorization_model_id.clone(), Context::default(), tuples)
+        OwnedScope::new(self.authorization_model_id.clone(), Context::default(), tuples)
     }
 
     /// The reply. It follows the model's JSON, since a plan has lost the shape of its unions.

@@ -10,7 +10,7 @@ mod lists;
 mod models;
 mod tuples;
 
-pub use checks::{Allowed, BatchCheck, BatchReply, Check, Premises};
+pub use checks::{Allowed, BatchCheck, BatchReply, Check, OwnedScope};
 pub use expand::Expand;
 pub use failure::{Code, Failure};
 pub use lists::{ListObjects, ListUsers, Object, Objects, User, UserFilter, Users};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::empty::{or_default, or_none};
 use crate::tuples::TupleKeys;
-use crate::{Premises, TupleKey};
+use crate::{OwnedScope, TupleKey};
 
 /// `POST /stores/{store}/list-objects`: the objects of a type on which a user has a relation.
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,9 +28,9 @@ pub struct ListObjects {
 
 impl ListObjects {
     /// Its model, context and contextual tuples.
-    pub fn premises(&self) -> Premises {
+    pub fn scope(&self) -> OwnedScope {
         let tuples = self.contextual_tuples.tuple_keys.clone();
-        Premises::new(self.authorization_model_id.clone(), self.context.clone(), tuples)
+        OwnedScope::new(self.authorization_model_id.clone(), self.context.clone(), tuples)
     }
 }
 
@@ -58,9 +58,9 @@ pub struct ListUsers {
 
 impl ListUsers {
     /// Its model, context and contextual tuples.
-    pub fn premises(&self) -> Premises {
+    pub fn scope(&self) -> OwnedScope {
         let tuples = self.contextual_tuples.clone();
-        Premises::new(self.authorization_model_id.clone(), self.context.clone(), tuples)
+        OwnedScope::new(self.authorization_model_id.clone(), self.context.clone(), tuples)
     }
 }
 

@@ -4,7 +4,7 @@
 //! before its request, and no entry compiles more than one model.
 
 use inforce_api::{Change, Problem, ProblemKind, Ulid};
-use inforce_condition::Misfit;
+use inforce_condition::ContextError;
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::{Id, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
@@ -17,7 +17,7 @@ use crate::{Hazard, Ledger, Op, TupleKey};
 
 /// Checks the CEL of a model's conditions. That is too slow for the log, and depends on libraries
 /// that differ between releases, so whoever proposes a model calls this first.
-pub fn vet(changes: &[Change]) -> Result<(), Problem> {
+pub fn type_check(changes: &[Change]) -> Result<(), Problem> {
     // All else that can be wrong with the request is judged at its position.
     let [Change::WriteModel { definition, .. }] = changes else { return Ok(()) };
     let Ok(Plan { conditions, .. }) = Plan::compile(definition) else { return Ok(()) };
@@ -158,8 +158,8 @@ impl Model {
         let Some(condition) = condition.expect("the index is intact") else { return Ok(false) };
         match inforce_condition::fits(Condition(&condition), context) {
             Ok(()) => Ok(true),
-            Err(Misfit::Unknown) => Err(Hazard::UnknownParameter),
-            Err(Misfit::Mistyped) => Err(Hazard::MistypedParameter),
+            Err(ContextError::Unknown) => Err(Hazard::UnknownParameter),
+            Err(ContextError::Mistyped) => Err(Hazard::MistypedParameter),
         }
     }
 }

@@ -22,7 +22,7 @@ pub const MAX_LISTED: usize = 100_000;
 /// Why there is no list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain them")]
-pub enum Unlisted {
+pub enum ListError {
     #[error(transparent)]
     Unanswerable(#[from] Unanswerable),
     #[error("the model does not define this type")]
@@ -82,7 +82,7 @@ impl Lister<'_> {
         user: &str,
         relation: &str,
         kind: &str,
-    ) -> Result<Vec<String>, Unlisted> {
+    ) -> Result<Vec<String>, ListError> {
         let root = self.definition(kind, Some(relation))?;
         let user = User::parse(user).map_err(Unanswerable::from)?;
         let asker = self.definition(user.object.kind, user.relation);
@@ -105,7 +105,7 @@ impl Lister<'_> {
         wanted: UserKind<'_>,
         relation: &str,
         object: &str,
-    ) -> Result<UserIds, Unlisted> {
+    ) -> Result<UserIds, ListError> {
         let kind = self.definition(wanted.kind, wanted.relation)?;
         let object = Object::parse(object).filter(|object| object.id != WILDCARD);
         let object = object.ok_or(Unanswerable::Malformed(Malformed::Object))?;
@@ -127,11 +127,11 @@ impl Lister<'_> {
         }
         ids.allowed.sort_unstable();
         ids.excluded.sort_unstable();
-        (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(Unlisted::TooLong)
+        (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(ListError::TooLong)
     }
 
     /// The users that the tuples of one relation on `object` name, if the model admits them. Sorted.
-    pub fn named(&mut self, object: Object<'_>, relation: &str) -> Result<Vec<String>, Unlisted> {
+    pub fn named(&mut self, object: Object<'_>, relation: &str) -> Result<Vec<String>, ListError> {
         let (id, subject) = (self.graph.id(object), object.subject());
         let prefix = format!("{}#{relation}@", object.kind);
         let labels = (0..).zip(&self.graph.plan.labels);
@@ -143,29 +143,29 @@ impl Lister<'_> {
                     Tuple::of_label(&label.name, &user, &subject).map(|it| it.user.to_string()),
                 );
                 if users.len() > MAX_LISTED || (self.is_late)() {
-                    return Err(Unlisted::TooLong);
+                    return Err(ListError::TooLong);
                 }
             }
         }
         Ok(Vec::from_iter(users))
     }
 
-    fn definition(&self, kind: &str, relation: Option<&str>) -> Result<u32, Unlisted> {
+    fn definition(&self, kind: &str, relation: Option<&str>) -> Result<u32, ListError> {
         let place = |name: &str| self.graph.plan.definition(name).map(|place| place as u32);
-        let of_type = place(kind).filter(|_| !kind.contains('#')).ok_or(Unlisted::UnknownType)?;
+        let of_type = place(kind).filter(|_| !kind.contains('#')).ok_or(ListError::UnknownType)?;
         let Some(relation) = relation else { return Ok(of_type) };
-        place(&format!("{kind}#{relation}")).ok_or(Unlisted::UnknownRelation)
+        place(&format!("{kind}#{relation}")).ok_or(ListError::UnknownRelation)
     }
 
-    fn allows(&self, question: Tuple<'_>) -> Result<bool, Unlisted> {
+    fn allows(&self, question: Tuple<'_>) -> Result<bool, ListError> {
         if (self.is_late)() {
-            return Err(Unlisted::TooLong);
+            return Err(ListError::TooLong);
         }
         Ok(self.pin.relates(self.scope, question, &mut ())?)
     }
 }
 
-fn push(list: &mut Vec<String>, entry: String) -> Result<(), Unlisted> {
+fn push(list: &mut Vec<String>, entry: String) -> Result<(), ListError> {
     list.push(entry);
-    if list.len() > MAX_LISTED { Err(Unlisted::TooLong) } else { Ok(()) }
+    if list.len() > MAX_LISTED { Err(ListError::TooLong) } else { Ok(()) }
 }

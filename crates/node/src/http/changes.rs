@@ -77,7 +77,7 @@ impl Api {
             if !has_stores && request.changes.iter().any(Change::concerns_store) {
                 return Err(unavailable("stores need every node and server to be upgraded first"));
             }
-            inforce_ledger::vet(&request.changes)?;
+            inforce_ledger::type_check(&request.changes)?;
             Ok(Proposal::write(&writer, (&actor, &rights), request))
         })
     }

@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use inforce_index::Id;
 use inforce_model::{Object, Plan, Step, WILDCARD};
 
-use super::Unlisted;
+use super::ListError;
 use super::graph::Graph;
 
 /// How many tuples and steps a walk may read, at each attempt. The last takes about 50 MB.
@@ -45,7 +45,7 @@ pub(super) fn objects(
     graph: &mut Graph<'_>,
     (user, kind): (Object<'_>, u32),
     root: u32,
-) -> Result<Vec<Id>, Unlisted> {
+) -> Result<Vec<Id>, ListError> {
     let ids = [user, Object { id: WILDCARD, ..user }].map(|it| graph.id(it));
     first_to_fit(narrow_routes(graph.plan), |route, budget| {
         let mut frontier = Frontier::new(budget);
@@ -93,7 +93,7 @@ pub(super) fn users(
     graph: &mut Graph<'_>,
     (object, root): (Object<'_>, u32),
     kind: u32,
-) -> Result<BTreeMap<Id, Sign>, Unlisted> {
+) -> Result<BTreeMap<Id, Sign>, ListError> {
     let object = graph.id(object);
     let routes = [Route::Every].into_iter().chain(narrow_routes(graph.plan));
     first_to_fit(routes, |route, budget| {
@@ -136,9 +136,9 @@ pub(super) fn users(
 fn first_to_fit<T>(
     routes: impl Iterator<Item = Route> + Clone,
     walk: impl Fn(Route, usize) -> Option<T>,
-) -> Result<T, Unlisted> {
+) -> Result<T, ListError> {
     let attempt = |budget| routes.clone().find_map(|route| walk(route, budget));
-    BUDGETS.into_iter().find_map(attempt).ok_or(Unlisted::TooLong)
+    BUDGETS.into_iter().find_map(attempt).ok_or(ListError::TooLong)
 }
 
 fn narrow_routes(plan: &Plan) -> impl Iterator<Item = Route> + Clone + use<> {

@@ -3,7 +3,7 @@
 use inforce_api::{Change, time};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Space, Writer};
-use inforce_ledger::{Hazard, MAX_CONDITION_BYTES, vet};
+use inforce_ledger::{Hazard, MAX_CONDITION_BYTES, type_check};
 use inforce_model::Parameter;
 use serde_json::{Value, json};
 
@@ -195,7 +195,7 @@ fn a_model_is_vetted_for_the_types_of_its_conditions() {
     let mut model = model();
     let vetted = |model: &Value| {
         let change = json!({"op": "write_model", "store": "s", "definition": model});
-        vet(&[serde_json::from_value::<Change>(change).unwrap()]).map_err(|it| it.detail)
+        type_check(&[serde_json::from_value::<Change>(change).unwrap()]).map_err(|it| it.detail)
     };
     assert_eq!(vetted(&model), Ok(()));
     model["conditions"]["low"]["expression"] = "x < 'two'".into();

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use inforce_index::relate::Scope;
-use inforce_ledger::{Lister, MAX_LISTED, Selection, TupleCursor, Unlisted, UserIds, UserKind};
+use inforce_ledger::{ListError, Lister, MAX_LISTED, Selection, TupleCursor, UserIds, UserKind};
 use inforce_model::{Object, User};
 use serde_json::json;
 
@@ -69,11 +69,11 @@ fn a_list_shows_no_suspended_user_and_is_never_cut_short() {
     let members = |node: &Node, checks| {
         list(node, checks, |it| it.users(USERS, "member", "team:all")).map(|it| it.allowed.len())
     };
-    assert_eq!(members(&node, 19_000), Err(Unlisted::TooLong));
+    assert_eq!(members(&node, 19_000), Err(ListError::TooLong));
     node.write((20_000..=MAX_LISTED).map(|nth| format!("user:{nth} member team:all"))).unwrap();
     assert_eq!(members(&node, usize::MAX), Ok(MAX_LISTED));
     node.write(["user:last member team:all"]).unwrap();
-    assert_eq!(members(&node, usize::MAX), Err(Unlisted::TooLong));
+    assert_eq!(members(&node, usize::MAX), Err(ListError::TooLong));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_api::Ulid;
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_ledger::{Hazard, Selection, TupleCursor, Unlisted, UserKind};
+use inforce_ledger::{Hazard, ListError, Selection, TupleCursor, UserKind};
 use inforce_model::Tuple;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -161,7 +161,7 @@ impl History {
                             || has(&users.allowed, "*") && !has(&users.excluded, id)
                     });
                     for listed in [by_object, by_user] {
-                        if listed != Err(Unlisted::Unanswerable(Unanswerable::TooComplex)) {
+                        if listed != Err(ListError::Unanswerable(Unanswerable::TooComplex)) {
                             let question = format!("{user} {relation} {object}");
                             assert_eq!(
                                 listed,

@@ -6,11 +6,11 @@ use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_index::relate::Unanswerable;
-use inforce_ledger::{Lister, Pin, Unlisted, UserIds, UserKind};
+use inforce_ledger::{ListError, Lister, Pin, UserIds, UserKind};
 use inforce_model::Tuple;
 use inforce_openfga::{
     Allowed, BatchCheck, BatchReply, Check, Code, Expand, Failure, ListObjects, ListUsers, Objects,
-    Premises, Users,
+    OwnedScope, Users,
 };
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
@@ -42,14 +42,14 @@ pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
 }
 
 fn allows(pin: &Pin, store: &str, check: Check) -> Result<bool, Failure> {
-    let (key, premises) = check.into_question();
+    let (key, scope) = check.into_question();
     let tuple = Tuple::parse(&key.user, &key.relation, &key.object).map_err(Unanswerable::from)?;
-    Ok(pin.relates(premises.scope(store), tuple, &mut ())?)
+    Ok(pin.relates(scope.within(store), tuple, &mut ())?)
 }
 
 pub(super) async fn expand(call: Call) -> Reply<Value> {
     let (expand, _memory) = call.question::<Expand>().await?;
-    call.list(expand.premises(), move |lister| {
+    call.list(expand.scope(), move |lister| {
         let model = models::shown(lister.model());
         expand
             .reply(&model, &mut |object, relation| lister.named(object, relation).map_err(failure))
@@ -59,7 +59,7 @@ pub(super) async fn expand(call: Call) -> Reply<Value> {
 
 pub(super) async fn list_objects(call: Call) -> Reply<Objects> {
     let (asked, _memory) = call.question::<ListObjects>().await?;
-    call.list(asked.premises(), move |lister| {
+    call.list(asked.scope(), move |lister| {
         let objects = lister.objects(&asked.user, &asked.relation, &asked.kind).map_err(failure)?;
         Ok(Objects { objects })
     })
@@ -77,7 +77,7 @@ pub(super) async fn stream_objects(call: Call) -> Result<impl IntoResponse, Fail
 
 pub(super) async fn list_users(call: Call) -> Reply<Users> {
     let (asked, _memory) = call.question::<ListUsers>().await?;
-    call.list(asked.premises(), move |lister| {
+    call.list(asked.scope(), move |lister| {
         let ListUsers { user_filters: [filter], relation, object, .. } = asked;
         let wanted = UserKind { kind: &filter.kind, relation: filter.relation.as_deref() };
         let UserIds { allowed, excluded } =
@@ -92,23 +92,23 @@ pub(super) async fn list_users(call: Call) -> Reply<Users> {
 impl Call {
     async fn list<T: Send + 'static>(
         &self,
-        premises: Premises,
+        scope: OwnedScope,
         list: impl FnOnce(&mut Lister<'_>) -> Result<T, Failure> + Send + 'static,
     ) -> Reply<T> {
         let store = self.path.store.clone();
         let ask = move |pin: &Pin| {
             let began = Instant::now();
-            list(&mut pin.lister(premises.scope(&store), &|| began.elapsed() > LIST_TIME)?)
+            list(&mut pin.lister(scope.within(&store), &|| began.elapsed() > LIST_TIME)?)
         };
         self.api.decide(&self.caller, &self.api.questions, ask).await?.map(Json)
     }
 }
 
-fn failure(why: Unlisted) -> Failure {
+fn failure(why: ListError) -> Failure {
     match why {
-        Unlisted::Unanswerable(why) => why.into(),
-        Unlisted::UnknownType => Code::TypeNotFound.because(why),
-        Unlisted::UnknownRelation => Code::RelationNotFound.because(why),
-        Unlisted::TooLong => Code::ExceededEntityLimit.because(why),
+        ListError::Unanswerable(why) => why.into(),
+        ListError::UnknownType => Code::TypeNotFound.because(why),
+        ListError::UnknownRelation => Code::RelationNotFound.because(why),
+        ListError::TooLong => Code::ExceededEntityLimit.because(why),
     }
 }
