@@ -144,7 +144,7 @@ fn trimming_costs_only_the_answers_before_it() {
     let dir = tempfile::tempdir().unwrap();
     let world = World::live(1, dir.path());
     let action = Administration::Trim { before: time(30 * STEP_MS) };
-    let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash: None };
+    let act = Act::new(Actor::root(), action, None);
     world.record(STEPS + 1, EventKind::Act(Box::new(act)));
 
     let trail = world.trail();
@@ -262,7 +262,7 @@ fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
     let dir = tempfile::tempdir().unwrap();
     let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
     let action = Administration::Trim { before: time(105 * DAY_MS) };
-    let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash: None };
+    let act = Act::new(Actor::root(), action, None);
     let entries = days.iter().map(|&day| (day, EventKind::Expiry(Default::default())));
     for (position, (day, kind)) in (1..).zip(entries.chain([(500, EventKind::Act(Box::new(act)))]))
     {

@@ -44,8 +44,12 @@ fn prepare(dir: &Path) -> Result<()> {
         "it must be a directory that only this user can write to"
     );
     // On a disk, a watermark could go back together with the log.
-    ensure!(rustix::fs::statfs(dir)?.f_type == TMPFS_MAGIC, "it is not on a tmpfs");
+    ensure!(is_on_tmpfs(dir)?, "it is not on a tmpfs");
     Ok(())
+}
+
+pub(crate) fn is_on_tmpfs(dir: &Path) -> Result<bool> {
+    Ok(rustix::fs::statfs(dir)?.f_type == TMPFS_MAGIC)
 }
 
 /// Also removes the watermarks of deleted clusters, and this node's from before `ca.pem` changed.

@@ -77,7 +77,7 @@ impl Replay {
     /// found a cluster from, as a temporary file beside `path`.
     pub fn finish(mut self, held: bool, path: &Path) -> io::Result<Backup> {
         let action = Administration::Restore { held };
-        let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash: None };
+        let act = Act::new(Actor::root(), action, None);
         let command = Some(Command::Act(Box::new(act), InForceStamp::default()).encode());
         let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms() };
         let position = self.history().position().next();

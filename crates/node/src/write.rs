@@ -241,7 +241,7 @@ impl Writer {
         actor: Actor,
         action: Administration,
     ) -> Result<Result<(), Refusal>, WriteError> {
-        let act = Act { actor, id: None, reason: None, action, secret_hash: None };
+        let act = Act::new(actor, action, None);
         let decided = self.log.propose(Proposal::act(self, act).command).await?;
         let (_, outcome) = decode::<Result<Outcome, _>>(decided)?;
         Ok(outcome.map(drop))

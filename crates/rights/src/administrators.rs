@@ -89,6 +89,13 @@ pub struct Act {
     pub secret_hash: Option<[u8; 32]>,
 }
 
+impl Act {
+    /// An act with no idempotency key, that issues no token.
+    pub fn new(actor: Actor, action: Administration, reason: Option<Reason>) -> Self {
+        Self { actor, id: None, reason, action, secret_hash: None }
+    }
+}
+
 /// An act that was not refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Done {

@@ -22,7 +22,7 @@ use tokio::process::Command;
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{Cluster, eventually, reader};
 
-fn dialer(tls: &Path) -> Dialer {
+pub(crate) fn dialer(tls: &Path) -> Dialer {
     Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
 }
 

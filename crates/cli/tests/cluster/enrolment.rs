@@ -8,12 +8,13 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use inforce_enrol::{Reply, Request, Token};
 use inforce_faults::Wipe;
-use inforce_link::{Credentials, Dialer, Generation, Issuer, LinkError, Purpose, new_key};
+use inforce_link::{Dialer, Generation, Issuer, LinkError, Purpose, new_key};
 use inforce_local::Server;
 use rcgen::{CertificateParams, KeyPair, PublicKeyData};
 use tokio::time::sleep;
 
 use crate::backups::restore;
+use crate::certificates::dialer;
 use crate::expiry::build_false_clock;
 use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, Ran, eventually, reader};
@@ -60,10 +61,6 @@ impl Cluster {
         let trail = async || self.inforce("audit --limit 10000").run().await.succeeded();
         eventually(words, async || trail().await.matches(words).count() == times).await;
     }
-}
-
-fn dialer(tls: &Path) -> Dialer {
-    Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
 }
 
 fn copy(from: &Path, to: &Path) {

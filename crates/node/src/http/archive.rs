@@ -8,12 +8,12 @@ use axum::extract::State;
 use inforce_api::{Administration, LogQuery, Problem, ProblemKind, SealRequest, WriteReply};
 use inforce_archive::Batch;
 use inforce_http::{Failures, Query};
-use inforce_rights::{Act, Actor, Need};
+use inforce_rights::{Act, Need};
 use tokio::time::timeout;
 
+use super::Shared;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
-use super::{Api, Shared};
 use crate::state::with_state;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
@@ -84,7 +84,7 @@ pub(super) async fn seal(
             "only a restore undoes a seal; the API's description gives the words for `confirm`";
         return Err(Problem::bad_request(why));
     }
-    act(&api, actor, Administration::Seal {}).await
+    api.act(Act::new(actor, Administration::Seal {}, None)).await.map(Json)
 }
 
 /// Let servers answer again, after a restore that held them
@@ -99,9 +99,5 @@ pub(super) async fn release(
     State(api): Shared,
     Operator(actor): Operator,
 ) -> Result<Json<WriteReply>, Problem> {
-    act(&api, actor, Administration::Release {}).await
-}
-
-async fn act(api: &Api, actor: Actor, action: Administration) -> Result<Json<WriteReply>, Problem> {
-    api.act(Act { actor, id: None, reason: None, action, secret_hash: None }).await.map(Json)
+    api.act(Act::new(actor, Administration::Release {}, None)).await.map(Json)
 }

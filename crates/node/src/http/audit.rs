@@ -167,7 +167,7 @@ pub(super) async fn trim(
 ) -> Result<Json<WriteReply>, Problem> {
     let (TrimRequest { before, reason }, _memory) = api.bodies.json(body).await?;
     let action = Administration::Trim { before };
-    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
+    api.act(Act::new(actor, action, reason)).await.map(Json)
 }
 
 impl Api {

@@ -80,7 +80,7 @@ pub(super) async fn review(
     api.admit(&caller, Need::Read).await?;
     let (ReviewRequest { position, note }, _memory) = api.bodies.json(body).await?;
     let action = Administration::Review { position };
-    let act = Act { actor: caller.0, id: None, reason: note, action, secret_hash: None };
+    let act = Act::new(caller.0, action, note);
     api.limited_act(act).await.map(Json)
 }
 

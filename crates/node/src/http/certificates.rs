@@ -40,7 +40,7 @@ pub(super) async fn revoke_certificate(
         .ok_or_else(|| Refusal::Invalid("`certificate` is not a member's, in PEM".into()))?;
     let action =
         Administration::RevokeCertificate { holder: holder.to_string(), id: id.to_string() };
-    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
+    api.act(Act::new(actor, action, reason)).await.map(Json)
 }
 
 /// Revoke a server
@@ -60,7 +60,7 @@ pub(super) async fn revoke_server(
 ) -> Result<Json<WriteReply>, Problem> {
     let (RevokeServerRequest { server, reason }, _memory) = api.bodies.json(body).await?;
     let action = Administration::RevokeServer { server };
-    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await.map(Json)
+    api.act(Act::new(actor, action, reason)).await.map(Json)
 }
 
 /// Issue enrolment tokens
@@ -87,7 +87,7 @@ pub(super) async fn issue_tokens(
     // First, or the log would count tokens that nobody holds.
     Issuer::of(&api.node.credentials).map_err(unavailable)?;
     let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
-    api.act(Act { actor, id: None, reason, action, secret_hash: None }).await?;
+    api.act(Act::new(actor, action, reason)).await?;
 
     // Read after the entry, and so after every revocation that had been acknowledged.
     let (membership, credentials) = (api.leases.membership(), api.node.credentials.clone());

@@ -7,13 +7,13 @@ use anyhow::Context;
 use rustix::process::{Resource, getrlimit};
 
 use super::{Grade, Verdict};
+use crate::watermarks::is_on_tmpfs;
 
 const CLOCK_SOURCE: &str = "/sys/devices/system/clocksource/clocksource0/current_clocksource";
 /// The sources that a process can read without a system call. Every check reads the clock once.
 const QUICK_CLOCKS: [&str; 4] =
     ["tsc", "kvm-clock", "arch_sys_counter", "hyperv_clocksource_tsc_page"];
 
-const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 /// A container gets 64 MB unless it asks for more, which few real sets of grants fit in twice.
 const AMPLE_SHARED_MB: u64 = 256;
 
@@ -38,7 +38,7 @@ pub(super) fn shared_memory(cache: Option<&Path>) -> Verdict {
     let free_mb = space.f_bavail * space.f_frsize / 1_000_000;
     let region_mb = cache.metadata().map_or(0, |region| region.blocks() * 512 / 1_000_000);
     let free = format!("{free_mb} MB free in {}", dir.display());
-    Ok(if rustix::fs::statfs(dir)?.f_type != TMPFS_MAGIC {
+    Ok(if !is_on_tmpfs(dir)? {
         (Grade::Warning, format!("{free}, but on a disk: put the cache under /dev/shm"))
     } else if free_mb < AMPLE_SHARED_MB.max(region_mb) {
         (Grade::Warning, format!("only {free}: leave room for the region to double"))

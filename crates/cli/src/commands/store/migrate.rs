@@ -170,7 +170,7 @@ impl Migration {
         let plan = Plan::compile(&definition);
         self.send(vec![Change::WriteModel { store, definition, id: Some(id.clone()) }]).await?;
         self.plans.push((id.clone(), plan?));
-        self.plans.drain(..self.plans.len().saturating_sub(source::MAX_MODELS));
+        self.plans.drain(..self.plans.len().saturating_sub(inforce_ledger::MAX_MODELS));
         self.tally.models += 1;
         Ok(())
     }

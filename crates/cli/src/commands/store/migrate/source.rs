@@ -6,15 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use inforce_api::client::{secure_url, trusting};
 use inforce_api::{StoreName, Timestamp, Ulid};
+use inforce_ledger::MAX_MODELS;
 use inforce_openfga::{Changes, Model, Models, ReadChanges, Store, TupleChange, TupleKey, Tuples};
 use reqwest::header::DATE;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::json;
 
 use crate::connection;
-
-/// As many as answer in a store here.
-pub(super) const MAX_MODELS: usize = 64;
 
 /// OpenFGA's largest page.
 const PAGE: usize = 100;
