@@ -98,9 +98,7 @@ fn endpoints(url: String) -> impl Iterator<Item = (String, String)> {
 }
 
 async fn evaluate(api: &Api, evaluation: &Evaluation) -> Result<Decision, Problem> {
-    let reply = api.decide_plain(vec![evaluation.check(evaluation)?]).await?;
-    let decision = reply.decisions[0] == Verdict::Allow;
-    Ok(Decision { decision, context: Context::Position(reply.position) })
+    Ok(Decision::of(&api.decide_plain(vec![evaluation.check(evaluation)?]).await?))
 }
 
 async fn evaluate_all(
@@ -111,12 +109,14 @@ async fn evaluate_all(
     let reply = api.decide_plain(checks.iter().flatten().cloned().collect()).await?;
     let (mut verdicts, mut decisions) = (reply.decisions.into_iter(), Vec::new());
     for check in checks {
-        let (decision, context) = match check {
-            Ok(_) => (verdicts.next() == Some(Verdict::Allow), Context::Position(reply.position)),
-            Err(bad) => (false, Context::Error { status: bad.status, message: bad.detail }),
+        let answered = |_| Decision {
+            decision: verdicts.next() == Some(Verdict::Allow),
+            context: Context::Position(reply.position),
         };
-        decisions.push(Decision { decision, context });
-        if semantic.stops_at(decision) {
+        let answer = check.map_or_else(Decision::failed, answered);
+        let is_last = semantic.stops_at(answer.decision);
+        decisions.push(answer);
+        if is_last {
             break;
         }
     }

@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use crate::{Check, Grant, MAX_CHECKS, Name, Problem, TypedId, bounded};
+use crate::{Check, ChecksReply, Grant, MAX_CHECKS, Name, Problem, TypedId, Verdict, bounded};
 
 /// A subject or a resource. A search leaves out the id of what it looks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -99,6 +99,19 @@ pub struct Decision {
     pub decision: bool,
     /// How it came about.
     pub context: Context,
+}
+
+impl Decision {
+    /// The answer to the only check of a request.
+    pub fn of(reply: &ChecksReply) -> Self {
+        let decision = reply.decisions[0] == Verdict::Allow;
+        Self { decision, context: Context::Position(reply.position) }
+    }
+
+    /// Stands for one of many evaluations that has failed by itself.
+    pub fn failed(Problem { status, detail: message, .. }: Problem) -> Self {
+        Self { decision: false, context: Context::Error { status, message } }
+    }
 }
 
 /// How a decision came about.

@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, Uri};
-use inforce_api::authzen::{Context, Decision, Decisions, Evaluation, Evaluations};
-use inforce_api::{Check, ChecksRequest, Name, Problem, ProblemKind, StoreName, Verdict};
+use inforce_api::authzen::{Decision, Decisions, Evaluation, Evaluations};
+use inforce_api::{Check, ChecksRequest, Name, Problem, ProblemKind, StoreName};
 use inforce_http::authzen::expect_json;
 use inforce_http::{BaseUrl, Failures};
 use tokio::task::yield_now;
@@ -67,7 +67,7 @@ pub(super) async fn evaluations(
     let mut evaluations = Vec::new();
     for item in items {
         let answer = async { point.evaluate(&Evaluation::of_item(&item)?, &defaults).await };
-        let answer = answer.await.or_else(spoiled)?;
+        let answer = answer.await.or_else(fail_alone)?;
         let is_last = options.evaluations_semantic.stops_at(answer.decision);
         evaluations.push(answer);
         if is_last {
@@ -124,20 +124,18 @@ impl<'a> DecisionPoint<'a> {
     ) -> Result<Decision, Problem> {
         let (store, model) = (Some(self.store.clone()), self.model.clone());
         let checks = vec![Check { store, model, ..asked.relation_check(defaults)? }];
-        let reply =
-            self.api.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await?;
-        let decision = reply.decisions[0] == Verdict::Allow;
-        Ok(Decision { decision, context: Context::Position(reply.position) })
+        Ok(Decision::of(
+            &self.api.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await?,
+        ))
     }
 }
 
 /// An item that has no answer spoils only itself, but a refusal or a missing store spoils them all.
-fn spoiled(problem: Problem) -> Result<Decision, Problem> {
-    if !matches!(problem.kind, ProblemKind::BadRequest | ProblemKind::TooComplex) {
-        return Err(problem);
+fn fail_alone(problem: Problem) -> Result<Decision, Problem> {
+    match problem.kind {
+        ProblemKind::BadRequest | ProblemKind::TooComplex => Ok(Decision::failed(problem)),
+        _ => Err(problem),
     }
-    let context = Context::Error { status: problem.status, message: problem.detail };
-    Ok(Decision { decision: false, context })
 }
 
 fn name(store: Store) -> Result<Name, Problem> {
