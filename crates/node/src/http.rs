@@ -116,7 +116,16 @@ pub fn router(node: Node, access: Access) -> Router {
         stalls: Arc::default(),
     });
     tokio::spawn(api.stalls.clone().run(api.node.reader.rights.clone()));
-    let routes = OpenApiRouter::with_openapi(Document::openapi())
+    let count = middleware::map_response_with_state(api.clone(), metrics::count);
+    let mut router = inforce_http::finish(routes());
+    if api.request_log.is_some() {
+        router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
+    }
+    router.layer(count).with_state(api)
+}
+
+fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(changes::write))
         .routes(routes!(follow::follow))
         .routes(routes!(export::export))
@@ -158,11 +167,5 @@ pub fn router(node: Node, access: Access) -> Router {
         .routes(routes!(health::waits))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
-        .routes(routes!(metrics::scrape));
-    let count = middleware::map_response_with_state(api.clone(), metrics::count);
-    let mut router = inforce_http::finish(routes);
-    if api.request_log.is_some() {
-        router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
-    }
-    router.layer(count).with_state(api)
+        .routes(routes!(metrics::scrape))
 }
