@@ -12,7 +12,6 @@ and trials that preceded the project, and is not in this repository.
 | [Overload](overload.md) | Why did starved nodes refuse checks, and why do starved links still? |
 | [The length of a lease](lease-length.md) | Why was it a fixed 500 ms? |
 | [Renewing in turn](renewing-in-turn.md) | How can a write wait less than a lease, at no cost to a check? |
-| [The decision log](decision-log.md) | How is every check recorded without slowing or blocking one? |
 | [Waiting and neighbours](waiting-and-neighbours.md) | How does a check get answered when its own cache must refuse? |
 | [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
 | [Packet loss](packet-loss.md) | Why did 1% of lost packets cost every write 200 ms? |
@@ -40,7 +39,8 @@ and trials that preceded the project, and is not in this repository.
 | [Admission control](admission-control.md) | How are silent connections and a stolen certificate kept from hurting the rest? |
 | [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
 | [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
-| [Administrators](administrators.md) | How is an operator kept from outlasting a lock-out, or erasing what he did? |
+| [The decision log](decision-log.md) | How is every check recorded without slowing or blocking one? |
+| [Administrators](administrators.md) | How is an operator kept from outlasting a lock-out, or erasing what they did? |
 | [Breaking the glass](break-glass.md) | How does a nurse get a chart in an emergency, and who finds out? |
 | [SCIM](scim-on-the-model.md) | How is an identity provider kept from letting somebody back in? |
 | [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
@@ -55,12 +55,11 @@ and trials that preceded the project, and is not in this repository.
 | [Versions](versions.md) | How do 2 releases run side by side, and what notices a change of format? |
 | [Packages](packages.md) | How does inforce get onto a machine without Rust, and how do the tests leave a machine as they found it? |
 | [The fake](the-fake.md) | How does a unit test get the real evaluator, with no cluster and on any system? |
-| [Operating](operating.md) | How do you test deployment files that you cannot deploy? |
 | [Operating](operating.md) | How do you test deployment files, and the pages that operators follow? |
 
 | testing and measuring | asks |
 | --- | --- |
-| [Bugs found](bugs-found.md) | What did the fault tests catch? |
+| [Bugs found](bugs-found.md) | What did the tests and the reviews catch? |
 | [Slow writes](slow-writes.md) | What did a frozen leader and a slow disk cost a write, and why? |
 | [Runs of the fault tests](fault-test-runs.md) | Which runs passed, and which failed? |
 | [Runs of the benchmark](benchmark-runs.md) | What did earlier commits and other setups measure? |

@@ -1,4 +1,4 @@
-# Bugs that the fault tests found
+# Bugs that tests and reviews found
 
 Each bug of the system was fixed in the system and keeps a regression test.
 
