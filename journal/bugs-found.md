@@ -294,3 +294,4 @@ Each test fails without its fix.
 | A model that dropped a condition or a kind of user from `blocked` lifted those blocks, and its receipt said nothing. | It is in `now_allowed`. | `the_receipt_of_a_model_that_ignores_a_block_says_so` in `crates/ledger/tests/ledger/relations/reasons.rs` |
 | **An export left out, in silence, the blocks that no model admitted just then.** A tuple whose condition only an older model admitted stopped the import. | Each tuple names a model that admits it, and no block is left out. | `an_export_names_a_model_that_admits_each_condition_and_drops_no_block` in `crates/ledger/tests/ledger/relations/conditions.rs` |
 | An administrator with one relation's scope could put 1,025 teams on a patient, and so turn other people's checks into errors. | At most 128 usersets or links of a kind. Depth is still open. | `a_scoped_request_crowds_no_object_with_usersets_or_links` in `crates/ledger/tests/ledger/relations/cases.rs` |
+| **A dismissed or suspended operator could enrol a server with a token from before, and read all permissions.** | A token is judged by its issuer's rights when it is spent. | `an_operator_who_is_locked_out_cannot_enrol_a_server_with_a_token_from_before` in `crates/cli/tests/cluster/enrolment.rs` |

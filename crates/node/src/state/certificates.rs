@@ -1,9 +1,10 @@
-//! Revoked certificates are part of the log's state, and reach every cache with the membership.
+//! Who may get a certificate, and whose is revoked. Revocations reach every cache with the membership.
 
 use inforce_api::Administration;
+use inforce_ledger::Edition;
 use inforce_link::Generation;
 use inforce_protocol::CertificateId;
-use inforce_rights::Refusal;
+use inforce_rights::{Actor, Context, Done, Need, Refusal};
 
 use super::State;
 
@@ -11,6 +12,22 @@ use super::State;
 const MAX_REVOKED: usize = 10_000;
 
 impl State {
+    /// Spends a server's token on its key, unless whoever issued the token has lost the right to.
+    pub(super) fn enrol(
+        &mut self,
+        request: (&str, &str, &str),
+        edition: Edition,
+        now_ms: u64,
+    ) -> Result<Done, Refusal> {
+        self.mode.admit_change()?;
+        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
+        let may_operate = |issuer: &Actor, now_ms| {
+            let context = Context { edition, now_ms, locked_out };
+            self.administrators.admit(issuer, Need::Operate, context).is_ok()
+        };
+        self.enrolments.spend(request, now_ms, may_operate).map(|()| Done::Now)
+    }
+
     /// Does its part of an act that its actor had the right to. Revoking a certificate twice changes
     /// nothing, and a server twice ends only what it was given in between.
     pub(crate) fn revoke_certificate(&mut self, action: &Administration) -> Result<(), Refusal> {

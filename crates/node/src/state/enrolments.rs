@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use inforce_api::{Administration, unix_ms};
 use inforce_enrol::Token;
 use inforce_link::Identity;
-use inforce_rights::{Act, Refusal};
+use inforce_rights::{Act, Actor, Refusal};
 use serde::{Deserialize, Serialize};
 
 /// About 80 bytes each, in every snapshot.
@@ -16,8 +16,8 @@ const MAX_SPENT: usize = 100_000;
 /// About as much again. Beyond these, the tenth that has been idle for longest must enrol anew.
 const MAX_SERVERS: usize = 100_000;
 
-/// Machines may share a name, and each has its own key.
-const KEYS_EACH: usize = 64;
+/// Machines may share a name, and each has its own token and key.
+const MAX_EACH: usize = 64;
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -34,55 +34,64 @@ pub(crate) struct Enrolments {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Enrolled {
-    /// Issued and not yet spent, and when the last of them expires.
-    tokens: u32,
-    tokens_expire_ms: u64,
-    /// Those that its tokens were spent on, oldest first.
+    /// Oldest first, as are the keys that tokens were spent on.
+    unused: Vec<Invitation>,
     keys: Vec<String>,
     active_ms: u64,
 }
 
+/// What the log knows of a token that it has yet to see.
+#[derive(Clone, Serialize, Deserialize)]
+struct Invitation {
+    by: Actor,
+    issued_ms: u64,
+    expires_ms: u64,
+}
+
 impl Enrolments {
     /// Does its part of an act that its actor had the right to.
-    pub(crate) fn apply(&mut self, act: &Act, now_ms: u64) -> Result<(), Refusal> {
-        match &act.action {
-            Administration::IssueEnrolmentTokens { servers, expires_at } => {
-                for &server in servers {
-                    self.invite(Identity::Cache(server).to_string(), unix_ms(*expires_at), now_ms);
-                }
-                Ok(())
+    pub(crate) fn note_tokens(&mut self, act: &Act, issued_ms: u64) {
+        if let Administration::IssueEnrolmentTokens { servers, expires_at } = &act.action {
+            let (by, expires_ms) = (act.actor.clone(), unix_ms(*expires_at));
+            let invitation = Invitation { by, issued_ms, expires_ms };
+            for &server in servers {
+                self.invite(Identity::Cache(server).to_string(), invitation.clone());
             }
-            Administration::Enrol { token, key, .. } => {
-                self.spend(&act.actor.name, token, key, now_ms)
-            }
-            Administration::RenewCertificate { key, .. } => {
-                self.renew(&act.actor.name, key, now_ms)
-            }
-            _ => Ok(()),
         }
     }
 
-    fn invite(&mut self, server: String, expires_ms: u64, now_ms: u64) {
+    fn invite(&mut self, server: String, invitation: Invitation) {
         if self.servers.len() == MAX_SERVERS {
             let mut all = Vec::from_iter(std::mem::take(&mut self.servers));
             all.sort_by_key(|(_, it)| it.active_ms);
             self.servers = all.into_iter().skip(MAX_SERVERS / 10).collect();
         }
         let server = self.servers.entry(server).or_default();
-        server.tokens = server.unspent(now_ms).saturating_add(1);
-        server.tokens_expire_ms = expires_ms.max(server.tokens_expire_ms);
-        server.active_ms = now_ms;
+        server.active_ms = invitation.issued_ms;
+        server.unused.retain(|it| it.expires_ms > invitation.issued_ms);
+        push_bounded(&mut server.unused, invitation);
     }
 
+    /// `may_operate` judges whoever issued a token by their rights now, and their credential as of then.
+    ///
     /// The same key again is a server that lost the reply. A certificate for that key is of no use
     /// to anybody else.
-    fn spend(&mut self, server: &str, token: &str, key: &str, now_ms: u64) -> Result<(), Refusal> {
+    pub(crate) fn spend(
+        &mut self,
+        (server, token, key): (&str, &str, &str),
+        now_ms: u64,
+        may_operate: impl Fn(&Actor, u64) -> bool,
+    ) -> Result<(), Refusal> {
         if let Some((first, _)) = self.spent.get(token) {
             let why = "this token has been used already. If not by you, revoke the server";
             return (first == key).then_some(()).ok_or_else(|| Refusal::Invalid(why.to_owned()));
         }
-        let server = self.servers.get_mut(server).filter(|it| it.unspent(now_ms) > 0);
-        let server = server.ok_or_else(|| unknown("unused token"))?;
+        let is_valid =
+            |it: &Invitation| now_ms < it.expires_ms && may_operate(&it.by, it.issued_ms);
+        let found = self.servers.get_mut(server);
+        let found = found.and_then(|it| Some((it.unused.iter().position(is_valid)?, it)));
+        let (place, server) =
+            found.ok_or_else(|| unknown("unused token from a current operator"))?;
         // Only when full, since to a clock that is ahead every token looks expired.
         if self.spent.len() == MAX_SPENT {
             let spent = std::mem::take(&mut self.spent).into_iter();
@@ -92,25 +101,23 @@ impl Enrolments {
             return Err(Refusal::Invalid(format!("{MAX_SPENT} enrolments in 8 days are the most")));
         }
         self.spent.insert(token.to_owned(), (key.to_owned(), now_ms));
-        if server.keys.len() == KEYS_EACH {
-            server.keys.remove(0);
-        }
-        server.keys.push(key.to_owned());
-        server.tokens -= 1;
+        server.unused.remove(place);
+        push_bounded(&mut server.keys, key.to_owned());
         Ok(())
     }
 
-    fn renew(&mut self, server: &str, key: &str, now_ms: u64) -> Result<(), Refusal> {
+    pub(crate) fn renew(&mut self, server: &str, key: &str, now_ms: u64) -> Result<(), Refusal> {
         let server = self.servers.get_mut(server).filter(|it| it.keys.iter().any(|it| it == key));
         server.ok_or_else(|| unknown("such key"))?.active_ms = now_ms;
         Ok(())
     }
 }
 
-impl Enrolled {
-    fn unspent(&self, now_ms: u64) -> u32 {
-        if now_ms < self.tokens_expire_ms { self.tokens } else { 0 }
+fn push_bounded<T>(list: &mut Vec<T>, newest: T) {
+    if list.len() == MAX_EACH {
+        list.remove(0);
     }
+    list.push(newest);
 }
 
 fn unknown(what: &str) -> Refusal {
@@ -121,12 +128,16 @@ fn unknown(what: &str) -> Refusal {
 mod tests {
     use super::*;
 
+    fn invitation(issued_ms: u64) -> Invitation {
+        Invitation { by: Actor::root(), issued_ms, expires_ms: issued_ms + 1 }
+    }
+
     #[test]
     fn a_full_list_forgets_only_tokens_that_have_expired() {
         let mut all = Enrolments::default();
         let mut spend = |token: &str, key: &str, now_ms: u64| {
-            all.invite("web".into(), u64::MAX, now_ms);
-            all.spend("web", token, key, now_ms)
+            all.invite("web".into(), invitation(now_ms));
+            all.spend(("web", token, key), now_ms, |_, _| true)
         };
         for token in 0..MAX_SPENT as u64 {
             spend(&token.to_string(), "first", token).unwrap();
@@ -140,13 +151,13 @@ mod tests {
     #[test]
     fn expired_tokens_stay_so_and_a_server_that_renews_outlasts_idle_ones() {
         let mut all = Enrolments::default();
-        all.invite("web".into(), 1, 0);
-        all.spend("web", "late", "key", 1).unwrap_err();
-        all.invite("web".into(), 9, 2);
-        all.spend("web", "second", "key", 2).unwrap();
-        all.spend("web", "forged", "other", 2).unwrap_err();
+        all.invite("web".into(), invitation(0));
+        all.spend(("web", "late", "key"), 1, |_, _| true).unwrap_err();
+        all.invite("web".into(), invitation(2));
+        all.spend(("web", "second", "key"), 2, |_, _| true).unwrap();
+        all.spend(("web", "forged", "other"), 2, |_, _| true).unwrap_err();
         for now_ms in 3..2 * MAX_SERVERS as u64 {
-            all.invite(now_ms.to_string(), 0, now_ms);
+            all.invite(now_ms.to_string(), invitation(now_ms));
             all.renew("web", "key", now_ms).unwrap();
         }
         assert!(all.servers.len() <= MAX_SERVERS);

@@ -110,9 +110,11 @@ impl State {
             }
             Administration::Review { position: of } => self.review(at, edition, &act, of),
             // A server proves its name on its link, and needs no right.
-            Administration::Enrol { .. } | Administration::RenewCertificate { .. } => {
-                let admitted = self.mode.admit_act(&act.action);
-                admitted.and_then(|()| self.enrolments.apply(&act, now_ms)).map(|()| Done::Now)
+            Administration::Enrol { ref token, ref key, .. } => {
+                self.enrol((&act.actor.name, token, key), edition, now_ms)
+            }
+            Administration::RenewCertificate { ref key, .. } => {
+                self.enrolments.renew(&act.actor.name, key, now_ms).map(|()| Done::Now)
             }
             _ => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
@@ -123,7 +125,7 @@ impl State {
                     .and_then(|()| administrators.apply(position, &act, min_retention, context));
                 let done =
                     done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
-                let done = done.and_then(|done| self.enrolments.apply(&act, now_ms).map(|()| done));
+                let done = done.inspect(|_| self.enrolments.note_tokens(&act, now_ms));
                 done.inspect(|_| self.change_mode(&act.action))
             }
         };

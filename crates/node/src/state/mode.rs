@@ -22,10 +22,9 @@ impl Mode {
 
     /// A seal stops only the acts that a restore could undo to somebody's advantage.
     pub(super) fn admit_act(self, action: &Administration) -> Result<(), Refusal> {
-        use Administration::{Backup, Release, RenewCertificate, Restore, Roster, Seal};
+        use Administration::{Backup, Release, Restore, Roster, Seal};
         match action {
             Backup {} | Roster(_) | Restore { .. } | Release {} | Seal {} => Ok(()),
-            RenewCertificate { .. } => Ok(()),
             _ => self.admit_change(),
         }
     }
