@@ -98,12 +98,13 @@ impl Judge<'_> {
         let readers = self.readers(model, tuple.to, &label)?;
         let is_removed = !is_written && state.before.contains(tuple) && !state.contains(tuple);
         // A tuple that was spared counts on other objects, or under a pinned model.
-        found.is_unchecked |= !is_written && readers.relations.is_empty() && state.contains(tuple);
+        let is_spared = !is_written && state.contains(tuple);
+        found.is_unchecked |= is_spared && readers.relations.is_empty();
         let (mut unmet, mut is_met) = (None, false);
         for &(definition, subtracts) in &readers.relations {
             // No model says whether a subtracted relation is only a block, or a permission too.
             let is_doubtful = !subtracts && marks.can_deny && !marks.can_grant;
-            if is_doubtful && is_written {
+            if (is_doubtful && is_written) || (subtracts && is_spared) {
                 continue;
             }
             let relation = model.plan().definitions[definition]

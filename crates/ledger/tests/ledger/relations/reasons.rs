@@ -273,7 +273,8 @@ fn an_offboarding_spares_only_what_a_block_depends_on() {
     let found = node.warnings(revoke_all("ana"));
     assert_eq!(found, ["allowed user:ana member group:nights"]);
     assert_eq!(treated(&node), [2, 4]);
-    assert_eq!(node.receipt(json!([revoke_all("group/agency")])).still_allowed, []);
+    let receipt = node.receipt(json!([revoke_all("group/agency")]));
+    assert_eq!([receipt.still_allowed, receipt.still_denied], [[], []]);
     assert_eq!(treated(&node), [0; 0]);
 }
 
