@@ -65,7 +65,7 @@ impl<'a> Access<'a> {
 
     /// Whether a deleted user's name has tuples which were spared because they can deny, and which
     /// would give its next holder access.
-    pub(crate) fn bequeaths_access(&self, name: &Name) -> bool {
+    pub(crate) fn leaves_access(&self, name: &Name) -> bool {
         self.is_deactivated(name) && self.tuples(name).any(|it| it.can_deny && it.can_grant)
     }
 

@@ -64,7 +64,7 @@ impl Error {
     }
 
     /// The next holder of this name would inherit access.
-    pub(crate) fn bequeathed(name: &str) -> Self {
+    pub(crate) fn would_inherit(name: &str) -> Self {
         let detail = format!(
             "{name:?} has tuples from its last holder that both deny and give access; an \
              administrator can delete them, or hand them over with `inforce join NAME {ADOPTABLE}`"

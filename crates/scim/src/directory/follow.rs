@@ -1,0 +1,61 @@
+//! Keeps the directory in step with what administrators change by hand.
+
+use std::collections::HashSet;
+
+use inforce_api::DEACTIVATED;
+use inforce_ledger::{Edition, Ledger, Op};
+
+use super::Directory;
+use crate::Kind;
+
+impl Directory {
+    /// Takes note of an administrator's `changes`, which `ledger` has just applied.
+    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger, edition: Edition) {
+        if edition >= Edition::Third {
+            self.forget_vacated(changes);
+            for change in changes {
+                if let Op::Join { group, .. } = *change {
+                    self.plain_groups.insert(group);
+                }
+            }
+        }
+        if edition >= Edition::Second {
+            self.note_deactivations(changes, ledger);
+        }
+    }
+
+    /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
+    /// Their names may be somebody else's by now, whom a request for the old id must not reach.
+    fn forget_vacated(&mut self, changes: &[Op<'_>]) {
+        for run in changes.windows(3) {
+            // Exactly what `vacate` and `deactivate` write.
+            if let [
+                Op::RevokeAll { subject: vacated },
+                Op::Suspend { subject: DEACTIVATED },
+                Op::Join { subject, group: DEACTIVATED },
+            ] = *run
+                && vacated == subject
+                && let Some((id, _)) = self.user(subject)
+            {
+                self.take(id);
+                self.unlink(id);
+            }
+        }
+    }
+
+    /// Shows as inactive the users whom `changes` have deactivated. A provider that sends back what
+    /// it read then lets nobody in.
+    fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        let mut seen = HashSet::new();
+        for change in changes {
+            if let Op::Join { subject, group: DEACTIVATED } = *change
+                && seen.insert(subject)
+                && let Some((id, record)) = self.user(subject)
+                && ledger.is_member(subject, DEACTIVATED)
+            {
+                let record = record.deactivated();
+                self.records[Kind::User as usize].insert(id, record.into());
+            }
+        }
+    }
+}
