@@ -12,6 +12,7 @@ mod pages;
 pub(crate) mod proof;
 mod queries;
 mod sweep;
+mod tuple;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -30,9 +31,9 @@ pub(crate) use self::blocks::{Blocks, Harmless};
 pub use self::judge::type_check;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
 pub use self::pages::{Selection, TupleCursor};
-pub use self::queries::StoredTuple;
 pub(crate) use self::queries::from_user;
 use self::sweep::Sweep;
+pub use self::tuple::StoredTuple;
 use crate::{Fact, Op, Request, TupleKey};
 
 /// The most stores of a cluster.

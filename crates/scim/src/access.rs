@@ -188,9 +188,11 @@ impl<'a> Access<'a> {
             let unspellable = || Error::unspellable(&tuple);
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
             // Whether the new name has the tuple already or not, no block may get weaker.
-            match pin.twin(&moved) {
-                Some(twin) if twin.covers(&moved) => {}
-                Some(twin) if !moved.covers(&twin) => return Err(Error::Taken("name".to_owned())),
+            match pin.find_tuple(&moved) {
+                Some(existing) if existing.covers(&moved) => {}
+                Some(existing) if !moved.covers(&existing) => {
+                    return Err(Error::Taken("name".to_owned()));
+                }
                 _ => self.push(moved.write(None).ok_or_else(unspellable)?)?,
             }
             self.push(tuple.delete().ok_or_else(unspellable)?)?;
