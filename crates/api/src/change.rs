@@ -63,7 +63,7 @@ pub enum Change {
     Revoke { subject: Name, action: Name, resource: Name },
     /// Removes every grant and membership of `subject`. Its own members and any suspension stay,
     /// and so does an identity provider's deactivation. In every store it removes the tuples whose
-    /// user it is, except those that can deny.
+    /// user it is, except those that a block depends on.
     RevokeAll { subject: Name },
     /// Locks `subject` out whatever it holds, and all its members, however deeply nested.
     Suspend { subject: Name },
