@@ -9,7 +9,12 @@ use crate::harness::{Cluster, copy_dir, files, name, until};
 
 /// The case that loses data under plain Raft. Only nodes 0 and 1 hold the last changes; then node
 /// 1 forgets them while node 0 is down, and could elect node 2, which never had them.
-async fn a_forgetful_node_waits_for_the_only_good_copy(forget: impl FnOnce(&Cluster)) {
+async fn a_forgetful_node_waits_for_the_only_good_copy(forget: impl Fn(&Cluster)) {
+    tokio::join!(forget_and_wait(&forget, &[]), forget_and_wait(&forget, &[1, 2]));
+}
+
+/// Nodes that only restart keep their watermarks, and are held back by other rules than `rebooted`.
+async fn forget_and_wait(forget: impl Fn(&Cluster), rebooted: &[usize]) {
     let cluster = Cluster::start(3, Some(100)).await;
     cluster.write(0, 150).await;
     cluster.agree(0..3).await;
@@ -24,9 +29,13 @@ async fn a_forgetful_node_waits_for_the_only_good_copy(forget: impl FnOnce(&Clus
     cluster.stop(0).await;
     cluster.stop(1).await;
     forget(&cluster);
-    (1..3).for_each(|node| cluster.reboot(node));
+    rebooted.iter().for_each(|node| cluster.reboot(*node));
     (1..3).for_each(|node| cluster.boot(node));
-    cluster.reaches(1..3, |phase| *phase == Phase::WaitingFor([name(0)].into())).await;
+    let is_waiting = |phase: &Phase| *phase == Phase::WaitingFor([name(0)].into());
+    cluster.reaches(1..3, is_waiting).await;
+    // A node that wrongly goes on may wait at first too, for up to D6's 3 s.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.reaches(1..3, is_waiting).await;
     cluster.boot(0);
     cluster.agree(0..3).await;
 }
