@@ -1,5 +1,6 @@
 //! The one writer of a region, and the order in which it makes things visible.
 
+use std::collections::VecDeque;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -25,8 +26,8 @@ pub struct Writer {
     /// Where the region is to be installed, until it has been.
     place: Mutex<Option<PathBuf>>,
     position: Position,
-    /// The positions that are or were pinned, oldest first.
-    pins: Mutex<Vec<Arc<Position>>>,
+    /// The positions that are or were pinned, oldest first and each once.
+    pins: Mutex<VecDeque<Arc<Position>>>,
     condition: Condition,
 }
 
@@ -127,8 +128,10 @@ impl Writer {
 
     /// Keeps the present state readable from any thread. It copies nothing.
     pub fn pin(&self) -> Pinned {
-        let position = Arc::new(self.position);
-        self.pins.lock().unwrap_or_else(PoisonError::into_inner).push(Arc::clone(&position));
+        let mut pins = self.pins.lock().unwrap_or_else(PoisonError::into_inner);
+        let shared = pins.pop_back_if(|pin| **pin == self.position);
+        let position = shared.unwrap_or_else(|| Arc::new(self.position));
+        pins.push_back(Arc::clone(&position));
         let (region, id_limits) = (Arc::clone(&self.region), self.store.id_limits());
         Pinned { region, position, id_limits, shortcuts: Arc::default() }
     }
@@ -178,11 +181,12 @@ impl Writer {
         Ok(())
     }
 
+    /// Looks no further than that pin: while a node replays its log, thousands wait behind it.
     fn oldest_pin(&mut self) -> Option<Position> {
         let pins = self.pins.get_mut().unwrap_or_else(PoisonError::into_inner);
         // Unlike a look at the count, `get_mut` orders a dropped pin's reads before our reuse.
-        pins.retain_mut(|pin| Arc::get_mut(pin).is_none());
-        pins.first().map(|pin| **pin)
+        while pins.pop_front_if(|pin| Arc::get_mut(pin).is_some()).is_some() {}
+        pins.front().map(|pin| **pin)
     }
 
     fn refuse_if_forked(&self) -> Result<(), WriteError> {

@@ -1,6 +1,7 @@
 //! The index against its reference model, on random histories.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use inforce_index::{Delta, Edge, Id, Relation, Space, Verdict, View, Writer};
 use inforce_protocol::Position;
@@ -202,5 +203,21 @@ fn a_pin_is_not_slowed_by_the_versions_written_since() {
     (0..100_000).for_each(|_| apply(&mut writer, &ana_reads_chart(false)));
     for _ in 0..1_000_000 {
         assert!(pinned.view().contains(Edge::grant(Id(0), Id(0), Id(0))));
+    }
+}
+
+/// As when a node replays its log, and each write holds a pin until its receipt is ready.
+#[test]
+fn the_writer_is_not_slowed_by_the_pins_that_are_held() {
+    let (mut writer, mut pins, began) = (open_writer(None), Vec::new(), Instant::now());
+    for nth in 0..300_000 {
+        apply(&mut writer, &ana_reads_chart(nth % 2 == 0));
+        pins.push(writer.pin());
+        drop(writer.pin());
+        // A look at every pin for every write takes minutes, and all else under 1 s.
+        assert!(began.elapsed() < Duration::from_secs(60), "only {nth} writes so far");
+    }
+    for (nth, pinned) in pins.iter().enumerate().rev().take(1_000) {
+        assert_eq!(pinned.view().contains(Edge::grant(Id(0), Id(0), Id(0))), nth % 2 == 0);
     }
 }
