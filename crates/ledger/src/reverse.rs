@@ -16,6 +16,9 @@ use crate::region::new_region;
 /// Enough to repay starting a thread, and few enough for a reader to apply in milliseconds.
 const BACKLOG: usize = 4_096;
 
+/// A backlog that takes less time to apply than a busy machine takes to run a new thread.
+const SHORT_BACKLOG: usize = 256;
+
 /// The lock is never contended. It only lets a shared ledger be pinned.
 pub(crate) struct Reverse(Mutex<Lagging>);
 
@@ -62,9 +65,13 @@ impl Reverse {
         this.writer.insert(writer.expect("the node is out of memory")).pin()
     }
 
-    /// The same pin, from a thread, so that the log does not wait for the backlog.
+    /// The same pin, from a thread if the log would otherwise wait for a long backlog.
     pub(crate) fn pin_later(&self) -> io::Result<mpsc::Receiver<Pinned>> {
         let (pinned, pin) = mpsc::sync_channel(1);
+        if self.0.lock().is_nearly_current() {
+            _ = pinned.send(self.pin());
+            return Ok(pin);
+        }
         let mut this = self.0.lock();
         // Shared, so that the state comes back if no thread can be started.
         let earlier = Arc::new(Mutex::new(std::mem::take(&mut *this)));
@@ -81,6 +88,11 @@ impl Reverse {
 }
 
 impl Lagging {
+    fn is_nearly_current(&self) -> bool {
+        self.backlog.len() <= SHORT_BACKLOG
+            && self.working.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
     fn take_writer(&mut self) -> Result<Writer, WriteError> {
         match self.working.take() {
             Some(thread) => thread.join().unwrap_or(Err(WriteError::Poisoned)),
@@ -103,4 +115,26 @@ fn apply(mut writer: Writer, backlog: Vec<(Edge, bool)>) -> Result<Writer, Write
     }
     writer.apply(&delta.encode(), writer.position().next())?;
     Ok(writer)
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_index::{Id, Relation};
+
+    use super::*;
+
+    /// The next `pin` waits for that thread, so a replay went at the pace of the scheduler.
+    #[test]
+    fn only_a_long_backlog_gets_a_thread() {
+        for edges in [SHORT_BACKLOG, SHORT_BACKLOG + 1] {
+            let (mut reverse, mut delta) = (Reverse::new(new_region().unwrap()), Delta::default());
+            for member in 1..=edges as u32 {
+                delta.set_edge(Edge::link(Relation::Groups, Id(member), Id(0)), true);
+            }
+            reverse.follow(&delta).unwrap();
+            let pinned = reverse.pin_later().unwrap().recv().unwrap();
+            assert_eq!(pinned.view().edges(Relation::Members, Id(0)).count(), edges);
+            assert_eq!(reverse.0.get_mut().working.is_some(), edges > SHORT_BACKLOG);
+        }
+    }
 }
