@@ -71,6 +71,13 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | A cut left servers with torn checkpoints, so they downloaded the state. The nodes' saved ranges were not synced either. | [Both are synced.](starting.md#real-power-loss) | `a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_its_ranges` in `crates/cli/tests/cluster/disks.rs` |
 | A server that had to download waited up to 3 s for the dead node, on each round of the nodes. | It dials the next after 250 ms. | `a_silent_node_holds_up_no_other_and_a_slow_one_is_not_given_up` in `crates/cache/src/backoff.rs` |
 
+## By a second, independent checker
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| On a busy machine a node took 4 to 6 s to replay 50,000 entries, and after a power cut checks were refused for up to 9 s. Each suspension started a thread for its receipt, and the next write that read the reverse index waited for it to be scheduled. | [A short backlog is applied in place.](starting.md#a-mixed-log) | `only_a_long_backlog_gets_a_thread` in `crates/ledger/src/reverse.rs` |
+| During a replay, each write looked at the pins of up to 8,192 writes that waited for their receipts. | It looks only at the oldest. | `the_writer_is_not_slowed_by_the_pins_that_are_held` in `crates/index/tests/index/model.rs` |
+
 ## By the test of another release's disk
 
 | what went wrong | the fix | test |

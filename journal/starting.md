@@ -51,6 +51,14 @@ The next step would be to load the snapshot while the log is read and repaired, 
 The page cache survives these cuts. After a real one, a node first reads 0.6 GB from its disk, and an agent 0.3 GB.
 An agent loads its checkpoint at a low priority. With the machine's load above 100, that 1.1 s of CPU took up to 13 s.
 
+## A mixed log
+
+The figures above are for logs of grants. A log that also has suspensions, roles, parents and tuples replayed far more slowly: 4.6 s for 44,000 entries at a load of 60 to 75,
+though the state machine's thread ran for only 1.1 s. We first blamed the pins of waiting receipts, which every write scanned. That was 12% of one profile, and mending it changed no start.
+The rest was waiting: the replay started 3,000 threads, each to pin the reverse index for one receipt, and a `define_role` or a `set_parent` then waited for the last of them to get a core.
+A backlog of up to 256 edges is now applied in place. That log then took 0.6 and 0.65 s, against 1.6 and 2.4 s in alternate runs, at a load of about 80.
+The longest log has nearly 3 times as many entries, and has not been timed with such a mix.
+
 ## Real power loss
 
 We had left checkpoints and saved ranges unsynced, since losing one only costs a download. But a power cut hits every machine at once. On separate machines, whose disks dropped
