@@ -110,6 +110,73 @@ whose window was four packets, with about 250 KB or more queued behind it.** Tha
 mechanism, and three steps a run were too few to see it. A batch can cross between the sites four times, from the administrator to a node, to the leader, to its followers and to a cache, and three such pauses
 would make the 875 ms. We never saw three in a row, and the failed run has no record of its sockets, so this is likely and no more. We changed nothing: the longest waits with CUBIC were no shorter.
 
+## Short leases
+
+[Adaptive leases](short-leases.md) against `b708eb6`, whose lease is a fixed 500 ms. Every run had 1,200 agents, 9,600 workers, 2 million checks and 500 changes a second, and default flags.
+No answer in the later runs was stale or wrong. Hosts differ by up to a factor of 2 in speed, and waits follow the CPU time that they steal.
+
+### As first built
+
+21 machines with much stolen time, in 3 alternating rounds. *At once* is the variant at `88af7cd`, which sends grants without waiting for a range. The raw output of these runs is lost.
+
+| | adaptive | at once | `b708eb6` |
+| --- | --- | --- | --- |
+| steady, p50/p99 | 81/168, 53/123, 44/102 | 70/182, 79/147, 63/161 | 75/202, 120/422, 71/246 |
+| storm, p99 | 430, 154, 135 | 362, 314, 127 | 441, 435, 451 |
+| a rack cut off, p99 | 617, 89, 121 | | 368, 650, 352 |
+| 300 killed, p99 | 524, 230, 213 | | 229, 552, 328 |
+| bursts of 20,000 | 264 to 565 | | 201 to 269 |
+| bursts of 200,000 | 1,430 and 2,144, no refusal | | 1,941 and 1,912; 2,747 checks refused |
+
+The first round missed 3 targets: 200 ms for the storm, and 350 ms for the rack and for the 300. Bursts of 20,000 were slower, which is also a miss.
+
+### On 16 machines
+
+3 nodes of 8 cores, the load on 4 cores, and 12 machines of 6 cores for the servers; 11 in each second pair, after one was lost. In each run the worst machine lost 0.9 to 2.3 cores to its host.
+The build is `4585b4c` with the changes of `967e18e` and `c1568b1`. Scenarios lasted 10 or 12 s. There are 2 runs of each, and not 3.
+
+| | target | adaptive | `b708eb6` |
+| --- | --- | --- | --- |
+| steady, p50/p99 | no worse | 42/126, 33/61 | 40/67, 59/187 |
+| storm, p99 | 200 | 107, 107 | 476, 420 |
+| a rack cut off, p99 | 350 | 83, 119 | 439, 435 |
+| 300 killed, p99 | 350 | 144, 187 | 313, 435 |
+| bursts of 20,000 | no slower | **356 to 398, 198 to 322** | 187 to 218, 194 to 219 |
+| bursts of 200,000 | no slower | **2,020 to 2,307**, 1,564 to 1,631 | 1,619 to 1,732, 1,672 to 1,700 |
+| healthy checks refused, in all of these | 0 | 0, 0 | 41, 623, all in the large bursts |
+
+The steady wait was worse in one pair and better in the other; 3 more steady runs of the adaptive build gave 52/106, 40/106 and 51/112. **Bursts miss their target**, as in the first runs. We have no profile of that.
+In the slowest run the ordinary writes' median doubled too, while the agents' CPU time halved, so our guess is that the batch interval had grown.
+
+**A storm of 10 minutes** had waits of 50/180. Of 1,192,896,984 healthy checks none was refused, and 4,859 waited, or 0.4 in 100,000 against a bound of 10. The p99.9 was 792 and the longest wait 1,388.
+In each of the 10 seconds that had a wait of over 300, some machine lost 2 to 3.6 cores.
+
+**A feeder killed or frozen** for 3 s, 4 times in 45 s, refused none of 90 million checks. The waits were 49/155 and 63/240, and 668 and 366 checks waited.
+Our first 2 runs of this looked just as good, but their faults had never fired: they are 2 of the steady runs above.
+
+| network | build | steady, p50/p99 | storm, p99 | slowest burst | refused |
+| --- | --- | --- | --- | --- | --- |
+| 1% of packets lost, each way | adaptive | 84/171, 71/135 | 152, 128 | 270, 229 | 0 |
+| | `b708eb6` | 74/134 | 420 | 273 | 0 |
+| 2 sites, 30 ms apart | adaptive | 133/419, 116/200 | 389, 305 | 464, 256 | 0 |
+| | `b708eb6` | 91/132 | 450 | 255 | 0 |
+
+Each run made 72 million healthy checks, of which at most 343 waited. In one burst scenario with loss, the ordinary writes' p99 was 846, and we do not know why. Packets were of up to 60,000 bytes, and the kernels resend early.
+**Distance costs the adaptive build more than the old one**: the median lease grew to 165 to 215 ms, some reached 1.5 s, and the steady wait was longer in both runs.
+
+### With the policy for overload
+
+`8915a91` includes [that policy](overload.md) (`36f9ed1`). It had 1 run of each kind, on 16 other machines, none of which lost over 0.8 cores. No healthy check was refused, with a frozen feeder either. **But it is slower under faults.**
+
+| | steady, p50/p99 | storm, p99 | bursts | other p99s |
+| --- | --- | --- | --- | --- |
+| a clean network | 40/61 | 122 | 209 to 227; 200,000 in 2,092 to 2,118 | a rack cut off 64; 300 killed **515**; a feeder frozen 268 |
+| 1% lost | 76/189 | **833** | 320 | |
+| 30 ms apart | 143/265 | **1,281** | 346 | |
+
+In each bold case some leases had grown to 1.5 s, and across 30 ms the median lease was 375 ms. Those storms cost more than `b708eb6`'s, and the 300 miss their target.
+We suspect that the policy takes distance and loss for congestion, but have not run it beside its parent.
+
 ## Not done
 
 The run on 300 machines, for want of machines. We asked for 79 to 304 of them twelve times, over several hours; no more than 36 were ever offered. With 41 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.

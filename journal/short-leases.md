@@ -2,7 +2,7 @@
 
 Figures are ours unless they are said to come from the design study. They are **single runs** of 5 to 8 s, taken to choose a direction, mostly on
 builds with extra counters. *Full* is 1,200 agents and 9,600 workers on a 32-core virtual machine, whose host stole 1 to 164 CPU-seconds a run.
-[docs/performance.md](../docs/performance.md) has the repeated runs, and [real machines](real-machines.md) the runs across a network. Waits are in ms.
+[docs/performance.md](../docs/performance.md) has the repeated runs, and [real machines](real-machines.md#short-leases) the runs across a network. Waits are in ms.
 
 ## The problem
 
@@ -43,7 +43,7 @@ A shorter interval buys nothing: the fan-out slows by what the interval saves. A
 
 **Grants sent at once**, and not with the next range, is commit `88af7cd`, removed in `f69c5e1`. It allows a lease of 3 intervals instead of 4.5, and wakes each
 cache twice. On 21 machines its first 2 storms gave a p99 of 362 and 314, against 430 and 154, and neither variant refused a check. Stolen CPU time swamped
-that difference, and the variant's agents used 10 to 20% more CPU, so it went. [Real machines](real-machines.md) has every round.
+that difference, and the variant's agents used 10 to 20% more CPU, so it went. [Real machines](real-machines.md#short-leases) has every round.
 
 ## Overload
 

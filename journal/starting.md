@@ -59,8 +59,24 @@ The rest was waiting: the replay started 3,000 threads, each to pin the reverse 
 A backlog of up to 256 edges is now applied in place. That log then took 0.6 and 0.65 s, against 1.6 and 2.4 s in alternate runs, at a load of about 80.
 The longest log has nearly 3 times as many entries, and has not been timed with such a mix.
 
+## On 8 cores
+
+`inforce-lab bench power-cut` on 8 cores, which the 5 nodes and 2 agents share. Checks, and in brackets the usual wait, in seconds. The host stole up to 3 cores at times, more often from `b708eb6`.
+
+| the log at the cut | `b708eb6` | `ef86f0f`, 3 runs |
+| --- | --- | --- |
+| longest, of single changes | 11.1 (9.8) | 5.1, 4.8, 5.0 (4.6 to 4.8) |
+| longest, of requests of 20,000 changes | 17.6 (17.6) | 5.4, 5.7, 5.7 (5.4 to 5.6) |
+| just after a snapshot | 10.8 (9.7) | 2.5, 2.6, 3.5 (2.3 to 3.6) |
+
+**Checks miss their 4 s with the longest log.** Writes are back with the checks, so they meet theirs. The replay is about half of the time.
+
 ## Real power loss
 
 We had left checkpoints and saved ranges unsynced, since losing one only costs a download. But a power cut hits every machine at once. On separate machines, whose disks dropped
-the unsynced writes of the last minute or so, the servers came back with torn checkpoints or none. A checkpoint is written every few minutes, so a good part of a fleet would download 0.3 GB each, and all of it
+the unsynced writes of the last minute or so, the servers came back with torn checkpoints or none. A checkpoint is written every few minutes, so a good part of a fleet could download 0.3 GB each, and all of it
 if the cut followed a snapshot. Both files are now synced, on threads that nothing waits for. A killed process keeps the page cache, so no earlier test could have seen this.
+The sync may cost a little where 200 agents share the nodes' disk. In 6 pairs of runs the steady p99 was 51 to 111 ms with it and 38 to 86 without, and it lost 4 pairs. With `restart-empty` it lost 3.
+
+Then 5 nodes of 4 cores and 2 servers lost power with 60 million grants, 500,000 idempotency keys and empty page caches, under 100 writes a second. The logs held 125,000 to 205,000 entries, which is more than a node keeps.
+In 3 cuts checks were back after 5.7, 5.5 and 4.8 s, and writes 0.2 to 0.5 s sooner; no server downloaded. So cores of its own do not bring a node under 4 s: it reads its log for up to 1 s, and then loads and replays for about 3 to 4 s.

@@ -73,6 +73,25 @@ With 1 grant, in a debug build on a crowded machine, these were the times from s
 | 1 of 3 dead, and a second process restarts | 0.4 to 0.8 s | 2.0 to 2.1 s |
 | 4 of 5 return with no watermarks | 3.5 to 4.1 s | 3.5 to 4.1 s |
 
+## Real power loss
+
+Each node had a machine of its own, whose disk dropped all unsynced writes; a file that was never synced lost every line in each cut. The tmpfs was emptied as by a reboot, and the absent node was silent.
+`inforce-lab verify administer` sent 500 requests a second, and 6 probes on 3 servers recorded their checks (`ef86f0f`). Times are seconds from the last start, until the last probe answered.
+
+| case | times | checks | writes |
+| --- | --- | --- | --- |
+| 5 nodes and all servers cut; one node, the leader or a follower, stays away for 17 s | 3 | 7.4, 6.1, 7.4 | 4.0, 4.9, 5.6 |
+| the same, and the leader's machine is destroyed | 1 | 5.9 | 4.0 |
+| only the 5 nodes cut; the leader stays away | 1 | 3.9 | 3.9 |
+| 1 of 3 dead, and another process killed, or both | 3 | 1.3, 0.9, 2.2 | 2.0 |
+| the same, and its unsynced writes dropped, but not its watermark | 2 | 1.6, 1.7 | 2.0 |
+
+**No acknowledged write was lost, and no answer was stale**: the checker passed 113,622 writes and 5.7 million answers. But servers that had lost power answered up to 3.4 s after writes were back.
+[Their checkpoints were torn](starting.md#real-power-loss), and each round of the nodes for a snapshot waited 2 to 3 s for the silent one. A cache now dials the next node after 250 ms. We did not repeat these runs after the 2 fixes.
+
+With 60 million grants and a long log, 4 of 5 nodes served again after **9.3 s**, twice. That leaves little of the 10 s. A node reads its log for 0.5 s, waits for D6 until 4.2 s, and only then loads its state, for 3.5 to 5.8 s.
+Loading during the wait should save about 3 s. We have not tried it, since the repair may still replace the disk.
+
 ## Limits
 
 - The simulation has no joint memberships, holds or clock drift, and its syncs are atomic. Scripts and real clusters test all but the drift.

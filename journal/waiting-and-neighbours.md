@@ -55,3 +55,17 @@ All are rough: they were measured on a 32-core machine with a load average of 12
 
 That p99 misses the target of 2 ms. In the same runs a worker started its checks 20 to 25 ms late at p99, so this machine could not have shown 2 ms.
 With `--servers 200 --seed 4` no check went unanswered either. The p99 was 22, 21 and 5.0 ms, with workers 25, 23 and 1.3 ms late.
+
+### On quiet machines
+
+Release builds of `ef86f0f` on virtual machines of 8 cores, whose hosts stole next to nothing, with `--fallback` and 20 s a scenario. **No check went unanswered, and no healthy check waited or was refused.** The table has the p99 of checks by a neighbour, in ms.
+
+| fleet | storm | rolling-upgrade | restart-empty |
+| --- | --- | --- | --- |
+| 16 servers, 60 million grants | 0.51, 3.2, 0.56 | 2.5, 1.8, 0.92 | 2.4, 4.7, 7.1 |
+| 100 servers | 2.9, 2.6 | 10, 12 | 25, 29 |
+| 300 servers, as crowded as 1,200 on 32 cores | 11, 10, 285 | 76, 36, 38 | 76, 52, 71 |
+
+**The target of 2 ms is met only in 4 runs of the smallest fleet.** With 300 servers the cores are all busy, and a worker starts its own checks 9 to 29 ms late at p99; in the storm that gave 285, it was 168 ms late.
+Checks fall back just while restarting agents load their state on the same cores. Neighbours on other machines would not share that load, but we have not measured them.
+The neighbours' leases do suffer on the crowded machine: in a rolling upgrade the median grew to 161 to 249 ms, and the wait's p99 to 208 to 463.
