@@ -76,10 +76,22 @@ So the membership of a team that is really blocked still stays, with what it gra
 
 ## How fast it is
 
-[`inforce-lab bench models`](../docs/benchmark.md#models) on a 32-core AMD EPYC virtual machine that ran nothing else. Each dataset had 3 nodes, 2 servers and 60.2 to 60.8 million tuples.
+[`inforce-lab bench models`](../docs/benchmark.md#models) on a 32-core AMD EPYC virtual machine that ran nothing else. Each dataset had 3 nodes, 2 servers and 59.9 to 60.8 million tuples.
 Cells list 3 turns of 300,000 checks, or the medians of 3 turns of 5 bursts. Every answer was right.
 
-At commit 72f2426, in 2 runs (the first 3 rows, and the last 2):
+At commit 4708618, all 5 at once, which took 8 minutes and 76 GB:
+
+| | region | check p50, µs | check p99, µs | 20,000 deletions, ms |
+| --- | --- | --- | --- | --- |
+| grants | 526 MB | 0.94, 0.89, 0.96 | 1.4, 1.5, 1.6 | 91, 81, 87 |
+| the same as tuples | 532 MB | 1.25, 1.33, 1.35 | 2.2, 2.1, 2.3 | 113, 103, 112 |
+| hospital | 2,251 MB | 3.6, 4.0, 3.4 | 8.9, 10.9, 8.2 | 114, 96, 124 |
+| github | 1,302 MB | 3.7, 4.3, 3.6 | 10.1, 12.3, 9.3 | 102, 105, 125 |
+| gdrive | 2,222 MB | 2.3, 2.8, 2.5 | 11.5, 13.2, 12.1 | 104, 105, 123 |
+
+Under the 3 models p99.9 was 40 to 57 µs. A new worker's first 300,000 checks fault pages in, and their p99 was 15 to 19 µs. The worst burst took 119 ms with grants, and 331 ms with tuples.
+
+Earlier, before groups were prefetched, at commit 72f2426, in 2 runs (the first 3 rows, and the last 2):
 
 | | region | check p50, µs | check p99, µs | 20,000 deletions, ms |
 | --- | --- | --- | --- | --- |
