@@ -1,7 +1,7 @@
 # Overload: why starved nodes refused checks, and what stopped it
 
-**Chosen:** a rescue asks only a majority and then waits, feeds and writes yield to a wave of rescues, and a full link gets one range at a time.
-Starved nodes now meet their targets. **Starved links still miss them**, badly so if the changes alone fill the link.
+**Chosen:** a rescue asks only a majority and then waits, and feeds and writes yield to a wave of rescues.
+Starved nodes met their targets in 3 runs of 3, before [part of the change was taken back](#what-was-taken-back). **Starved links still miss them**, badly so if the changes alone fill the link.
 
 Every figure is a **single run** with 1,200 agents and 9,600 workers on a 32-core virtual machine. The variants were switches in a throwaway build with extra
 counters, so they have no commits, and their faults lasted 2 to 10 s. Refusals are per 100,000 healthy checks. The targets are 1,000 in the first 2 s, and 1 afterwards.
@@ -31,7 +31,7 @@ There are two ways to get a long lease to every cache in time. *Directly*, each 
 | the same, without yielding | 9, 1,065 | 73, 328 |
 | with yielding, and no second rescue for 250 ms | 0, 818 | 237, 292 |
 | **and new writes yield too** | 0, 433 | 184, 252 |
-| **as committed** (`36f9ed1`), on a noisier host | 0, 0, 840 | 213, 236, 352 |
+| **`36f9ed1`**, on a noisier host | 0, 0, 840 | 213, 236, 352 |
 | *by the feed:* relayed grants lengthened, and nothing else | 1,770 | 408 |
 | and a majority is asked | 1,324 | 304 |
 | and slow links rest, and no second rescue for 250 ms | 571, 733 | 253, 269 |
@@ -54,7 +54,7 @@ No variant refused anything after the first 2 s. The run with 9 began with lease
 | *by the feed*, and nothing else | 2,604 then 1,520 |
 | and a majority is asked, and slow links rest | 179 then 0 |
 | and spaced by the lag | 417 then 0; 766 then 0 (1 node first); 869 then 0 (rescues put off) |
-| **as committed**, on a noisy host | 10,669 then 9,617; 2,174 then 3,860 |
+| **`36f9ed1`**, on a noisy host | 10,669 then 9,617; 2,174 then 3,860 |
 | the same, held for up to 400 ms | 4,024 then 11,163 |
 | the same, spaced by the lag | 4,558 then 18,027; 5,332 then 13,011; 4,558 then 10,774 (400 ms) |
 
@@ -62,17 +62,29 @@ No variant refused anything after the first 2 s. The run with 9 began with lease
 Two of those runs were traced: they were left 2.4 to 3.4 kB/s for each cache. The fleet fell 2 s behind, and waits reached 17 s. Only slowing the writers can help then,
 and admission control does not, since it lets 39,000 small writes be in flight.
 
-What is committed holds a range until the fleet has the last one. Spacing by the lag goes on after the fleet has caught up: a frozen leader cost 418 ms that way, against 328.
+`36f9ed1` holds a range until the fleet has the last one. Spacing by the lag goes on after the fleet has caught up: a frozen leader cost 418 ms that way, against 328.
 
 **The feed is the better way for starved nodes, and we did not take it.** It gives all 1,200 caches 800 ms whenever the fleet lags by 50 ms, which on a noisy host is often,
 and a server that fails just then costs a write that long. We did not measure that cost. The direct way lengthens only the leases that were about to lapse, and did better on starved links.
 If its margin proves too thin, repeating every request is the next thing to build.
 
+## What was taken back
+
+Every variant above but the first 2 also remembered the peaks of the fleet's lag, so that leases would not follow its sawtooth down. `36f9ed1` did too, held a range until the
+last had arrived, and yielded to a single rescue. We had tried all that only on loopback. On 16 machines it refused nothing, but leases jumped to 1.5 s:
+
+| wait p99, ms | before | `36f9ed1`, 1 run each |
+| --- | --- | --- |
+| storm, with 1% of packets lost | 128 to 152 | 833 |
+| storm, with sites 30 ms apart | 305 to 389 | 1,281 |
+| 300 servers killed | 144 to 187 | 515 |
+
+By our reading, distance and loss lift the peaks above 50 ms all the time, so every rescue got 16 times that. We did not bisect it. The peaks and the stricter hold are gone,
+and feeds yield only to 32 servers or more. **The figures on this page were all taken before that.**
+
 ## Wrong guesses
 
 **That asking a majority would do.** It changed little, because 100 ms later each cache asked again, and asked the node that it had spared. The gain came with waiting for the first answer.
-
-**That a lag is a level.** Under backpressure it is a sawtooth. Leases followed it down to 200 ms, lapsed at the next peak, and set off another wave. The last peak now counts for 500 ms.
 
 **That yielding is harmless.** Feeds that yield make the fleet lag, so one server that kept asking could have kept them waiting for good. Each server now counts once in a spell of congestion.
 

@@ -20,7 +20,7 @@ use inforce_protocol::{FromFeeder, Position, Range};
 use tokio::sync::watch;
 
 pub(crate) use self::batcher::Batcher;
-use self::pacing::Pacing;
+use self::pacing::{LONGEST_INTERVAL, Pacing};
 use self::saved::SavedRanges;
 pub(crate) use self::snapshots::{Snapshot, Snapshots};
 pub(crate) use self::subscriber::Subscriber;
@@ -108,7 +108,7 @@ impl Feed {
     }
 
     fn load(&self) -> FeedLoad {
-        let held_back = self.fleet_lag().batch_interval();
+        let held_back = self.fleet_lag().batch_interval().min(LONGEST_INTERVAL);
         FeedLoad {
             batch_interval: self.pacing.interval(self.subscribers()).max(held_back),
             burst: !self.is_in_force(Position(self.burst_upto.load(Relaxed))),

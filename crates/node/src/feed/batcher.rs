@@ -55,6 +55,7 @@ impl Batcher {
             delta: Delta::default(),
             cut_at: Instant::now(),
             burst_upto: Position::ZERO,
+            timed: (Position::ZERO, Instant::now()),
         };
         thread::Builder::new().name("batcher".into()).spawn(move || pending.run(&queue))?;
         Ok(Self { steps, feed, saved })
@@ -104,6 +105,8 @@ struct Pending {
     cut_at: Instant,
     /// The end of the last range that held a burst.
     burst_upto: Position,
+    /// The end of a range that the fleet is being timed on, and when that was cut.
+    timed: (Position, Instant),
 }
 
 impl Pending {
@@ -114,7 +117,7 @@ impl Pending {
                 let paced = self.feed.pacing.interval(self.feed.subscribers());
                 let wait = match self.cut_at.elapsed() {
                     waited if waited < paced => paced - waited,
-                    waited if self.is_fleet_busy(waited) => LOOK_AGAIN,
+                    waited if waited < LONGEST_INTERVAL && self.is_fleet_busy() => LOOK_AGAIN,
                     _ => break,
                 };
                 steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
@@ -123,10 +126,10 @@ impl Pending {
         }
     }
 
-    /// Whether the fleet is still busy with the last range, having `waited` this long.
-    fn is_fleet_busy(&self, waited: Duration) -> bool {
-        waited < LONGEST_INTERVAL && !self.feed.is_in_force(self.burst_upto)
-            || self.feed.fleet_lag().holds_back(self.from.history.position(), waited)
+    fn is_fleet_busy(&self) -> bool {
+        let (upto, cut_at) = self.timed;
+        !self.feed.is_in_force(self.burst_upto)
+            || self.feed.fleet_lag().holds_back(upto, cut_at.elapsed())
     }
 
     fn take(&mut self, step: Step) {
@@ -155,6 +158,9 @@ impl Pending {
                 self.feed.announce_burst(upto);
             }
             self.cut_at = range.at;
+            if self.feed.fleet_lag().has_reached(self.timed.0) {
+                self.timed = (upto, self.cut_at);
+            }
             self.feed.window.send_modify(|window| range.push_to(window, upto));
             self.from = self.upto.clone();
         }

@@ -3,20 +3,21 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::tuning::{
-    CONGESTED, CONGESTED_RESCUE_FACTOR, LAG_DECAY, LONGEST_ADAPTIVE, LONGEST_HOLD, RESCUES_OVER,
-};
+use super::tuning::{CONGESTED, CONGESTED_RESCUE_FACTOR, LONGEST_ADAPTIVE, RESCUES_OVER};
 use crate::{CacheName, LeaseRequest, Moment, Position, Renewal};
 
 /// A cache that needs this many times the lease that it asks for did not see the congestion coming.
 const SURPRISE_FACTOR: u32 = 3;
+
+/// Fewer rescues than this are what distance and lost packets bring, and cost a node little.
+const LEAST_WAVE: u32 = 32;
 
 /// How far a fleet has got, not counting its slowest quarter.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FleetLag {
     /// What it has applied, unless it has no leaseholders.
     pub reached: Option<Position>,
-    /// For how long the node has been ahead of that, or was at the last peak.
+    /// For how long the node has been ahead of that.
     pub behind: Duration,
     /// Whether caches that congestion took by surprise are still asking for rescues. They have no
     /// lease to spare, so feeds and writes should leave them the node's processor and its link.
@@ -24,15 +25,20 @@ pub struct FleetLag {
 }
 
 impl FleetLag {
-    /// Backpressure: whether to hold the next range back, since the last, which ends at `upto`, has
-    /// been out for this `long`. Writes wait for the fleet anyway, and more would only lengthen its queue.
+    /// Backpressure: whether to hold the next range back, since one that ends at `upto` has been
+    /// out for this `long`. Writes wait for the fleet anyway, and more would only lengthen its queue.
     pub fn holds_back(self, upto: Position, long: Duration) -> bool {
-        self.behind > CONGESTED && long < LONGEST_HOLD && self.reached.is_some_and(|it| it < upto)
+        long > CONGESTED && !self.has_reached(upto)
+    }
+
+    /// Whether the fleet has applied `position`.
+    pub fn has_reached(self, position: Position) -> bool {
+        self.reached.is_none_or(|reached| reached >= position)
     }
 
     /// About how far apart ranges are while they are held back.
     pub fn batch_interval(self) -> Duration {
-        self.behind.saturating_sub(CONGESTED).min(LONGEST_HOLD)
+        self.behind.saturating_sub(CONGESTED)
     }
 
     /// The least lease for a cache that asks directly.
@@ -49,9 +55,10 @@ impl FleetLag {
 #[derive(Debug, Default)]
 pub(super) struct Congestion {
     lag: FleetLag,
-    surveyed_at: Moment,
     /// Each server counts once in a spell of congestion, so that none can keep the feeds waiting.
     rescued: BTreeSet<CacheName>,
+    /// The servers that have come one close after another, and until when the next would join them.
+    wave: u32,
     rescuing_until: Moment,
 }
 
@@ -62,14 +69,15 @@ impl Congestion {
 
     /// Takes note of what the fleet has reached and how far that is behind, if there is a fleet.
     pub(super) fn survey(&mut self, now: Moment, lag: Option<(Position, Duration)>) {
-        let decay = now.since(self.surveyed_at).div_duration_f64(LAG_DECAY).min(1.0);
         let (reached, behind) = lag.unzip();
-        let behind = self.lag.behind.mul_f64(1.0 - decay).max(behind.unwrap_or_default());
+        let behind = behind.unwrap_or_default();
         if behind <= CONGESTED {
             self.rescued.clear();
         }
-        self.lag = FleetLag { reached, behind, rescuing: now < self.rescuing_until };
-        self.surveyed_at = now;
+        if now >= self.rescuing_until {
+            self.wave = 0;
+        }
+        self.lag = FleetLag { reached, behind, rescuing: self.wave >= LEAST_WAVE };
     }
 
     /// A `request` from `server` is being granted.
@@ -78,7 +86,7 @@ impl Congestion {
             && self.lag.rescue_length() > request.length.get() * SURPRISE_FACTOR
             && self.rescued.insert(server)
         {
-            self.rescuing_until = now + RESCUES_OVER;
+            (self.wave, self.rescuing_until) = (self.wave + 1, now + RESCUES_OVER);
         }
     }
 }

@@ -127,14 +127,6 @@ pub(super) const CONGESTED: Duration = Duration::from_millis(50);
 /// to pass is still growing, and the lease must outlast the next reply's way through it as well.
 pub(super) const CONGESTED_RESCUE_FACTOR: u32 = 16;
 
-/// A fleet's lag is a sawtooth, and leases have to outlast its next peak. So the last peak counts,
-/// and falls to 37% in this time.
-pub(super) const LAG_DECAY: Duration = Duration::from_millis(500);
-
-/// The longest that a range is held back. Longer ranges waste less of a full link, but a relayed
-/// grant must outlast 2 of them and their way to the cache, within what N2 leaves a fleet that lags.
-pub(super) const LONGEST_HOLD: Duration = Duration::from_millis(330);
-
 /// A wave of rescues is over once no further server has joined it for this long.
 pub(super) const RESCUES_OVER: Duration = Duration::from_millis(20);
 

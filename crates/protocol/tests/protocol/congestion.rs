@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Replica;
-use inforce_protocol::policy::FleetLag;
 use inforce_protocol::{LeaseLength, NodeName, Renewal};
 
 use crate::riding::{Ride, ms};
@@ -54,58 +53,26 @@ fn a_feeder_that_alone_is_silent_is_left_a_round_after_the_rescue() {
     }
 }
 
-/// One node, whose only cache has yet to apply a write.
-struct Congested(Stage);
-
-impl Congested {
-    fn since(lag: Duration) -> Self {
-        let mut congested = Self(Stage::new());
-        congested.ask(1, Renewal::Relayed, ms(1_500));
-        congested.after(Duration::ZERO);
-        congested.0.commit();
-        congested.after(lag);
-        congested
+/// Whether a node's feeds yield, 10 ms after each of these `servers` has asked for a rescue.
+fn yields_to(stage: &mut Stage, servers: impl IntoIterator<Item = u8>) -> bool {
+    for number in servers {
+        let mut asked = request(number, stage.log[1].history.mark(), LeaseLength::clamped(ms(200)));
+        asked.condition.renewal = Renewal::Direct;
+        stage.nodes[0].request(stage.now, server(&format!("server-{number}")), asked);
     }
-
-    fn ask(&mut self, applied: usize, way: Renewal, length: Duration) {
-        let mut asked =
-            request(1, self.0.log[applied].history.mark(), LeaseLength::clamped(length));
-        asked.condition.renewal = way;
-        assert!(self.0.nodes[0].request(self.0.now, server("ward"), asked).floor.is_ok());
-    }
-
-    fn after(&mut self, span: Duration) -> FleetLag {
-        self.0.wait(span);
-        self.0.nodes[0].survey(self.0.now);
-        self.0.nodes[0].policy().fleet_lag()
-    }
+    stage.wait(ms(10));
+    stage.nodes[0].survey(stage.now);
+    stage.nodes[0].policy().fleet_lag().rescuing
 }
 
 #[test]
-fn feeds_yield_to_a_rescue_but_one_server_cannot_keep_them_waiting() {
-    let mut node = Congested::since(ms(60));
-    let mut rescue = || {
-        node.ask(1, Renewal::Direct, ms(200));
-        node.after(ms(10)).rescuing
-    };
-    assert!(rescue());
-    assert!((0..50).all(|_| !rescue()));
-}
-
-#[test]
-fn a_range_is_held_until_the_last_has_arrived_but_not_for_ever() {
-    let mut node = Congested::since(ms(200));
-    let (lag, write) = (node.after(ms(10)), node.0.log[2].history.position());
-    assert!(lag.holds_back(write, ms(200)) && !lag.holds_back(write, ms(330)));
-    node.ask(2, Renewal::Relayed, ms(1_500));
-    assert!(!node.after(ms(10)).holds_back(write, ms(200)));
-}
-
-#[test]
-fn a_peak_of_lag_lengthens_leases_for_under_a_second() {
-    let mut node = Congested::since(ms(300));
-    node.ask(2, Renewal::Relayed, ms(1_500));
-    let intervals: Vec<_> = (0..100).map(|_| node.after(ms(10)).batch_interval()).collect();
-    assert!(intervals[20] > ms(100), "{:?}", intervals[20]);
-    assert_eq!(intervals[99], Duration::ZERO);
+fn feeds_yield_only_to_a_wave_of_servers_in_a_congested_fleet_and_only_once() {
+    let mut stage = Stage::new();
+    assert!(!yields_to(&mut stage, 1..100));
+    stage.commit();
+    stage.wait(ms(50));
+    assert!(!yields_to(&mut stage, []));
+    assert!(!yields_to(&mut stage, [1; 100]));
+    assert!(yields_to(&mut stage, 1..100));
+    assert!((0..10).all(|_| !yields_to(&mut stage, 1..100)));
 }
