@@ -1,7 +1,7 @@
 # Overload: why starved nodes refused checks, and what stopped it
 
 **Chosen:** a rescue asks only a majority and then waits, and feeds and writes yield to a wave of rescues.
-Starved nodes met their targets in 3 runs of 3, before [part of the change was taken back](#what-was-taken-back). **Starved links still miss them**, badly so if the changes alone fill the link.
+That cut the refusals to about a quarter, but **starved nodes are only on the edge of their target, and starved links miss it**, badly so if the changes alone fill the link.
 
 Every figure is a **single run** with 1,200 agents and 9,600 workers on a 32-core virtual machine. The variants were switches in a throwaway build with extra
 counters, so they have no commits, and their faults lasted 2 to 10 s. Refusals are per 100,000 healthy checks. The targets are 1,000 in the first 2 s, and 1 afterwards.
@@ -80,7 +80,11 @@ last had arrived, and yielded to a single rescue. We had tried all that only on 
 | 300 servers killed | 144 to 187 | 515 |
 
 By our reading, distance and loss lift the peaks above 50 ms all the time, so every rescue got 16 times that. We did not bisect it. The peaks and the stricter hold are gone,
-and feeds yield only to 32 servers or more. **The figures on this page were all taken before that.**
+and feeds yield only to 32 servers or more. That is `0167cd2`, which we have not run across machines. On one noisy machine, with faults of 4 s, starved nodes
+refused 1,060 and 520 in the first 2 s, then 0. Starved links refused 2,003, then 16.
+
+**9,600 private caches gave no result.** With `36f9ed1` a run did not end in 130 s, and with `0167cd2` the workers did not all answer within 85 s.
+Earlier builds have both started and failed to, and we did not run one beside these, so the cause is open.
 
 ## Wrong guesses
 
