@@ -364,3 +364,22 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
     fs::write(&file, bytes).unwrap();
     restores(newest, "torn or altered", &["bo,read,ward/4"]).await;
 }
+
+#[tokio::test]
+async fn a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone() {
+    let cluster = Cluster::start(0).await;
+    for batch in 0..10 {
+        cluster.write((0..20_000).map(|nth| reader(format!("{batch}/{nth}")).grant())).await;
+    }
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.nodes()[0].kill();
+    cluster.nodes()[0].start().unwrap();
+    eventually("it gives its log", async || {
+        let path = "/v1/log?after=3&unix_ms=0&after_gap=false";
+        let reply = cluster.http(0, reqwest::Method::GET, path).send().await;
+        let status = reply.map(|it| it.status().as_u16()).ok();
+        assert_ne!(status, Some(410));
+        status == Some(200)
+    })
+    .await;
+}

@@ -8,6 +8,7 @@ use axum::extract::State;
 use inforce_api::{Administration, LogQuery, Problem, ProblemKind, SealRequest, WriteReply};
 use inforce_archive::Batch;
 use inforce_http::{Failures, Query};
+use inforce_log::Phase;
 use inforce_rights::{Act, Need};
 use tokio::time::timeout;
 
@@ -47,6 +48,10 @@ pub(super) async fn log(
 ) -> Result<Vec<u8>, Problem> {
     for need in [Need::Operate, Need::Read] {
         api.admit(&caller, need).await?;
+    }
+    // Its log would look compacted, and the archiver would report a gap.
+    if api.node.reader.log.status().phase != Phase::Running {
+        return Err(unavailable("this node is still starting"));
     }
     api.metrics.archived(&end);
     let (reader, after) = (&api.node.reader, end.after);
