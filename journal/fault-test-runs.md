@@ -93,6 +93,25 @@ excused most of each run from `Available`: **these runs are weak evidence for pr
   lost its office twice, so we suspect the proxies that carry every link. That is not proven. The run with only that fault did not bring the outage back. The 1,504 were not examined.
 - A build in which the feeder gave its own answer in every node's name broke `Refuse` 10,543 times and `Fresh` 24,927 times, with 3 faults that cut a server's only feeder from the nodes.
 
+### By a second, independent checker
+
+Somebody who wrote none of the product recorded its clients with a driver and a checker of their own, which are not in this repository. Each run had a cluster of 5 and one of 3, with 4 agents, release builds and default
+flags. They met 25 faults in about 200 s: kills, pauses, one-way cuts, old, empty and damaged disks, every process killed with a node missing, a revoked server, and a restore with replay. Nothing dropped unsynced writes.
+The clients used the Python SDK, neighbours, HTTP, AuthZEN, OpenFGA's API and SCIM, on grants and on a bound store with blocks, intersections, conditions and changing models.
+Doctored records broke each of 26 rules. **No run gave a stale or wrong answer, or lost an acknowledged change. Only 1 of the 4 passed.**
+
+| build | load on 32 cores | calls judged | writes | verdict |
+| --- | --- | --- | --- | --- |
+| d7f14a6 | 29 to 80 | 1.6 million | 75,000 | **failed** promise 18: nodes [replayed their logs](starting.md#a-mixed-log) for up to 5.8 s |
+| with the first of the 2 fixes for that | 57 to 89 | 1.6 million | 71,000 | **failed** the same way: up to 6.1 s, and checks refused for 9 s |
+| with both | 65 to 87 | 1.6 million | 72,000 | passed. 4 of 5 nodes answered 5.7 s after a power cut, having loaded for up to 2.2 s |
+| dee203b | 82 to 133 | 1.0 million | 49,000 | **failed** promises 16 and 18, and the archive reported [a false gap](bugs-found.md#by-a-second-independent-checker) |
+
+- **The last run's refusals are not mended.** The leader's minority was cut off with 1 server, about 1 s after a burst of 20,000 changes, at a load of 82. Then 2 of the other 3 servers were suppressed for 2.1 s,
+  and in the cluster of 3, 1 for 0.4 s. We suspect that the burst had nearly filled their buckets of lateness, and the change of feeder the rest. That is not proven. The server on the island was still suppressed 6.9 s after its return.
+- The checker was wrong 3 times. It left out promise 18's allowance for loading, and now allows what the nodes took but fails a load of over 4 s; without that, the third run fails too. It overlooked that a `join` changes
+  a store whose binding is still being copied. And it took writes for lost that its own starved watch had not yet reached.
+
 ## On separate machines
 
 Twenty virtual machines in two sites: five nodes, twelve servers with an agent, two with a private cache, and the administrator, who sent 500 requests
