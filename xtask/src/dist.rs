@@ -70,7 +70,12 @@ pub(crate) fn run() -> Result<()> {
 
 fn build_once() -> Result<()> {
     static BUILT: LazyLock<Result<()>> = LazyLock::new(build);
-    BUILT.as_ref().copied().map_err(|error| anyhow!("{error:#}"))
+    outcome(&BUILT)
+}
+
+/// Waits for work that stages share. Side by side, each would spoil the other's files.
+fn outcome(shared: &Result<()>) -> Result<()> {
+    shared.as_ref().copied().map_err(|error| anyhow!("{error:#}"))
 }
 
 fn build() -> Result<()> {
@@ -169,7 +174,8 @@ fn bill(language: &str, package: &str) -> Result<()> {
 }
 
 fn build_machines() -> Result<()> {
-    bootstrap_debian().and_then(|()| build_once())
+    static BOOTSTRAPPED: LazyLock<Result<()>> = LazyLock::new(bootstrap_debian);
+    outcome(&BOOTSTRAPPED).and_then(|()| build_once())
 }
 
 fn bootstrap_debian() -> Result<()> {
