@@ -35,7 +35,7 @@ pub struct Access {
     /// The token that has every right.
     pub root: Secret,
     /// The identity provider whose tokens name administrators, if there is one.
-    pub provider: Option<Provider>,
+    pub provider: Option<Arc<Provider>>,
     /// The requests that each administrator but root may send this node in a second.
     pub requests_per_second: NonZeroU32,
     /// The directory in which to record who read what, and who was turned away, if any.

@@ -59,7 +59,7 @@ pub struct Provider {
     discovery: Url,
     http: reqwest::Client,
     keys: Mutex<Option<Arc<Keys>>>,
-    last_fetch: tokio::sync::Mutex<Option<Instant>>,
+    last_fetch: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// Whether the last fetch failed.
     is_down: AtomicBool,
 }
@@ -74,17 +74,17 @@ type FetchError = Box<dyn std::error::Error + Send + Sync>;
 
 impl Provider {
     /// Checks the settings, without asking the provider anything.
-    pub fn new(config: ProviderConfig) -> Result<Self, BadProvider> {
+    pub fn new(config: ProviderConfig) -> Result<Arc<Self>, BadProvider> {
         let issuer = config.issuer.trim_end_matches('/');
         let discovery = secure_url(&format!("{issuer}/.well-known/openid-configuration"))?;
         let http = trusting(std::slice::from_ref(&discovery), None)?.timeout(FETCH_TIMEOUT);
         let http = http.build().map_err(BadConfig::from)?;
         let (keys, last_fetch, is_down) = Default::default();
-        Ok(Self { config, discovery, http, keys, last_fetch, is_down })
+        Ok(Arc::new(Self { config, discovery, http, keys, last_fetch, is_down }))
     }
 
     /// Who `token` says that its bearer is, if the provider signed it for this service.
-    pub async fn identify(&self, token: &str) -> Result<Actor, Problem> {
+    pub async fn identify(self: &Arc<Self>, token: &str) -> Result<Actor, Problem> {
         let header = jsonwebtoken::decode_header(token).ok();
         let header = header.filter(|it| ALGORITHMS.contains(&it.alg)).ok_or(Refusal::BadToken)?;
         let keys = self.keys_with(&header.kid).await?;
@@ -123,7 +123,7 @@ impl Provider {
     }
 
     /// The provider's keys, fetched again first if they are old or lack `id`.
-    async fn keys_with(&self, id: &Option<String>) -> Result<Arc<Keys>, Problem> {
+    async fn keys_with(self: &Arc<Self>, id: &Option<String>) -> Result<Arc<Keys>, Problem> {
         let younger = |age| self.keys.lock().clone().filter(|keys| keys.fetched.elapsed() < age);
         // One request at a time waits to see whether a provider that is down has come back.
         let is_being_retried = self.is_down.load(Relaxed) && self.last_fetch.try_lock().is_err();
@@ -131,20 +131,27 @@ impl Provider {
         if let Some(keys) = younger(age).filter(|keys| keys.by_id.contains_key(id)) {
             return Ok(keys);
         }
-        let mut last_fetch = self.last_fetch.lock().await;
+        let mut last_fetch = self.last_fetch.clone().lock_owned().await;
         if last_fetch.is_none_or(|last| last.elapsed() >= BETWEEN_FETCHES) {
-            *last_fetch = Some(Instant::now());
-            let fetched = self.fetch_keys().await;
-            // Again, or after a slow fetch each request that waited would make its own.
-            *last_fetch = Some(Instant::now());
-            self.is_down.store(fetched.is_err(), Relaxed);
-            match fetched {
-                Ok(keys) => *self.keys.lock() = Some(Arc::new(keys)),
-                Err(error) => tracing::warn!(%error, "cannot fetch the identity provider's keys"),
-            }
+            // In a task, or a stranger who hangs up could cancel every fetch.
+            let this = self.clone();
+            let fetching = tokio::spawn(async move {
+                this.refresh_keys().await;
+                *last_fetch = Some(Instant::now());
+            });
+            fetching.await.ok();
         }
         let unreachable = "the identity provider's keys cannot be fetched";
         younger(KEYS_KEPT).ok_or_else(|| Problem::new(ProblemKind::Unavailable, unreachable))
+    }
+
+    async fn refresh_keys(&self) {
+        let fetched = self.fetch_keys().await;
+        self.is_down.store(fetched.is_err(), Relaxed);
+        match fetched {
+            Ok(keys) => *self.keys.lock() = Some(Arc::new(keys)),
+            Err(error) => tracing::warn!(%error, "cannot fetch the identity provider's keys"),
+        }
     }
 
     async fn fetch_keys(&self) -> Result<Keys, FetchError> {
@@ -195,6 +202,7 @@ fn is_id_token(header: &Header, claims: &Value, audience: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tokio::time::sleep;
 
     use super::*;
@@ -216,5 +224,18 @@ mod tests {
         let administrator = async { provider.keys_with(&None).await.map(|_| asked.elapsed()) };
         let (_, waited) = tokio::join!(biased; provider.keys_with(&stranger), administrator);
         assert_eq!(waited.unwrap(), Duration::ZERO);
+    }
+
+    #[tokio::test]
+    async fn a_stranger_who_hangs_up_cancels_no_fetch() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let issuer = format!("http://{}", listener.local_addr().unwrap());
+        let document = serde_json::json!({"jwks_uri": issuer, "keys": []}).to_string();
+        let routes = axum::Router::new().fallback(async move || document);
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
+        let provider = Provider::new(config).unwrap();
+        assert!(provider.keys_with(&None).now_or_never().is_none());
+        provider.keys_with(&None).await.unwrap();
     }
 }
