@@ -178,6 +178,8 @@ impl Writer {
             {
                 committed(position);
             }
+            // It will be sent again, and a slow cache must delay it only once.
+            !matches!(outcome, Ok(outcome) if outcome.must_wait())
         };
         let (outcome, position, census) = match self.commit(proposal.clone(), &mut tell).await {
             // The leader was lost with the request. Asking its successor spares the client a retry
@@ -186,8 +188,9 @@ impl Writer {
                 if proposal.repeatable && self.log.status().leader.is_some() =>
             {
                 let again = self.commit(proposal, tell).await.ok();
-                // A failure or a refusal now says nothing about the first attempt.
-                again.filter(|(outcome, ..)| outcome.is_ok()).ok_or(ProposeError::Unknown)?
+                // A failure, a refusal or a call to wait now says nothing about the first attempt.
+                let settles = |outcome: &Outcome| !outcome.must_wait();
+                again.filter(|it| it.0.as_ref().is_ok_and(settles)).ok_or(ProposeError::Unknown)?
             }
             first => first?,
         };
@@ -195,11 +198,12 @@ impl Writer {
         Ok((outcome, Token { origin: self.leases.origin(), position }, census))
     }
 
-    /// The reply to a proposal, once its position is in force.
+    /// The reply to a proposal, once its position is in force. `committed` sees it before that, and
+    /// says whether it is worth the wait.
     pub(crate) async fn commit<Reply: DeserializeOwned>(
         &self,
         proposal: Proposal,
-        committed: impl FnOnce(&Reply, Position),
+        committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
         let Permit { capacity, quota } = self.admit(&proposal).await?;
         // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
@@ -210,7 +214,9 @@ impl Writer {
         });
         let (decided, _capacity) = proposing.await.map_err(|_| ProposeError::Unknown)?;
         let (position, reply) = decode(decided?)?;
-        committed(&reply, position);
+        if !committed(&reply, position) {
+            return Ok((reply, position, Census::default()));
+        }
         let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
         Ok((reply, position, census))
     }

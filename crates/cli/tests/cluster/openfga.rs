@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_api::{AuditQuery, Change};
+use inforce_api::{AuditQuery, Change, Timestamp};
 use inforce_faults::Flow;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -169,6 +169,42 @@ async fn a_write_and_its_refusal_both_wait_for_a_server_that_is_cut_off() {
         assert_eq!(outcomes, ["done", "write_failed_due_to_invalid_input"]);
         cluster.network.heal();
     }
+}
+
+#[tokio::test]
+async fn a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_server() {
+    let cluster = Cluster::start_with(|it| (it.servers, it.server.proxied) = (1, true)).await;
+    let mut unfollowed = hospital();
+    unfollowed["type_definitions"][3]["relations"]["reader"] = json!({"this": {}});
+    // No round can succeed if the first attempt waits until the server's lease has ended.
+    eventually("a model is logged while the server still answers", async || {
+        let create = http(Method::POST, format!("{}/stores", cluster.nodes()[0].url));
+        let create = create.bearer_auth(cluster.token()).json(&json!({"name": "hospital"}));
+        let (url, token) = (cluster.nodes()[0].url.clone(), cluster.token().into());
+        let store = Store { url, token, id: text(&reply(create).await.1["id"]) };
+        let agent = store.at(cluster.server(0).url.as_ref().unwrap());
+        assert_eq!(store.post("authorization-models", &unfollowed).await.0, 201);
+        store.change("writes", ["patient:1 patient chart:1"]).await;
+        eventually("the agent answers", async || agent.check(READS).await == "false").await;
+
+        cluster.network.set_around("server-1", Flow::Cut);
+        let last_answered = async {
+            let (mut answered, mut asked) = (Timestamp::MIN, Timestamp::now());
+            while agent.check(READS).await == "false" {
+                (answered, asked) = (asked, Timestamp::now());
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            answered
+        };
+        let following = hospital();
+        let ((status, _), last_answered) =
+            tokio::join!(store.post("authorization-models", &following), last_answered);
+        cluster.network.heal();
+        let entries = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
+        let logged = entries.iter().map(|it| it.time).max().unwrap();
+        status == 201 && logged + Duration::from_millis(1) < last_answered
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -95,7 +95,7 @@ async fn submit(
 async fn commit(api: &Api, scim: &Scim, proposal: Proposal) -> Reply {
     let proposed = Instant::now();
     let (answer, _, census) =
-        api.node.writer.commit::<Answer>(proposal, |_, _| ()).await.map_err(Problem::from)?;
+        api.node.writer.commit::<Answer>(proposal, |_, _| true).await.map_err(Problem::from)?;
     let resource = answer.map_err(Problem::from)??;
     api.metrics.written(proposed.elapsed(), census);
     Ok(match resource {
