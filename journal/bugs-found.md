@@ -303,3 +303,7 @@ Each test fails without its fix.
 | **An export left out, in silence, the blocks that no model admitted just then.** A tuple whose condition only an older model admitted stopped the import. | Each tuple names a model that admits it, and no block is left out. | `an_export_names_a_model_that_admits_each_condition_and_drops_no_block` in `crates/ledger/tests/ledger/relations/conditions.rs` |
 | An administrator with one relation's scope could put 1,025 teams on a patient, and so turn other people's checks into errors. | At most 128 usersets or links of a kind. Depth is still open. | `a_scoped_request_crowds_no_object_with_usersets_or_links` in `crates/ledger/tests/ledger/relations/cases.rs` |
 | **A dismissed or suspended operator could enrol a server with a token from before, and read all permissions.** | A token is judged by its issuer's rights when it is spent. | `an_operator_who_is_locked_out_cannot_enrol_a_server_with_a_token_from_before` in `crates/cli/tests/cluster/enrolment.rs` |
+| A stranger who sent a token with an unknown key and hung up cancelled the fetch of the identity provider's keys, and barred the next for 5 s. Repeated, that kept a withdrawn key valid for 1 hour, and then locked out all who sign in there. | The fetch runs in a task of its own. | `a_stranger_who_hangs_up_cancels_no_fetch` in `crates/node/src/http/oidc.rs` |
+| A model that had to wait for a copy waited for the caches at each of up to 7 attempts, so one slow cache could delay it by more than promise 5 allows. | An attempt that must wait is not put in force. | `a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_server` in `crates/cli/tests/cluster/openfga.rs` |
+| One expiry or sweep could remove 21,845 contexts of 32 KB, which takes about 1 s. | Contexts count towards the bound, and such an entry took 64 to 94 ms on a busy machine. A client's own removal is still unbounded. | `an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry` in `crates/ledger/tests/ledger/relations/conditions.rs` |
+| Judging 7 contexts of 8,000 lists each held the log for up to 320 ms, 6 times its budget, to build values that were then dropped. | They are judged from their text. | `judging_a_context_builds_none_of_the_values_that_may_be_anything` in `crates/ledger/tests/ledger/relations/conditions.rs` |

@@ -2,7 +2,7 @@
 //!
 //! Nodes judge tuples by these rules as they apply the log, so what fits here must always fit.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use cel::common::types::{
     CelBool, CelDouble, CelDuration, CelInt, CelList, CelMap, CelMapKey, CelNull, CelString,
@@ -11,11 +11,13 @@ use cel::common::types::{
 use cel::common::value::Val;
 use chrono::{DateTime, FixedOffset, TimeDelta};
 use inforce_model::{Condition, Kind, Type};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use crate::functions::Address;
 
 pub(crate) type Values = Map<String, Value>;
+type Unread<'j> = BTreeMap<String, &'j RawValue>;
 type Boxed<'v> = Box<dyn Val + 'v>;
 
 /// The nanoseconds in each unit of a duration.
@@ -41,13 +43,27 @@ pub enum ContextError {
 
 /// Whether a tuple with `condition` may have `context`. The time is linear in their lengths.
 pub fn fits(condition: Condition<'_>, context: &str) -> Result<(), ContextError> {
-    let mut values: Values = serde_json::from_str(context).map_err(|_| ContextError::Mistyped)?;
-    for (name, kind) in condition.parameters() {
-        if values.remove(name).is_some_and(|value| convert(kind, &value).is_none()) {
+    let mut values: Unread = serde_json::from_str(context).map_err(|_| ContextError::Mistyped)?;
+    let mut parameters = condition.parameters();
+    while !values.is_empty() {
+        let (name, kind) = parameters.next().ok_or(ContextError::Unknown)?;
+        if values.remove(name).is_some_and(|value| !converts(kind, value.get())) {
             return Err(ContextError::Mistyped);
         }
     }
-    if values.is_empty() { Ok(()) } else { Err(ContextError::Unknown) }
+    Ok(())
+}
+
+/// Whether [`convert`] would succeed. The log waits for this, so it builds no list or map of values.
+fn converts(kind: Type<'_>, json: &str) -> bool {
+    match kind.kind() {
+        Some(Kind::Any) => true,
+        Some(Kind::List(kind)) => serde_json::from_str(json)
+            .is_ok_and(|items: Vec<&RawValue>| items.iter().all(|it| converts(kind, it.get()))),
+        Some(Kind::Map(kind)) => serde_json::from_str(json)
+            .is_ok_and(|entries: Unread| entries.values().all(|it| converts(kind, it.get()))),
+        _ => serde_json::from_str(json).is_ok_and(|value| convert(kind, &value).is_some()),
+    }
 }
 
 pub(crate) fn convert<'v>(kind: Type<'_>, json: &'v Value) -> Option<Boxed<'v>> {

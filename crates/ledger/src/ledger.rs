@@ -4,7 +4,8 @@ use std::io::{self, Read};
 use std::thread;
 
 use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES, Name};
-use inforce_index::{Delta, Edge, Space, Verdict, View, WriteError, Writer};
+use inforce_index::relate::plan;
+use inforce_index::{Delta, Edge, Relation, Space, Verdict, View, WriteError, Writer};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,12 @@ use crate::{Edition, Effects, Hazard, Objection, Pin, Snapshot};
 /// The grants that expire at one position. Their names then fit in a request however long they are,
 /// which bounds the audit entry that every watcher reads.
 pub(crate) const MAX_EXPIRIES: usize = MAX_REQUEST_BYTES / (3 * Name::MAX_BYTES);
+
+/// What removing `edge` counts towards [`MAX_EXPIRIES`]. Each piece of a tuple's context is a name.
+pub(crate) fn removal_weight(view: View<'_>, edge: Edge) -> usize {
+    let terms = edge.mirrored().and_then(|_| view.id(Space::Action, &plan::terms_name(edge)));
+    1 + terms.map_or(0, |record| view.edges(Relation::Text, record).count() / 3)
+}
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -256,9 +263,13 @@ impl Ledger {
     ) -> Result<Delta, Error> {
         self.pass(position);
         let limit = if edition == Edition::First { MAX_CHANGES } else { MAX_EXPIRIES };
-        let mut batch =
-            Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
-        self.expiries.due(unix_ms).take(limit).for_each(|grant| batch.remove(grant));
+        let (view, mut weight) = (self.index.view(), 0);
+        let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
+        let fits = |&grant: &Edge| {
+            weight += removal_weight(view, grant);
+            weight <= limit
+        };
+        self.expiries.due(unix_ms).take_while(fits).for_each(|grant| batch.remove(grant));
         let finished = batch.finish(&mut self.expiries);
         self.publish(finished)
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Binding, HOMES, MAX_LABELS, Mirror, Stores};
 use crate::batch::Batch;
-use crate::ledger::MAX_EXPIRIES;
+use crate::ledger::{MAX_EXPIRIES, removal_weight};
 use crate::{Error, Ledger, Op};
 
 /// The records and tuples that one entry reads: a few tens of milliseconds.
@@ -52,14 +52,17 @@ impl Sweep {
             self.current.iter().for_each(|label| _ = self.waiting.remove(label));
             self.cursor = Default::default();
         }
-        let (mut found, mut reads) = (Vec::new(), 0);
+        let (mut found, mut reads, mut weight) = (Vec::new(), 0, 0);
         while self.cursor[0] < view.id_limit(Space::Subject) {
             let [subject, home, label, end] = self.cursor;
             let first = Edge::tuple(HOMES[home as usize], Id(subject), Id(label), Id(end));
             for tuple in view.edges_from(first) {
                 reads += 1;
-                found.extend(self.current.contains(&tuple.to.0).then_some(tuple));
-                if reads >= READS || found.len() == MAX_EXPIRIES {
+                if self.current.contains(&tuple.to.0) {
+                    found.push(tuple);
+                    weight += removal_weight(view, tuple);
+                }
+                if reads >= READS || weight >= MAX_EXPIRIES {
                     self.cursor = [subject, home, tuple.to.0, tuple.action.0 + 1];
                     return (found, false);
                 }

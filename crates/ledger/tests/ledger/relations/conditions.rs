@@ -163,6 +163,34 @@ fn whatever_removes_a_tuple_removes_its_context() {
     assert_eq!(names(&node), 0);
 }
 
+#[test]
+fn an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry() {
+    const TUPLES: usize = 4_096;
+    let (mut node, context) = (node_with_texts(), json!({"x": "x".repeat(32_000)}));
+    let mut write = change("write_tuple", &format!("user:ana reads doc:1+low+{context}"));
+    write["expires_at"] = json!(time(5));
+    for first in (0..TUPLES).step_by(128) {
+        let writes = (first..first + 128).map(|n| {
+            write["object"] = format!("doc:{n}").into();
+            write.clone()
+        });
+        node.send(writes.collect()).unwrap();
+    }
+    // Each tuple has one name among the actions, for its terms. Their pieces are shared.
+    let (most, before) = (inforce_api::MAX_REQUEST_BYTES / 32_000, names(&node));
+    node.ledger.expire(node.ledger.position().next(), 5, inforce_ledger::Edition::CURRENT).unwrap();
+    assert!((1..=most).contains(&(before - names(&node))));
+
+    node.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
+    let before = names(&node);
+    node.sweep();
+    assert!((1..=most).contains(&(before - names(&node))));
+    while node.ledger.needs_sweep() {
+        node.sweep();
+    }
+    assert_eq!(names(&node), 0);
+}
+
 /// How many names a cache would hold among the actions.
 fn names(node: &Node) -> usize {
     let (mut bytes, pin) = (Vec::new(), node.ledger.pin());
@@ -188,6 +216,21 @@ fn a_check_that_meets_no_condition_allocates_nothing() {
     });
     assert_eq!(heap.count_total, 0);
     assert_eq!(check("user:ana sees doc:2"), Ok(true));
+}
+
+#[test]
+fn judging_a_context_builds_none_of_the_values_that_may_be_anything() {
+    let (mut node, mut model) = (Node::new(), model());
+    model["conditions"]["low"]["parameters"]["x"]["type_name"] = "TYPE_NAME_ANY".into();
+    node.model(&model).unwrap();
+    let tuple = format!("user:ana reads doc:1+low+{}", json!({"x": vec![[0]; 8_000]}));
+    let write = serde_json::from_value(change("write_tuple", &tuple)).unwrap();
+    let request = inforce_api::WriteRequest::new(vec![write]);
+    let changes = inforce_ledger::Request::new(&request, "root").changes;
+    let heap = allocation_counter::measure(|| {
+        assert!(node.ledger.objection(&changes, &[], |_| false, |_| false).is_none());
+    });
+    assert!(heap.count_total < 100, "{heap:?}");
 }
 
 #[test]
