@@ -93,6 +93,33 @@ fn revoke_all_spares_a_block_and_a_suspension_overrules_any_model() {
 }
 
 #[test]
+fn revoke_all_spares_a_membership_only_if_a_block_is_above_it() {
+    for (blocked_team, reply) in [(2, Reply::Deny(0)), (0, Reply::Allow(0))] {
+        let before =
+            [(Kind::Member, 0, 1), (Kind::Nested, 1, 2), (Kind::TeamBlocked, blocked_team, 1)];
+        let mut ops = Vec::from(before.map(|(it, from, to)| write(Tuple(it, from, to))));
+        ops.push(Op::RevokeAll { subject: 0 });
+        // This block reaches the user only if the membership has stayed.
+        ops.extend([TREATS, Tuple(Kind::TeamBlocked, 1, 0)].map(write));
+        assert_gives(&reply, None, &ops);
+    }
+}
+
+#[test]
+fn only_the_first_model_that_follows_a_relation_may_take_longer() {
+    for (waits_ms, is_late) in [([3_700, 700], false), ([3_800, 10], true), ([10, 800], true)] {
+        let mut history = clinic();
+        for (id, wait_ms) in [50, 60].into_iter().zip(waits_ms) {
+            let changes = vec![(Ward::store(0), model(id as u32, Formula::StaffFromUnit))];
+            history.events.push(Event::Request(Request { id, changes, precondition: None }));
+            let sent = (id + 30) * 1000;
+            history.attempt(id, span(sent, sent + wait_ms), Outcome::InForce(id));
+        }
+        assert_eq!(history.breaches(), Vec::from_iter(is_late.then_some(Rule::Wait)));
+    }
+}
+
+#[test]
 fn a_retired_model_and_a_deleted_store_give_errors() {
     assert_gives(&Reply::NoModel, Some(1), &[Op::Store(StoreOp::RetireModel(1))]);
     assert_gives(&Reply::NoStore, Some(1), &[Op::Store(StoreOp::Delete)]);
