@@ -1,7 +1,9 @@
 //! The health check that a leader or an operator makes before relying on a node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use inforce_protocol::NodeName;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -27,6 +29,8 @@ pub(crate) struct Health {
     pub(crate) last: Option<LogId>,
     pub(crate) evidence: Evidence,
     pub(crate) caches_seen: CachesSeen,
+    /// The members that its repair waits for.
+    pub(crate) awaited: BTreeSet<NodeName>,
 }
 
 impl Run {
@@ -34,6 +38,7 @@ impl Run {
         let report = self.disk().map(|disk| Report::new(self.id, &disk.contents()));
         Health {
             run_id: self.id,
+            awaited: self.awaited(),
             stalled: self.watchdog.stalled().is_some(),
             has_leader: self.router.leader().is_some(),
             on_hold: self.hold.is_on(),

@@ -1,5 +1,6 @@
 //! The operator's `init` (D3) and `excuse` (D4), for nodes whose Raft is not running yet.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -10,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::{Disk, Edit};
+use crate::health::Health;
 use crate::net::{Reply, Request, RpcClient};
 use crate::repair::Report;
 use crate::run::Run;
@@ -19,6 +21,9 @@ use crate::{OperateError, Phase};
 /// How long the members of a new cluster get to find each other and elect a leader.
 pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
 const FORMATION_POLL: Duration = Duration::from_millis(20);
+
+/// Nodes that are up and have not heard each other in this time are cut off from each other.
+const MEETING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
 pub async fn init(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
@@ -67,7 +72,7 @@ pub async fn excuse(
 ) -> Result<Vec<NodeName>, OperateError> {
     let others = nodes.iter().filter(|node| node.name != member);
     let others: Vec<_> = others.map(|node| client(dialer, node)).collect();
-    let healths = join_all(others.iter().map(RpcClient::health)).await;
+    let healths = healths_once_met(&others).await;
     let seen = healths.iter().flatten().map(|it| it.caches_seen.highest).max().unwrap_or_default();
     let logged = position(healths.iter().flatten().filter_map(|it| it.last).max());
     if seen > logged && !force {
@@ -92,6 +97,21 @@ pub async fn excuse(
         _ => 2,
     });
     Err(most_telling.unwrap_or(OperateError::BadMembers))
+}
+
+/// Gives nodes that have just started the time to hear each other. One that still missed another
+/// would refuse an excuse for lack of a majority, and go on waiting while the rest took it.
+async fn healths_once_met(nodes: &[RpcClient]) -> Vec<Option<Health>> {
+    let deadline = Instant::now() + MEETING_TIMEOUT;
+    loop {
+        let healths = join_all(nodes.iter().map(RpcClient::health)).await;
+        let is_missed = |name| healths.iter().flatten().any(|it| it.awaited.contains(&name));
+        let mut up = nodes.iter().zip(&healths).filter(|(_, health)| health.is_some());
+        if !up.any(|(node, _)| is_missed(node.peer().name)) || Instant::now() >= deadline {
+            return healths;
+        }
+        sleep(FORMATION_POLL).await;
+    }
 }
 
 pub(crate) fn client(dialer: &Dialer, node: &NodeAddress) -> RpcClient {
@@ -154,16 +174,19 @@ impl Run {
         empty_disk()
     }
 
+    pub(crate) fn awaited(&self) -> BTreeSet<NodeName> {
+        match self.phase() {
+            Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing) => missing,
+            _ => BTreeSet::new(),
+        }
+    }
+
     /// D4.
     pub(crate) fn excuse(&self, member: NodeName) -> Result<(), OperateError> {
-        let missing = match self.phase() {
-            Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing)
-                if missing.contains(&member) =>
-            {
-                missing
-            }
-            _ => return Err(OperateError::NotAwaited(member)),
-        };
+        let missing = self.awaited();
+        if !missing.contains(&member) {
+            return Err(OperateError::NotAwaited(member));
+        }
         let mut excused = self.excused.lock();
         // The repair checks this too, by the highest log that it hears of. Here it is for the
         // operator's sake, and by this node's own log, which may be empty.
