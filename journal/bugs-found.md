@@ -308,3 +308,8 @@ Each test fails without its fix.
 | One expiry or sweep could remove 21,845 contexts of 32 KB, which takes about 1 s. | Contexts count towards the bound, and such an entry took 64 to 94 ms on a busy machine. A client's own removal is still unbounded. | `an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry` in `crates/ledger/tests/ledger/relations/conditions.rs` |
 | Judging 7 contexts of 8,000 lists each held the log for up to 320 ms, 6 times its budget, to build values that were then dropped. | They are judged from their text. | `judging_a_context_builds_none_of_the_values_that_may_be_anything` in `crates/ledger/tests/ledger/relations/conditions.rs` |
 | `excuse`, just after the nodes had started, released only some of them: one had not yet heard another, and refused for lack of a majority. | The command waits up to 2 s for the nodes that it reaches to hear each other. | `an_excuse_that_would_lose_what_a_cache_has_seen_must_be_forced` in `crates/cli/tests/cluster/disks.rs`, which failed once under load |
+| Judging 7 contexts of 8,000 lists each took up to 320 ms in the fuzzer, 6 times its budget, to build values that were then dropped. | They are judged from their text. | `judging_a_context_builds_none_of_the_values_that_may_be_anything` in `crates/ledger/tests/ledger/relations/conditions.rs` |
+
+At the limits and on a busy machine, the fuzzer still exceeds its time budget in seeds 0 to 2. The largest models take 35 to 67 ms against 51,
+with a flat profile, and a receipt of 250,000 joins in a bound store up to 3.6 s against 2.8. A tiny model's 69 ms were, by `perf`, nearly all inside
+glibc's allocator. The fuzzer uses that one, and nodes use mimalloc, so its times may overstate theirs.
