@@ -1,9 +1,9 @@
 # Overload: why starved nodes refused checks, and what stopped it
 
-**Chosen:** a rescue asks only a majority and then waits, and feeds and writes yield to a wave of rescues.
+**Chosen:** a rescue asks only a majority and then waits, feeds and writes yield to a wave of rescues, and [writers are slowed](#slowing-the-writers) while the fleet is 500 ms behind.
 That cut the refusals to about a quarter, but **starved nodes are only on the edge of their target, and starved links miss it**, badly so if the changes alone fill the link.
 
-Every figure is a **single run** with 1,200 agents and 9,600 workers on a 32-core virtual machine. The variants were switches in a throwaway build with extra
+Unless it says otherwise, every figure is a **single run** with 1,200 agents and 9,600 workers on a 32-core virtual machine. The variants were switches in a throwaway build with extra
 counters, so they have no commits, and their faults lasted 2 to 10 s. Refusals are per 100,000 healthy checks. The targets are 1,000 in the first 2 s, and 1 afterwards.
 
 ## The problem
@@ -85,6 +85,30 @@ refused 1,060 and 520 in the first 2 s, then 0. Starved links refused 2,003, the
 
 **9,600 private caches gave no result.** With `36f9ed1` a run did not end in 130 s, and with `0167cd2` the workers did not all answer within 85 s.
 Earlier builds have both started and failed to, and we did not run one beside these, so the cause is open.
+
+## Slowing the writers
+
+Once the fleet trails the log by 500 ms, a node lets only 100 changes be on their way to it, and the other writes wait in order of arrival, before they are committed.
+The window grows the faster the less the fleet lags, so a backlog is never released into a full link. Suspensions have a line of their own. A write that has waited
+for 5 s is turned away, `not_applied`. The lag of a large request does not count, so **bursts are not slowed, and can still swamp a starved link**.
+
+These runs were **at small size**: 45 agents with 1 worker each, a development build and a busy machine, in turns. At that size Raft's own traffic would fill a node's link first,
+so a throwaway script capped only what goes to the caches. Each figure is one run.
+
+| left for each cache | | refused in the first 2 s | afterwards | longest wait, s |
+| --- | --- | --- | --- | --- |
+| 2.5 kB/s for 10 s, ranges paced as for 1,200 agents | without | 42,857; 38,480 | 39,334; 42,335 | 2.0; 2.0 |
+| | **with the window** | 30,514; 5,096 | 7,797; 5,446 | 7.5; 7.4 |
+| 3 kB/s for 12 s, ranges paced as usual | without | 70,059; 44,338 | 38,964; 35,297 | 2.1; 2.0 |
+| | **with the window** | 83,092; 88,404 | 5,703; 6,190 | 9.4; 9.2 |
+
+Later refusals fell to between a fifth and an eighth, and **the targets are still missed**. In the first 2 runs, refusals went on for about 4 s after the cut, and
+the lag peaked at 1.6 and 1.3 s. The window does nothing for the onset. The last 2 runs were worse there, and had been sending about 50% more before the cut.
+The usual wait was back 0.4 to 0.8 s after relief in 3 runs. In the fourth it never was: the p50 was 5 ms before the fault, and we did not find out why it stayed higher.
+In `steady`, `storm`, `flood` and the 3 kinds of burst, at the same size, the window never closed.
+
+A first version closed at 400 ms, to 32 changes, and shrank to 4. In 1 run of 16 s it refused 1,554 afterwards, against 33,437. We took the milder one because
+9,600 private caches lag by about 400 ms whatever is written, and such a fleet would have been left a few writes a second.
 
 ## Wrong guesses
 

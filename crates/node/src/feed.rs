@@ -94,9 +94,14 @@ impl Feed {
 
     /// A large range up to `upto` is coming. Subscribers are woken, to get long leases ahead of it.
     fn announce_burst(&self, upto: Position) {
-        let was_in_burst = self.load().burst;
+        let was_in_burst = self.is_in_burst();
         self.burst_upto.fetch_max(upto.0, Relaxed);
         self.window.send_if_modified(|_| !was_in_burst);
+    }
+
+    /// Whether a large range has yet to come into force.
+    pub(crate) fn is_in_burst(&self) -> bool {
+        !self.is_in_force(Position(self.burst_upto.load(Relaxed)))
     }
 
     fn is_in_force(&self, position: Position) -> bool {
@@ -111,7 +116,7 @@ impl Feed {
         let held_back = self.fleet_lag().batch_interval().min(LONGEST_INTERVAL);
         FeedLoad {
             batch_interval: self.pacing.interval(self.subscribers()).max(held_back),
-            burst: !self.is_in_force(Position(self.burst_upto.load(Relaxed))),
+            burst: self.is_in_burst(),
         }
     }
 

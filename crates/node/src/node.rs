@@ -154,7 +154,7 @@ impl Node {
             leases: leases.clone(),
             stamper,
             min_retention: config.min_retention,
-            admission: Admission::default(),
+            admission: Admission::start(&runtimes.vouches, &leases, feed.clone()),
         });
         let services = Arc::new(Services {
             credentials: credentials.clone(),

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod dry_run;
 pub(crate) mod housekeeping;
+mod throttle;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +38,8 @@ const START_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) struct Proposal {
     command: Bytes,
     changes: usize,
+    /// Whether it suspends somebody.
+    is_urgent: bool,
     /// Set if the sender has limited rights, and so a quota.
     charge: Option<Charge>,
     /// Whether the request has an idempotency key, so that a retry applies only once.
@@ -58,9 +61,10 @@ impl Proposal {
             is_open_ended: request.changes.iter().any(|it| matches!(it, Change::SetParent { .. })),
         });
         let changes = request.weight();
+        let is_urgent = request.changes.iter().any(|it| matches!(it, Change::Suspend { .. }));
         let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
-        Self { command, changes, charge, repeatable: true, since: Version::OLDEST }
+        Self { command, changes, is_urgent, charge, repeatable: true, since: Version::OLDEST }
     }
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
@@ -82,7 +86,7 @@ impl Proposal {
         let since = act.action.since();
         let command =
             Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
-        Self { command, changes: 0, charge: None, repeatable: false, since }
+        Self { command, changes: 0, is_urgent: false, charge: None, repeatable: false, since }
     }
 
     /// The same, for an act that is idempotent and whose sender may have few rights.
@@ -108,6 +112,7 @@ impl Proposal {
         Self {
             command: command.into(),
             changes: operation.members(),
+            is_urgent: false,
             charge,
             repeatable: false,
             since: Version::OLDEST,
@@ -205,12 +210,16 @@ impl Writer {
         proposal: Proposal,
         committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
-        let Permit { capacity, quota } = self.admit(&proposal).await?;
+        let Permit { capacity, quota, slot } = self.admit(&proposal).await?;
         // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
         let log = self.log.clone();
         let proposing = tokio::spawn(async move {
             let _quota = quota;
-            (log.propose(proposal.command).await, capacity)
+            let decided = log.propose(proposal.command).await;
+            if let Some(mut slot) = slot {
+                slot.position = decided.as_ref().ok().map(|(position, _)| *position);
+            }
+            (decided, capacity)
         });
         let (decided, _capacity) = proposing.await.map_err(|_| ProposeError::Unknown)?;
         let (position, reply) = decode(decided?)?;
@@ -223,7 +232,7 @@ impl Writer {
 
     async fn admit(
         &self,
-        Proposal { changes, charge, since, .. }: &Proposal,
+        Proposal { changes, is_urgent, charge, since, .. }: &Proposal,
     ) -> Result<Permit, WriteError> {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
@@ -236,7 +245,8 @@ impl Writer {
             return Err(WriteError::TooNew(*since));
         }
         self.leases.yield_to_rescues().await;
-        let permit = self.admission.acquire(*changes, self.leases.leaseholders(), charge.as_ref());
+        let caches = self.leases.leaseholders();
+        let permit = self.admission.acquire(*changes, caches, charge.as_ref(), *is_urgent);
         permit.await.ok_or(WriteError::Overloaded)
     }
 

@@ -13,6 +13,7 @@ mod progress;
 mod suppression;
 pub(crate) mod tuning;
 pub(crate) mod turns;
+mod window;
 
 use std::fmt::Debug;
 
@@ -20,6 +21,7 @@ pub use congestion::FleetLag;
 pub use load::FeedLoad;
 pub use pauses::PauseDetector;
 pub use suppression::Suppression;
+pub use window::WriteWindow;
 
 use crate::node::Record;
 use crate::{CacheName, LeaseLength, LeaseRequest, Moment, Position, Report, Withheld};

@@ -2,6 +2,7 @@
 //!
 //! A change holds its permit until it is in force, so when the fleet lags, the writers slow down
 //! (back-pressure). That matters beyond memory: caches that fall 2 s behind have to refuse (N2).
+//! Small writes would hardly ever run out of permits, so the [`Throttle`] slows those.
 //!
 //! The log applies entries in order, so every revocation waits for all that is queued before it. A
 //! client with limited rights therefore has a quota too.
@@ -12,8 +13,13 @@ use std::time::Duration;
 
 use inforce_api::{MAX_CHANGES, Name};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+
+use super::throttle::{Slot, Throttle};
+use crate::feed::Feed;
+use crate::leases::Leases;
 
 /// The changes that fit, with a small fleet. Two of the largest requests do not fill it.
 const CAPACITY: usize = MAX_CHANGES * 5 / 2;
@@ -48,6 +54,8 @@ pub(crate) struct Permit {
     pub(crate) capacity: OwnedSemaphorePermit,
     /// To hold until the log has applied the request.
     pub(crate) quota: Option<OwnedSemaphorePermit>,
+    /// Likewise.
+    pub(crate) slot: Option<Slot>,
 }
 
 /// Bounds the changes that are in flight.
@@ -55,16 +63,24 @@ pub(crate) struct Admission {
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
     quotas: Mutex<HashMap<Name, Arc<Semaphore>>>,
+    throttle: Arc<Throttle>,
 }
 
 impl Default for Admission {
     fn default() -> Self {
         let pool = || Arc::new(Semaphore::new(CAPACITY));
-        Self { small: pool(), large: pool(), quotas: Mutex::default() }
+        Self { small: pool(), large: pool(), quotas: Mutex::default(), throttle: Arc::default() }
     }
 }
 
 impl Admission {
+    /// Admission control whose throttle follows the fleet, on `lane`.
+    pub(crate) fn start(lane: &Handle, leases: &Leases, feed: Arc<Feed>) -> Self {
+        let admission = Self::default();
+        lane.spawn(Arc::clone(&admission.throttle).follow(leases.watch_fleet_lag(), feed));
+        admission
+    }
+
     /// Waits in line for a permit to send this many `changes` to this many `caches`. A request that
     /// would not fit at all goes alone.
     pub(crate) async fn acquire(
@@ -72,6 +88,7 @@ impl Admission {
         changes: usize,
         caches: usize,
         charge: Option<&Charge>,
+        is_urgent: bool,
     ) -> Option<Permit> {
         let weight =
             (changes + changes * caches / CACHES_PER_DOUBLING).clamp(LEAST_WEIGHT, CAPACITY);
@@ -83,7 +100,8 @@ impl Admission {
                 None => None,
             };
             let capacity = pool.clone().acquire_many_owned(weight as u32).await.ok()?;
-            Some(Permit { capacity, quota })
+            let slot = self.throttle.enter(changes, is_urgent).await;
+            Some(Permit { capacity, quota, slot })
         };
         timeout(TIMEOUT, acquire).await.ok()?
     }
@@ -109,15 +127,15 @@ mod tests {
         let admission = Admission::default();
         let bursts = async |caches| {
             let mut admitted = Vec::new();
-            while let Some(burst) = admission.acquire(20_000, caches, None).await {
+            while let Some(burst) = admission.acquire(20_000, caches, None, false).await {
                 admitted.push(burst);
             }
-            assert!(admission.acquire(1, caches, None).await.is_some());
+            assert!(admission.acquire(1, caches, None, false).await.is_some());
             admitted.len()
         };
         assert_eq!(bursts(4).await, 30);
         assert_eq!(bursts(1_200).await, 4);
-        assert!(admission.acquire(MAX_CHANGES, 9_600, None).await.is_some());
+        assert!(admission.acquire(MAX_CHANGES, 9_600, None, false).await.is_some());
     }
 
     #[tokio::test(start_paused = true)]
@@ -125,7 +143,7 @@ mod tests {
         let admission = Admission::default();
         let acquire = async |client: &str, is_open_ended| {
             let charge = Charge { client: client.parse().unwrap(), is_open_ended };
-            admission.acquire(1, 0, Some(&charge)).await
+            admission.acquire(1, 0, Some(&charge), false).await
         };
         let moving = acquire("maria", true).await.unwrap();
         assert!(acquire("maria", false).await.is_none());

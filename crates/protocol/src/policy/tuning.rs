@@ -130,6 +130,21 @@ pub(super) const CONGESTED_RESCUE_FACTOR: u32 = 16;
 /// A wave of rescues is over once no further server has joined it for this long.
 pub(super) const RESCUES_OVER: Duration = Duration::from_millis(20);
 
+/// A fleet that trails the log by more than this has its writers slowed. It is more than a held
+/// range or a failed feeder costs, and leaves time to drain what is committed already within 2 s.
+pub(super) const TOLERATED_FLEET_LAG: Duration = Duration::from_millis(500);
+
+/// The changes that a node may still have on their way to such a fleet. They take as many bytes as
+/// the headers and grants of one range, so a smaller window would spare a link little.
+pub(super) const LEAST_WINDOW: f64 = 100.0;
+
+/// A window that has grown beyond any backlog of small writes is open again.
+pub(super) const OPEN_WINDOW: f64 = 40_000.0;
+
+/// At half of [`TOLERATED_FLEET_LAG`] a window grows 2.7 times in this time, which is slow enough for
+/// the lag to show a full link. The lag is a sawtooth, whose last peak falls to 37% in the same time.
+pub(super) const WINDOW_GROWTH: Duration = Duration::from_millis(500);
+
 /// A direct link whose reply took longer than [`CONGESTED`] rests for this many times the excess.
 pub(super) const REST_FACTOR: u32 = 4;
 

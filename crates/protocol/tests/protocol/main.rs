@@ -12,3 +12,4 @@ mod stage;
 mod stragglers;
 mod suppression;
 mod turns;
+mod write_window;
