@@ -306,7 +306,6 @@ Each test fails without its fix.
 | A stranger who sent a token with an unknown key and hung up cancelled the fetch of the identity provider's keys, and barred the next for 5 s. Repeated, that kept a withdrawn key valid for 1 hour, and then locked out all who sign in there. | The fetch runs in a task of its own. | `a_stranger_who_hangs_up_cancels_no_fetch` in `crates/node/src/http/oidc.rs` |
 | A model that had to wait for a copy waited for the caches at each of up to 7 attempts, so one slow cache could delay it by more than promise 5 allows. | An attempt that must wait is not put in force. | `a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_server` in `crates/cli/tests/cluster/openfga.rs` |
 | One expiry or sweep could remove 21,845 contexts of 32 KB, which takes about 1 s. | Contexts count towards the bound, and such an entry took 64 to 94 ms on a busy machine. A client's own removal is still unbounded. | `an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry` in `crates/ledger/tests/ledger/relations/conditions.rs` |
-| Judging 7 contexts of 8,000 lists each held the log for up to 320 ms, 6 times its budget, to build values that were then dropped. | They are judged from their text. | `judging_a_context_builds_none_of_the_values_that_may_be_anything` in `crates/ledger/tests/ledger/relations/conditions.rs` |
 | `excuse`, just after the nodes had started, released only some of them: one had not yet heard another, and refused for lack of a majority. | The command waits up to 2 s for the nodes that it reaches to hear each other. | `an_excuse_that_would_lose_what_a_cache_has_seen_must_be_forced` in `crates/cli/tests/cluster/disks.rs`, which failed once under load |
 | Judging 7 contexts of 8,000 lists each took up to 320 ms in the fuzzer, 6 times its budget, to build values that were then dropped. | They are judged from their text. | `judging_a_context_builds_none_of_the_values_that_may_be_anything` in `crates/ledger/tests/ledger/relations/conditions.rs` |
 
