@@ -38,7 +38,7 @@ const START_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) struct Proposal {
     command: Bytes,
     changes: usize,
-    /// Whether it suspends somebody.
+    /// Whether it locks somebody out.
     is_urgent: bool,
     /// Set if the sender has limited rights, and so a quota.
     charge: Option<Charge>,
@@ -61,7 +61,8 @@ impl Proposal {
             is_open_ended: request.changes.iter().any(|it| matches!(it, Change::SetParent { .. })),
         });
         let changes = request.weight();
-        let is_urgent = request.changes.iter().any(|it| matches!(it, Change::Suspend { .. }));
+        let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
+        let is_urgent = request.changes.iter().any(locks_out);
         let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
         Self { command, changes, is_urgent, charge, repeatable: true, since: Version::OLDEST }

@@ -15,7 +15,7 @@ pub(super) struct Throttle {
     window: watch::Sender<WriteWindow>,
     /// A fair lock, which the first in line holds.
     line: Mutex<()>,
-    /// Suspensions have a line of their own, so that no dismissal waits for a backlog of grants.
+    /// Lock-outs have a line of their own, so that no dismissal waits for a backlog of grants.
     urgent_line: Mutex<()>,
 }
 
