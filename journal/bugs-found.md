@@ -78,6 +78,8 @@ The tests are in `crates/log/tests/cluster`. This gave no wrong answer.
 | On a busy machine a node took 4 to 6 s to replay 50,000 entries, and after a power cut checks were refused for up to 9 s. Each suspension started a thread for its receipt, and the next write that read the reverse index waited for it to be scheduled. | [A short backlog is applied in place.](starting.md#a-mixed-log) | `only_a_long_backlog_gets_a_thread` in `crates/ledger/src/reverse.rs` |
 | During a replay, each write looked at the pins of up to 8,192 writes that waited for their receipts. | It looks only at the oldest. | `the_writer_is_not_slowed_by_the_pins_that_are_held` in `crates/index/tests/index/model.rs` |
 | A node that was replaying its log told the archiver that the log was gone. If no other node answered, the archiver reported a gap, and earlier backups replayed only up to it. | That node says that it is unavailable. | `a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone` in `crates/cli/tests/cluster/archives.rs` |
+| **A node that had been cut off suppressed healthy servers for 2 s as their links came back.** They refused if another minority failed just then. | A node that hears under half of its servers blames nobody, until 3 s after. | `a_node_that_was_cut_off_does_not_blame_a_cache_whose_links_come_back_last` in `crates/protocol/tests/protocol/suppression.rs` |
+| One outage suppressed a server if a request from before it arrived ahead of the cache. | The report that it has caught up is not charged. | `one_outage_is_forgiven_even_if_a_request_from_before_it_arrives_ahead_of_the_cache` in `crates/protocol/tests/protocol/suppression.rs` |
 
 ## By the test of another release's disk
 

@@ -107,8 +107,19 @@ Doctored records broke each of 26 rules. **No run gave a stale or wrong answer, 
 | with both | 65 to 87 | 1.6 million | 72,000 | passed. 4 of 5 nodes answered 5.7 s after a power cut, having loaded for up to 2.2 s |
 | dee203b | 82 to 133 | 1.0 million | 49,000 | **failed** promises 16 and 18, and the archive reported [a false gap](bugs-found.md#by-a-second-independent-checker) |
 
-- **The last run's refusals are not mended.** The leader's minority was cut off with 1 server, about 1 s after a burst of 20,000 changes, at a load of 82. Then 2 of the other 3 servers were suppressed for 2.1 s,
-  and in the cluster of 3, 1 for 0.4 s. We suspect that the burst had nearly filled their buckets of lateness, and the change of feeder the rest. That is not proven. The server on the island was still suppressed 6.9 s after its return.
+- **The last run's refusals.** The leader's minority was cut off with 1 server, about 2.5 s after another minority had returned, and 1 s after a burst of 20,000 changes. Then 2 of the other 3 servers were suppressed for 2.1 s,
+  and in the cluster of 3, 1 for 0.4 s. The server on the island refused as suppressed 6.9 s after its return, just as a deaf leader heard again. We first blamed the burst, wrongly.
+  A build that logged each charge showed that **a node that had been cut off blamed the caches for what it had missed**. Links come back one by one, and each gap between two reports counted as lateness.
+  That is harmless until other nodes fail and this one is needed. Such a node [now blames nobody for 3 s](fencing.md#a-server-that-fails-again-and-again).
+  The same log showed one outage of a server charged twice, if a request from before it arrived first. That kept the server out until 4.8 s after its return.
+
+  | 9 rounds of those faults, debug build, load 29 to 74 | a node suppressed a healthy server | or the one from the island | checks refused as suppressed |
+  | --- | --- | --- | --- |
+  | before | 26 times | 8 | 52 |
+  | with the first fix | 0 | 9 | 0 |
+  | with both | 0 | 0 | 0 |
+
+  The failed run logged no charges, so that it had these causes is an inference. A deaf leader that still hears half of the servers can charge the rest for a silence: it did 2 times in the last 9 rounds, and suppressed nobody.
 - The checker was wrong 3 times. It left out promise 18's allowance for loading, and now allows what the nodes took but fails a load of over 4 s; without that, the third run fails too. It overlooked that a `join` changes
   a store whose binding is still being copied. And it took writes for lost that its own starved watch had not yet reached.
 

@@ -41,6 +41,7 @@ cost the writers a lease each time, for ever. We weighed three ways, by reasonin
 An absence of a lease takes 16 s to live down, and at most 40 s are owed, so a name takes one small entry for 40 s at most. The first is free, the second earns
 about half the longest probation, and the third all of it. The probation falls on the cache that was absent and on newcomers, and not on a private sibling that has
 been there all along. Caches that die together count once. A node that was paused, or has no leaseholder left, blames nobody.
+Nor does one that hears under half of its servers, or did within 3 s: [its links come back one by one](fault-test-runs.md#by-a-second-independent-checker). If most servers are really dead, only the budgets hold the rest, for up to 10 minutes.
 
 A server must answer within 5 s of the end of its fault, and finding the nodes again can take three of those. So this probation counts from when the absence *began*,
 and lasts at most 4.75 s less half a lease. **That promise is the limit**: a server that fails less often than about every four seconds cannot be kept out.

@@ -4,8 +4,10 @@
 //! ([`lateness`]). A server that crashes, pauses or falls silent repeatedly is suppressed for longer
 //! each time, up to 4.5 s from the start of its last fault ([`flaps`]). One fault alone is free.
 //! Whatever the cause, the delay is also charged to the server's name ([`budgets`]).
+//! A node that has been cut off charges only that, until its links are back ([`contact`]).
 
 mod budgets;
+mod contact;
 mod flaps;
 mod lateness;
 mod servers;
@@ -15,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use self::budgets::Budgets;
+use self::contact::{Contact, Heard};
 use self::flaps::Outage;
 use self::lateness::Penalty;
 use self::servers::ServerPenalties;
@@ -44,6 +47,7 @@ pub struct Suppression {
     /// server, or a cache so slow that it has to reload would start afresh each time.
     left_behind: BTreeMap<CacheName, Penalty>,
     surveyed_at: Moment,
+    contact: Contact,
     fleet: Fleet,
     congestion: Congestion,
 }
@@ -111,9 +115,16 @@ impl Policy for Suppression {
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
         let Some(watched) = &mut cache.account.watched else { return };
         match report {
-            Report::Applied(..) => {
-                let applied = cache.record.applied();
-                watched.judge(now, self.progress.late_since(now, applied, watched.scale));
+            Report::Applied(..) if !self.contact.is_sound(now) => watched.penalty.credit(now),
+            Report::Applied(_, mark) => {
+                let late_since = |applied| self.progress.late_since(now, applied, watched.scale);
+                let was_late = late_since(cache.record.applied());
+                // After an outage, the record says only what this node has missed. Without a lease
+                // the cache delays no write, so its word that it has caught up will do.
+                let is_back = watched.spells.is_settled() && !cache.record.holds_lease(now);
+                if !(is_back && was_late.is_some() && late_since(mark.position).is_none()) {
+                    watched.judge(now, was_late);
+                }
             }
             // A cache that is behind as it leaves has usually died, and its successor speaks for it.
             Report::Left(_) => {
@@ -127,6 +138,7 @@ impl Policy for Suppression {
     fn on_survey(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
         self.left_behind.retain(|_, penalty| !penalty.is_clean(now));
         self.servers.forget_decayed(now);
+        self.contact.survey(now, caches.iter().filter_map(heard));
         self.find_silent(now, caches);
         self.budgets.forget_repaid(now);
         self.charge_delays(now, caches);
@@ -246,7 +258,7 @@ impl Suppression {
     /// Charges each cache that has been silent for an outage, well into which others were heard.
     /// Less proves nothing: a cache that renews in turn may pass a node over for most of that.
     fn find_silent(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
-        let may_judge = self.may_judge(now);
+        let may_judge = self.may_judge(now) && self.contact.is_sound(now);
         let last_heard = caches.iter().map(|cache| cache.record.heard_at()).max().unwrap_or(now);
         for Cache { record, account } in caches {
             let Some(watched) = &mut account.watched else { continue };
@@ -269,6 +281,11 @@ impl Suppression {
             self.servers.charge(now, watched.server, outage);
         }
     }
+}
+
+fn heard<'a>(cache: &'a Cache<'_, Account>) -> Option<Heard<'a>> {
+    let watched = cache.account.watched.as_deref()?;
+    Some(Heard { server: &watched.server, at: cache.record.heard_at(), scale: watched.scale })
 }
 
 fn leaseholders<'a>(

@@ -66,6 +66,10 @@ pub(super) const STUCK: Threshold = Threshold::micros(250_000);
 /// has run out by then and writes no longer wait.
 pub(super) const OUTAGE: Threshold = Threshold::micros(500_000);
 
+/// A node that has not heard most of its servers for this long takes itself to be cut off. That is
+/// longer than caches pass a node over in turn, and comes before it would find any of them down.
+pub(super) const UNHEARD: Threshold = Threshold::micros(375_000);
+
 /// A cache that has been late for this long is warned, and tries another feeder.
 pub(super) const WARN_AT: Threshold = Threshold::micros(125_000);
 
@@ -100,6 +104,9 @@ pub(super) const PROBATION_ONE_IN: u32 = 5;
 
 /// A node that has made no survey for this long was paused itself, and blames no cache.
 pub(super) const NODE_STALL: Duration = Duration::from_millis(100);
+
+/// After a partition, links come back one by one: a dial begun during it is given up within this time.
+pub(super) const RECONNECTED_WITHIN: Duration = Duration::from_secs(3);
 
 /// The least that a cache asks for, and so what a silent server costs a write in a healthy fleet.
 pub(crate) const SHORTEST_ADAPTIVE: Duration = Duration::from_millis(100);

@@ -97,6 +97,15 @@ impl Ward {
         }
     }
 
+    /// The node hears only the `island` for a `span`, and then everybody but cache 0.
+    fn cut_off_with(&mut self, island: &[u8], span: Duration) {
+        let mut everybody = self.running.clone();
+        self.running.retain(|cache, _| island.contains(cache));
+        self.run(span);
+        everybody.remove(&0);
+        self.running = everybody;
+    }
+
     fn time_to_lease(&mut self, cache: u8) -> Duration {
         let start = self.now;
         while !self.running[&cache] {
@@ -324,6 +333,43 @@ fn a_node_that_keeps_hearing_nobody_blames_nobody() {
     }
 }
 
+/// Other nodes may fail next, and then no server can do without this one's lease.
+#[test]
+fn a_node_that_was_cut_off_does_not_blame_a_cache_whose_links_come_back_last() {
+    for island in [&[][..], &[ELSEWHERE]] {
+        let mut ward = Ward::with([0]);
+        ward.cut_off_with(island, ms(4_000));
+        // The cache asks once over its own link, well before its feeder reaches the node again.
+        ward.fail(0, ms(700), 0);
+        ward.run(SURVEY_EVERY);
+        ward.fail(0, ms(450), 0);
+        assert_eq!(ward.time_to_lease(0), SURVEY_EVERY, "with {island:?}");
+    }
+}
+
+#[test]
+fn a_node_that_keeps_being_cut_off_with_one_server_does_not_blame_the_rest() {
+    let mut ward = Ward::with([0]);
+    for cut in 0..10 {
+        ward.cut_off_with(&[ELSEWHERE], ms(1_000));
+        ward.running.insert(0, false);
+        assert!(ward.time_to_lease(0) <= ms(20), "cut {cut}");
+        ward.run(ms(4_000));
+    }
+}
+
+#[test]
+fn a_node_that_was_cut_off_judges_again_once_its_links_are_back() {
+    let mut ward = Ward::with([0]);
+    ward.cut_off_with(&[ELSEWHERE], ms(1_000));
+    ward.running.insert(0, false);
+    ward.run(ms(3_100));
+    for flap in 0..10 {
+        let held_up = ward.fail(0, ms(1_000), 0) + ward.run(ms(3_000));
+        assert_eq!(held_up.is_zero(), flap >= 3, "flap {flap} cost {held_up:?}");
+    }
+}
+
 /// The node must find this out by itself: nothing that such a server says of itself can be believed.
 #[test]
 fn a_server_that_invents_incarnations_and_claims_an_old_process_stops_delaying_writes() {
@@ -336,4 +382,16 @@ fn a_server_that_invents_incarnations_and_claims_an_old_process_stops_delaying_w
             "incarnation {incarnation} cost {held_up:?}"
         );
     }
+}
+
+/// Suppressed now, and again when its feeder next fails, it could be out for over 5 s.
+#[test]
+fn one_outage_is_forgiven_even_if_a_request_from_before_it_arrives_ahead_of_the_cache() {
+    let mut ward = Ward::with([0]);
+    let delayed = request(0, ward.history.mark(), LeaseLength::DEFAULT);
+    ward.running.remove(&0);
+    ward.run(ms(4_000));
+    ward.node.request(ward.now, server("ward"), delayed);
+    ward.fail(0, ms(600), 0);
+    assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
 }

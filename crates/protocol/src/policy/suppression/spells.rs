@@ -34,6 +34,11 @@ impl Spells {
         }
     }
 
+    /// Whether all that has happened since the cache was last on time has been judged or excused.
+    pub(super) fn is_settled(&self) -> bool {
+        self.kept_up_at.is_none()
+    }
+
     /// Nothing so far is to be held against the cache.
     pub(super) fn excuse(&mut self) {
         (self.kept_up_at, self.bad_spell) = (None, None);
