@@ -59,9 +59,9 @@ pub enum Renewal {
     /// The operator has fixed the length.
     #[default]
     Fixed,
-    /// The length adapts, and the request comes through the feeder.
+    /// The length adapts, and the feed brings the leases. A direct link's keepalive says so too.
     Relayed,
-    /// The length adapts, and the cache asks directly, usually because its feed is late.
+    /// The length adapts, and the cache asks directly, because its feed is late.
     Direct,
 }
 

@@ -9,6 +9,13 @@ use crate::{CacheName, LeaseRequest, Moment, Position, Renewal};
 /// A cache that needs this many times the lease that it asks for did not see the congestion coming.
 const SURPRISE_FACTOR: u32 = 3;
 
+/// The length that a cache asks for allows for a lag of one part in this many. Distance alone makes
+/// a fleet lag, and has lengthened its leases already.
+const EXPECTED_LAG_ONE_IN: u32 = 3;
+
+/// Leases that would allow for more were lengthened by congestion, and must stay long while it lasts.
+const MOST_EXPECTED_LAG: Duration = Duration::from_millis(100);
+
 /// Fewer rescues than this are what distance and lost packets bring, and cost a node little.
 const LEAST_WAVE: u32 = 32;
 
@@ -41,12 +48,13 @@ impl FleetLag {
         self.behind.saturating_sub(CONGESTED)
     }
 
-    /// The least lease for a cache that asks directly.
+    /// The least lease for a cache that has `asked` directly for this length.
     ///
     /// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by
     /// then a longer lease would be stuck in the queue. The node can tell at once.
-    pub(super) fn rescue_length(self) -> Duration {
-        let congested = self.behind > CONGESTED;
+    pub(super) fn rescue_length(self, asked: Duration) -> Duration {
+        let expected = (asked / EXPECTED_LAG_ONE_IN).clamp(CONGESTED, MOST_EXPECTED_LAG);
+        let congested = self.behind > expected;
         (self.behind * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
     }
 }
@@ -82,8 +90,9 @@ impl Congestion {
 
     /// A `request` from `server` is being granted.
     pub(super) fn note_request(&mut self, now: Moment, server: CacheName, request: &LeaseRequest) {
+        let asked = request.length.get();
         if request.condition.renewal == Renewal::Direct
-            && self.lag.rescue_length() > request.length.get() * SURPRISE_FACTOR
+            && self.lag.rescue_length(asked) > asked * SURPRISE_FACTOR
             && self.rescued.insert(server)
         {
             (self.wave, self.rescuing_until) = (self.wave + 1, now + RESCUES_OVER);

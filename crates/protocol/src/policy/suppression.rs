@@ -225,7 +225,7 @@ impl Suppression {
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
         let mut length = request.length.get().min(allowed);
         if request.condition.renewal == Renewal::Direct {
-            length = length.max(self.fleet_lag().rescue_length());
+            length = length.max(self.fleet_lag().rescue_length(request.length.get()));
         }
         length = length.saturating_sub(deaf_for);
         if request.condition.renewal != Renewal::Fixed {

@@ -56,7 +56,7 @@ fn a_feeder_that_alone_is_silent_is_left_a_round_after_the_rescue() {
 /// Whether a node's feeds yield, 10 ms after each of these `servers` has asked for a rescue.
 fn yields_to(stage: &mut Stage, servers: impl IntoIterator<Item = u8>) -> bool {
     for number in servers {
-        let mut asked = request(number, stage.log[1].history.mark(), LeaseLength::clamped(ms(200)));
+        let mut asked = request(number, stage.log[1].history.mark(), LeaseLength::clamped(ms(150)));
         asked.condition.renewal = Renewal::Direct;
         stage.nodes[0].request(stage.now, server(&format!("server-{number}")), asked);
     }

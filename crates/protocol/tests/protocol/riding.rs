@@ -6,7 +6,7 @@ use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::Relay;
 use inforce_protocol::policy::FeedLoad;
 use inforce_protocol::{
-    Incarnation, LeaseLength, LeaseRequest, Moment, Renewal, ToFeeder, Withheld,
+    Incarnation, LeaseLength, LeaseRequest, Moment, Renewal, ToFeeder, ToGrantor, Withheld,
 };
 
 use crate::stage::{LEASE, Stage, node, request, server};
@@ -25,6 +25,8 @@ pub(crate) struct Ride {
     /// What the last relayed request asked for.
     length: Duration,
     direct_requests: usize,
+    /// Those of them that say that the feed is late.
+    rescues: usize,
 }
 
 impl Ride {
@@ -36,10 +38,17 @@ impl Ride {
         stage.cache = Replica::new(now, Moment::ZERO, Incarnation([0; 16]), None, head);
         (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.connected(now, node(it))));
         let (relay, load) = Default::default();
-        let mut ride =
-            Self { stage, relay, load, flowing: true, length: LEASE, direct_requests: 0 };
+        let mut ride = Self {
+            stage,
+            relay,
+            load,
+            flowing: true,
+            length: LEASE,
+            direct_requests: 0,
+            rescues: 0,
+        };
         ride.run(ms(4_000));
-        ride.direct_requests = 0;
+        (ride.direct_requests, ride.rescues) = (0, 0);
         ride
     }
 
@@ -70,9 +79,15 @@ impl Ride {
             self.stage.tell_cache(Replica::tick);
         }
         for effect in std::mem::take(&mut self.stage.effects) {
-            if let Effect::Report(ToFeeder::Renew(asked)) = effect {
-                let request = self.relay.request(now, asked, self.load);
-                self.put_to_all(request.unwrap());
+            match effect {
+                Effect::Report(ToFeeder::Renew(asked)) => {
+                    let request = self.relay.request(now, asked, self.load);
+                    self.put_to_all(request.unwrap());
+                }
+                Effect::Tell(_, ToGrantor::Request(asked)) => {
+                    self.rescues += usize::from(asked.condition.renewal == Renewal::Direct);
+                }
+                _ => {}
             }
         }
         let replies = self.stage.grant();
@@ -216,10 +231,9 @@ fn a_cache_cannot_flood_the_nodes_through_its_feeder() {
 }
 
 /// One node's answer to a cache that is stuck at position 1, `lag` after a write, and asks by `way`.
-fn granted_after(lag: Duration, way: Renewal) -> Duration {
+fn granted_after(lag: Duration, way: Renewal, length: Duration) -> Duration {
     let mut stage = Stage::new();
-    let length = LeaseLength::clamped(ms(200));
-    let mut asked = request(1, stage.cache.head().history.mark(), length);
+    let mut asked = request(1, stage.cache.head().history.mark(), LeaseLength::clamped(length));
     asked.condition.renewal = way;
     stage.nodes[0].request(stage.now, server("ward"), asked);
     stage.nodes[0].survey(stage.now);
@@ -231,9 +245,26 @@ fn granted_after(lag: Duration, way: Renewal) -> Duration {
 
 #[test]
 fn a_node_lengthens_a_rescue_only_while_the_fleet_is_congested() {
-    assert_eq!(granted_after(ms(40), Renewal::Direct), ms(200));
-    assert_eq!(granted_after(ms(60), Renewal::Direct), ms(960));
-    assert_eq!(granted_after(ms(60), Renewal::Fixed), ms(200));
+    assert_eq!(granted_after(ms(40), Renewal::Direct, ms(100)), ms(100));
+    assert_eq!(granted_after(ms(60), Renewal::Direct, ms(150)), ms(960));
+    assert_eq!(granted_after(ms(60), Renewal::Fixed, ms(150)), ms(150));
+}
+
+#[test]
+fn a_distant_fleets_usual_lag_lengthens_no_rescue() {
+    assert_eq!(granted_after(ms(70), Renewal::Direct, ms(250)), ms(250));
+    assert_eq!(granted_after(ms(90), Renewal::Direct, ms(250)), ms(1_440));
+    assert_eq!(granted_after(ms(110), Renewal::Direct, ms(800)), ms(1_500));
+}
+
+#[test]
+fn a_keepalive_does_not_pass_for_a_rescue() {
+    let mut ride = Ride::settled();
+    ride.run(ms(10_000));
+    assert_eq!((ride.direct_requests, ride.rescues), (3, 0));
+    ride.flowing = false;
+    ride.run(ms(100));
+    assert!(ride.rescues >= 2);
 }
 
 #[test]

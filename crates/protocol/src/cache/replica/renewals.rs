@@ -43,7 +43,9 @@ impl Replica {
         if self.nodes.values().any(Leases::is_ready) {
             self.pauses.present(now);
         }
-        let request = self.request(now, Renewal::Direct);
+        // While the feed brings the leases, this only keeps a link open. It must not pass for a rescue.
+        let renewal = if now < self.riding_until() { Renewal::Relayed } else { Renewal::Direct };
+        let request = self.request(now, renewal);
         for (&node, leases) in &mut self.nodes {
             let id = RequestId(self.last_request.0 + 1);
             if !self.left && leases.ask_if_due(now, id) {
