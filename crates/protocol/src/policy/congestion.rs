@@ -13,9 +13,6 @@ const SURPRISE_FACTOR: u32 = 3;
 /// a fleet lag, and has lengthened its leases already.
 const EXPECTED_LAG_ONE_IN: u32 = 3;
 
-/// Leases that would allow for more were lengthened by congestion, and must stay long while it lasts.
-const MOST_EXPECTED_LAG: Duration = Duration::from_millis(100);
-
 /// Fewer rescues than this are what distance and lost packets bring, and cost a node little.
 const LEAST_WAVE: u32 = 32;
 
@@ -53,8 +50,7 @@ impl FleetLag {
     /// The cache cannot tell a hiccup of its own from congestion until a round trip later, and by
     /// then a longer lease would be stuck in the queue. The node can tell at once.
     pub(super) fn rescue_length(self, asked: Duration) -> Duration {
-        let expected = (asked / EXPECTED_LAG_ONE_IN).clamp(CONGESTED, MOST_EXPECTED_LAG);
-        let congested = self.behind > expected;
+        let congested = self.behind > CONGESTED.max(asked / EXPECTED_LAG_ONE_IN);
         (self.behind * CONGESTED_RESCUE_FACTOR * u32::from(congested)).min(LONGEST_ADAPTIVE)
     }
 }

@@ -254,7 +254,6 @@ fn a_node_lengthens_a_rescue_only_while_the_fleet_is_congested() {
 fn a_distant_fleets_usual_lag_lengthens_no_rescue() {
     assert_eq!(granted_after(ms(70), Renewal::Direct, ms(250)), ms(250));
     assert_eq!(granted_after(ms(90), Renewal::Direct, ms(250)), ms(1_440));
-    assert_eq!(granted_after(ms(110), Renewal::Direct, ms(800)), ms(1_500));
 }
 
 #[test]
