@@ -120,6 +120,8 @@ Doctored records broke each of 26 rules. **No run gave a stale or wrong answer, 
   | with both | 0 | 0 | 0 |
 
   The failed run logged no charges, so that it had these causes is an inference. A deaf leader that still hears half of the servers can charge the rest for a silence: it did 2 times in the last 9 rounds, and suppressed nobody.
+- **A whole run with both fixes still failed promise 16**, on a debug build of 2904b6c at a load of 70 to 126. Nobody refused as suppressed, and promise 18 held. But 21 of 1.1 million calls were refused with `no_majority`,
+  all by handles with no grace period. The short runs had such refusals too: 25 in 9 rounds before the fixes, and 12 after. The checker also missed 1 write, acknowledged 6 ms before the archiver was killed, 1 s before every disk was lost.
 - The checker was wrong 3 times. It left out promise 18's allowance for loading, and now allows what the nodes took but fails a load of over 4 s; without that, the third run fails too. It overlooked that a `join` changes
   a store whose binding is still being copied. And it took writes for lost that its own starved watch had not yet reached.
 
