@@ -80,7 +80,7 @@ last had arrived, and yielded to a single rescue. We had tried all that only on 
 | 300 servers killed | 144 to 187 | 515 |
 
 By our reading, distance and loss lift the peaks above 50 ms all the time, so every rescue got 16 times that. We did not bisect it. The peaks and the stricter hold are gone,
-and feeds yield only to 32 servers or more. That is `0167cd2`, which we have not run across machines. On one noisy machine, with faults of 4 s, starved nodes
+and feeds yield only to 32 servers or more. That is `0167cd2`. Across machines it mended loss but not distance, which took [one more rule](real-machines.md#distance-is-not-congestion). On one noisy machine, with faults of 4 s, starved nodes
 refused 1,060 and 520 in the first 2 s, then 0. Starved links refused 2,003, then 16.
 
 **9,600 private caches gave no result.** With `36f9ed1` a run did not end in 130 s, and with `0167cd2` the workers did not all answer within 85 s.

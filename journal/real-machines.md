@@ -177,6 +177,65 @@ Each run made 72 million healthy checks, of which at most 343 waited. In one bur
 In each bold case some leases had grown to 1.5 s, and across 30 ms the median lease was 375 ms. Those storms cost more than `b708eb6`'s, and the 300 miss their target.
 We suspect that the policy takes distance and loss for congestion, but have not run it beside its parent.
 
+### Distance is not congestion
+
+`0167cd2` [took most of that policy back](overload.md#what-was-taken-back). We ran it on 16 machines of the same sizes, with throwaway switches and counters. Each figure is 1 run, of 25 or 45 s for a storm. No storm refused a healthy check.
+
+| storm, wait p99 | 30 ms apart | 1% lost |
+| --- | --- | --- |
+| `0167cd2` | 909, 982 | 245 |
+| and keepalives are not rescues, and a feeder waits only for its own caches | 1,087 | 152 |
+| **keepalives are not rescues, and a rescue is lengthened only for a lag of over a third of what it asks for** (the rule of `9040df2`) | 569, 258 | |
+| the same, but always for a lag of over 100 ms (`e1d054b`) | 887 | 198 |
+| `b708eb6` | 490; 835 when a node lost 3.4 cores | |
+
+300 killed were back to 105 with `0167cd2`, but distance was not mended. Across 30 ms the fleet trailed the log by over 50 ms at a quarter of all ranges. A cache that asked directly just then got 16 times that lag,
+and a write waited that long if the cache then failed. `status` hid this, since it shows the last lease granted and not the longest that is still valid. The 569 came from the run's first 3 s.
+The run with 258 had the quietest nodes, which lost up to 0.6 cores against 0.9 to 1.5, so **part of the gain may be luck**.
+
+The new rule could cost refusals under overload. So each of the 16 machines ran the starved scenarios alone, with 240 agents, once with the rule and once without. In the first 2 s starved nodes refused a mean of 777 checks in 100,000 with it and 688 without.
+The medians were 468 and 106, and 8 and 11 of 32 runs were over 1,000. Starved links refused later on 3 machines with it, and on 1 without. The machines differed far more than the builds, but we cannot rule out a small cost.
+
+### Why bursts were slow
+
+**Feeders that take turns.** With `36f9ed1` a node held a range until three quarters of the *whole* fleet had its last one. It feeds only a third, so it waited for the other nodes, which waited for it.
+With 45 agents on one machine, ranges were 32 to 45 ms apart after a burst, although a node's own caches had each within 3 ms. That lag kept the hold on. The older rule has the same dependence once a range has been out for 50 ms,
+which may explain the doubled median above. But we could not reproduce that with `0167cd2`, whose median was 40 both as it is and with feeders that wait only for their own caches. So we left it.
+
+**The slowest link.** In a burst of 200,000, the request took about 500 ms to reach a node and be parsed, 200 to 270 to be committed, and 100 to 310 to be applied. Half of the caches had its 765 kB about 400 ms later, and applied it in about 10.
+The last took 1.0 to 1.6 s, with links that stood still for most of a second; we think that the tunnels drop packets. Neither reviewing the feeder more often, nor feeds that never yield, made a difference that we could tell from noise.
+On these machines 12 such bursts took 1,735 to 2,940 ms with adaptive leases, 4 took 1,860 to 2,311 with `b708eb6`, and 2 took 1,990 and 2,210 with a fixed 500 ms. Bursts of 20,000 took 186 to 299, against 194 to 230. **We found no fix.**
+
+## On 100 machines
+
+`cb79c29` against `b708eb6`, in 3 alternating rounds with a new seed for each, and 10 s a scenario. 3 nodes had 8 cores, the load had 4, and 96 machines of 2 cores ran 12 or 13 agents each: 1,200 agents and 9,600 workers in all, with 2 million checks and 500 changes a second.
+There were 1 million grants, since more would have taken too long to load 7 times. No answer was stale, wrong or unverified. Misses are in bold.
+
+| | target | `cb79c29` | `b708eb6` |
+| --- | --- | --- | --- |
+| steady, p50/p99 | no worse | 82/**281**, 73/117, 69/193 | 88/145, 83/122, 138/348 |
+| storm, p99 | 200 | **948, 209, 217** | 468, 451, 474 |
+| a rack cut off, p99 | 350 | 173, 153, 202 | 484, 476, 480 |
+| 300 killed, p99 | 350 | **508, 604, 555** | 233, 249, 549 |
+| bursts of 20,000 | no slower | 412 and **521**, 295 and 425, 316 and 471 | 453 and 507, 582 and 605, 930 and 997 |
+| bursts of 200,000 | no slower | **2,963 and 3,270**, 2,548 and **2,961**, 2,518 and 2,932 | 2,686 and 2,725, 2,699 and 2,847, 3,160 and 3,326 |
+| healthy checks refused in those, of 20 million | 0 | **72,524; 4,955; 36,885** | 293,388; 227,122; 306,988 |
+| and that waited | | 6,229; 6,201; 6,274 | |
+| refused in the other 5 scenarios, of 97 million | 0 | 0, 0, 0 | 0, 0, 0 |
+| and that waited | | 503, 575, 88 | |
+| agents' cores, steady | | 6.3, 7.0, 6.7 | 8.5, 8.6, 8.4 |
+| cores stolen from the worst node | | 0.6, 0.2, 0.5 | 0.5, 0.5, 3.8 |
+| from the worst server, and from the load | | 0.3 and 0, 0.6 and 0, 0.6 and 1.0 | 0.3 and 0, 0.7 and 0.1, 0.7 and 0.9 |
+
+The last round of `b708eb6` lost half a node to its host, so it flatters the new build. Steady waits were about twice those on 16 machines, with both builds, and we did not find out why. The median lease followed, at 160 to 200 ms, so a storm cannot cost less.
+
+- **300 killed are slower than with `b708eb6`, in every pair.** Each time, writes stalled once for 700 to 840 ms, and the median lease was then 1.5 s. Those 300 are exactly the quarter that the fleet's lag ignores, so our guess is that they pass for congestion.
+- **The storm's 948** was 1 stall of 1.4 s, just as the median lease had risen to 420 ms.
+- **Bursts of 200,000 refuse checks** with both builds. They take longer than the 2 s for which a cache may trail the log.
+
+LONGSTORM
+
 ## Not done
 
-The run on 300 machines, for want of machines. We asked for 79 to 304 of them twelve times, over several hours; no more than 36 were ever offered. With 41 to 120 agents on each, these runs cannot show what 300 separate hosts add: more stragglers, and a node's cost for each peer.
+The run on 300 machines. We asked for 79 to 304 of them twelve times, over several hours, and no more than 36 were offered. Later we asked for 100, once, and got them. No fleet of 1,200 has held 60 million grants.
+The baseline was not in the last rounds: it had 1 steady run of 5 s on 16 machines, at 58/199. The final build has not been run with lost packets or distant sites.
