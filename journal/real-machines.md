@@ -233,7 +233,9 @@ The last round of `b708eb6` lost half a node to its host, so it flatters the new
 - **The storm's 948** was 1 stall of 1.4 s, just as the median lease had risen to 420 ms.
 - **Bursts of 200,000 refuse checks** with both builds. They take longer than the 2 s for which a cache may trail the log.
 
-LONGSTORM
+**A storm of 10 minutes refused none of 1,192,920,871 healthy checks**, and 243 waited. **But its waits were 156/827, against a target of 200**, and the longest was 1,819. The median lease was 372 ms.
+One node lost 3 cores to its host for the first 7 minutes. That is not the whole cause: in the last 2 minutes it lost under 1, and the p99s were 832 and 1,233. `b708eb6` had no such run,
+but its short storms stayed under 480 even when a node lost 3.8 cores. **So on a fleet this slow, adaptive leases can cost a write more than a fixed 500 ms.** We did not run this build with `--lease 500ms` beside it.
 
 ## Not done
 
