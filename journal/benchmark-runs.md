@@ -2,6 +2,140 @@
 
 Earlier measurements, misses included, each with its commit and machine. [docs/performance.md](../docs/performance.md) has the current figures.
 
+## Adaptive leases on one machine
+
+`cb79c29`, `b708eb6` and the baseline took turns under `cb79c29`'s driver, with the command and the setup of [docs/performance.md](../docs/performance.md). No answer was stale, wrong or unverified.
+Cells are the wait's p50/p99/longest in ms, and then the healthy checks that waited (w) or were refused (r), if any, of 13 to 16 million.
+Time ran out before `slow`, `frozen-workers`, `flood`, `hostile`, `floor` and the starved scenarios, and the baseline played only 3.
+
+| | `cb79c29`, run 1 | 2 | 3 | `b708eb6`, run 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU-seconds that the host stole | 12 | 10 | 3 | 9 | 79 | 6 |
+| the warm-up, discarded | 26.9/207/239, w 333 | 27.4/39.3/46.8 | 24.9/35.6/40.9 | 24.8/35.4/46 | 32.8/59.8/71.5 | 24.8/37.4/57 |
+| steady | 27.7/39.1/42.7 | 29.1/43.2/57.8 | 28.1/40.7/44.9 | 26.6/52.2/62.6 | 33.5/62.8/76.9 | 25.9/37.8/45.6 |
+| its cores, nodes + agents | 5.5 + 7.4 | 5.6 + 7.2 | 5.4 + 7.2 | 6.3 + 8.9 | 5.9 + 8.2 | 6.3 + 9.0 |
+| its agents' memory, GiB | 8.1 | 8.1 | 8.1 | 6.4 | 6.3 | 6.5 |
+| its checks' p99: the call, µs; from due | 6.7; 1.44 | 6.7; 1.25 | 6.7; 1.11 | 6.1; 2.49 | 6.1; 3.28 | 6.1; 2.10 |
+| storm | 30.3/114/134 | 29.3/108/129 | 29.5/108/130 | 29/420/451 | 34.9/411/442 | 28.1/410/445 |
+| rack-cut | 32.8/95.1/141 | 29.5/73.5/110 | 29.1/162/190 | 24.9/445/510 | 28.7/447/522 | 25.5/447/525 |
+| restart-killed | 32.6/513/579 | 31.1/388/443, w 3 | 28.9/345/425, w 54 | 26.1/503/526 | 30/524/549 | 25.1/518/548 |
+| all answer again; the longest lease | 1,642; 1,500 | 1,740; 524 | 1,410; 1,406 | 1,241 | 1,772 | 1,262 |
+| restart | 31.6/376/442, w 265 | 29.8/218/270, w 486 | 28.9/303/357, w 354 | 25.6/164/209 | 31/172/223 | 27.8/162/176 |
+| all answer again; the longest lease | 1,458; 1,500 | 1,427; 1,500 | 1,331; 739 | 1,202 | 1,373 | 1,286 |
+| bursts of 20,000, in force | 348, 293, w 242 | 224, 214, w 17 | 212, 222, w 15 | 235, 219 | 304, 216 | 210, 212 |
+| bursts of 200,000, in force | 2,568, 1,947, w 2 | 1,522, 1,493, w 64 | 1,506, 1,439, w 151 | 1,723, 1,564, r 2,282 | 1,701, 1,648, r 1,706 | 1,480, 1,420, r 2,883 |
+| feeder-killed | 36.6/205/283, w 1,056 | 32.4/93.3/172, w 1 | 30.6/154/233, w 40 | 32.2/113/191 | 30.3/162/229 | 27.9/62.2/139 |
+| feeder-frozen | 32.7/186/264, w 613 | 35.3/193/253, w 1,474 | 29.9/158/237, w 467 | 28.9/206/273 | 28.4/198/277 | 28.1/198/268 |
+| leader-frozen | 30.7/542/623, w 3,012 | 34/265/327, w 1,013 | 31.7/244/322, w 2,518 | 30.4/603/685 | 29.1/626/705 | 28.1/674/755 |
+| leader-killed | 31.4/310/389, w 498 | 32.4/276/356, w 637 | 29.8/383/462 | 30.3/214/293 | 29.9/159/238 | 27.8/142/223 |
+| agent-paused | 28.4/100/134 | 28.9/111/135 | 27.4/95.1/120 | 27.1/385/410 | 28.3/396/426 | 26.6/388/413 |
+| it answers again after | 1.65 | 1.73 | 2.07 | 126 | 128 | 63.7 |
+| bursts of 20,000 requests, in force | 1,238, 889, w 1 | 1,117, 797 | 835, 726, w 9 | | | |
+
+| the baseline, which refused nothing | run 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| CPU-seconds that the host stole | 2 | 2 | 1 |
+| the warm-up, discarded | 54.9/166/221 | 52.2/94.8/108 | 49.7/96.6/118 |
+| steady | 61.2/115/131 | 57.7/117/160 | 50.5/89.1/109 |
+| its cores, nodes + agents | 7.5 + 13.4 | 7.6 + 13.3 | 7.6 + 13.4 |
+| storm | 70.1/475/519 | 64.7/479/525 | 64.6/453/484 |
+| bursts of 20,000, in force | 385, 314 | 467, 399 | 282, 281 |
+
+**Worse than `b708eb6` in all 3 pairs:** a clean restart wave, a killed leader, and the agents' memory. We profiled none of them.
+
+### The storm of 10 minutes
+
+One run at `d2f5ff7`, with no warm-up, of which the host stole 9 CPU-seconds. The wait's p50/p99 was 28.5/121, its p99.9 4,665, and the longest 5,445.
+Of 1,192,518,893 healthy checks, 7,589 waited and **386,635 were refused**: 324 in a million, against a target of 1. No answer was stale, wrong or unverified.
+
+**The cause is not proved**, and we kept no timeline. Workers stalled too: one call took 1.6 s, though a check waits for at most 300 ms, and checks ran up to 3 s late.
+A server refused 604 s after its own fault had ended, so there were refusals at the run's very end. Our guess is one stall of the whole machine, when 1,200 agents wrote and
+[synced](starting.md#real-power-loss) their checkpoints on the disk that the nodes use too. The storms of 10 minutes on [separate machines](real-machines.md#short-leases) refused nothing.
+
+### Overload, and more caches
+
+Single runs, none beside `b708eb6`. Refusals are per 100,000 healthy checks. The private caches held 50,000 grants, and had no warm-up.
+
+| | commit | wait | refused | CPU-seconds stolen |
+| --- | --- | --- | --- | --- |
+| steady for 20 s, before the next 2 | `d2f5ff7` | 27/39.8/47.8 | 0 | 1 |
+| nodes starved for 20 s | `d2f5ff7` | 229/547 meanwhile, and usual at once after | 0; 5,486 checks of 120 million waited | 2 |
+| links starved for 20 s | `d2f5ff7` | 528/1,952 meanwhile, and usual 0.5 s after | **1,154** in the first 2 s, then 0; 6,564 checks waited | 1 |
+| 4,800 agents: the warm-up; steady | `d2f5ff7` | 137/650/723; 104/373/421 | 0; 217 checks waited in the warm-up | 34 |
+| 9,600 private caches | `d7f14a6` | 317/555/607 | 0 | 91 |
+| | `bfdd08a` | 273/646/706 | 0 | 61 |
+| | `d2f5ff7` | 205/308/359 | 0 | 1 |
+| | `cb79c29` | 200/374/449 | 0 | 0 |
+| the same with `--lease 2s` | `bfdd08a` | **no result in 80 s**, though every worker answered after 18 s | | 126 |
+
+### What receipts cost
+
+`3c9ca91` added them. It took turns with its parent under one driver, with 300 servers and 500,000 checks a second, after a warm-up, on a quiet host. Nothing waited or was refused.
+
+| | steady, p50 | steady, p99 | 6 bursts of 20,000 | their median |
+| --- | --- | --- | --- | --- |
+| before | 9.29, 9.04, 9.36 | 12.7, 12.6, 13.9 | 100, 121, 108, 101, 96, 81 | 100 |
+| with receipts | 9.05, 9.05, 8.46 | 12.6, 12.1, 12.0 | 113, 119, 94, 106, 89, 100 | 103 |
+
+Both medians are within the 5% allowed. But the bursts spread by 20% each way, so 6 of them cannot prove it.
+
+## The summary published with `b708eb6`
+
+    SIZE="--seconds 8 --grants 500000"
+    inforce-lab bench floor steady restart restart-killed storm frozen-workers slow leader-killed leader-frozen $SIZE
+    inforce-lab bench burst burst-singles flood burst-large overload $SIZE
+
+**The setup.** 3 nodes, 1,200 agents and 9,600 workers, all real processes on one 32-core virtual machine (AMD EPYC) that ran nothing else.
+The load is 2 million checks and 500 changes a second, with 500 ms leases and 500,000 grants: the only axis below full size.
+The commit is `db47874`; rows marked † ran at `c1a6423`, whose nodes and caches are the same.
+
+Each cell is the median of 3 runs, with the worst in brackets. A *wait* lasts from when a write is due until it is acknowledged as in force.
+[benchmark.md](../docs/benchmark.md) defines the scenarios and figures.
+**No answer in any run was stale, wrong or unverified.** Unless a row says otherwise, no healthy server refused a check.
+
+| scenario | figure | measured | target | verdict |
+| --- | --- | --- | --- | --- |
+| baseline: waking 1,200 bare processes | p50 | 8.8 (9.7) ms | | |
+| steady | wait p50 | 22 (26) ms | 25 ms | **missed** in 1 run |
+| | wait p50 ÷ baseline | 2.6 (2.7) | 3 | met |
+| | wait p99 | 33 (38) ms | 75 ms | met |
+| | check p99, the call | 6.4 (6.4) µs | 1 ms | met |
+| | check p99, from when it was due | 2.2 (2.4) ms | | **over 1 ms** |
+| storm: a server fails every second | wait p50 | 29 (38) ms | 50 ms | met |
+| | **wait p99** | **416 (427) ms** | 550 ms | met |
+| 160 workers frozen a second | wait p50 | 25.5 (30) ms | 25 ms | **missed** in 2 runs |
+| | wait p99 | 36 (48) ms | 75 ms | met |
+| 10 servers slow or flapping | wait p99 | 35 (61) ms | 100 ms | met |
+| | wait p99 in their first 6 s | 426 (428) ms | | |
+| 300 servers restarted cleanly | wait p99 | 108 (118) ms | 150 ms | met |
+| | all answer again | 990 (1,054) ms | 5 s | met |
+| 300 servers killed and restarted | wait p99 | 511 (517) ms | 500 ms | **missed** |
+| | all answer again | 1,165 (1,291) ms | 5 s | met |
+| the leader killed | longest wait | 250 (277) ms | 1 s | met |
+| the leader frozen | longest wait | 885 (887) ms | 1 s | met |
+| 20,000 revocations, 1 request † | in force everywhere | **251 (344) ms** | 500 ms | met |
+| | check p99, the call | 6.4 (6.7) µs | 1 ms | met |
+| | check p99, from when it was due | 20 (25) ms | | **over 1 ms** |
+| 20,000 revocations, 20,000 requests † | in force everywhere | 990 (1,249) ms | 1.5 s | met |
+| 200,000 revocations † | in force everywhere | 1,706 (2,635) ms | 4 s | met |
+| | checks refused in 100,000 | 0 (59) | 0 | **missed** in 1 run |
+| 5,000 changes a second † | wait p99 | 90 (105) ms | 150 ms | met |
+| overload † | changes a second | 403,000 (315,000) | | |
+| | other writes' p99 | 922 (1,466) ms | | |
+| | checks refused in 100,000 | 0 (0.13) | 1 | met |
+
+In the steady state the nodes used 6.5 cores and 0.4 GiB in all, the agents 9.6 cores and 6.3 GiB, and the workers 5.7 cores and 24 GiB.
+
+### Why it missed
+
+One machine does the work of 1,200.
+
+- **The median wait.** Agents spend 10% of their CPU time applying changes, and the rest on [being woken](waking.md). A write also waits
+  for the batch interval, and [a shorter interval saturates the machine](pacing.md).
+- **The killed wave.** Among 300 caches, some have just renewed with each node. A write waits out their whole lease, plus its own commit.
+- **The burst of 200,000.** Every core is busy, so [some caches fall 2 s behind or renew too late](bursts.md).
+- **Checks from when they were due** include a worker's wait for a core, which 300 workers share.
+
 ## The whole fleet on one machine
 
     SIZE="--seconds 8 --grants 500000"
