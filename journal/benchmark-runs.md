@@ -1,6 +1,6 @@
 # Runs of the benchmark
 
-Earlier measurements, misses included, each with its commit and machine. [docs/performance.md](../docs/performance.md) has the current figures.
+Every measurement, misses included, each with its commit and machine. [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## Adaptive leases on one machine
 

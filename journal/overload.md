@@ -84,7 +84,7 @@ and feeds yield only to 32 servers or more. That is `0167cd2`. Across machines i
 refused 1,060 and 520 in the first 2 s, then 0. Starved links refused 2,003, then 16.
 
 **9,600 private caches gave no result.** With `36f9ed1` a run did not end in 130 s, and with `0167cd2` the workers did not all answer within 85 s.
-Earlier builds have both started and failed to, and we did not run one beside these, so the cause is open.
+Earlier builds have both started and failed to, and we did not run one beside these, so the cause is open. [Later runs](benchmark-runs.md#overload-and-more-caches) with default flags all started, and refused nothing.
 
 ## Slowing the writers
 
