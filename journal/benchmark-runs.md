@@ -49,8 +49,8 @@ One run at `d2f5ff7`, with no warm-up, of which the host stole 9 CPU-seconds. Th
 Of 1,192,518,893 healthy checks, 7,589 waited and **386,635 were refused**: 324 in a million, against a target of 1. No answer was stale, wrong or unverified.
 
 **The cause is not proved**, and we kept no timeline. Workers stalled too: one call took 1.6 s, though a check waits for at most 300 ms, and checks ran up to 3 s late.
-A server refused 604 s after its own fault had ended, so there were refusals at the run's very end. Our guess is one stall of the whole machine, when 1,200 agents wrote and
-[synced](starting.md#real-power-loss) their checkpoints on the disk that the nodes use too. The storms of 10 minutes on [separate machines](real-machines.md#short-leases) refused nothing.
+A server refused 604 s after its own fault had ended, so there were refusals at the run's very end. Our guess is one stall of the whole machine. The agents'
+[synced](starting.md#real-power-loss) checkpoints share the nodes' disk here, but jitter spreads them over minutes, so they are only a candidate. The storms of 10 minutes on [separate machines](real-machines.md#short-leases) refused nothing.
 
 ### Overload, and more caches
 
