@@ -93,6 +93,20 @@ excused most of each run from `Available`: **these runs are weak evidence for pr
   lost its office twice, so we suspect the proxies that carry every link. That is not proven. The run with only that fault did not bring the outage back. The 1,504 were not examined.
 - A build in which the feeder gave its own answer in every node's name broke `Refuse` 10,543 times and `Fresh` 24,927 times, with 3 faults that cut a server's only feeder from the nodes.
 
+**At full size, `verify` fails.** 2 runs of a release build of cb79c29, on an otherwise idle machine of 32 cores:
+`verify --servers 1200 --workers 8 --checks 2000000 --round 32 --writes 500 --duration 120s`, seed 43375345. No answer was stale or wrong, and no acknowledged change was lost.
+
+| leases | answers judged | refused | writes sent, of those due | faults | broken |
+| --- | --- | --- | --- | --- | --- |
+| the default | 212 million | 119 million | 48% | 24 | `Wait` 2,030 times, `Progress` 3,665 times, `Evidence` |
+| `--lease 500ms` | 263 million | 138 million | 23% | 3 | `Wait` 48,916 times, `Progress` 1,202 times, `Evidence` |
+
+The load average passed 8,000 in both: nearly every worker was always runnable, and starved the nodes. In the first run, nodes took 15 s to start again, and then kept losing their leader.
+The run at 67e3452 passed before `verify` had checks under models, and a fixed lease now fails too. So we suspect that the larger workload no longer fits the machine. That is not proven:
+we have no profile, and did not run the old workload against this build. Until this is settled, the fault test at full size is no evidence for promises 5, 16 and 17.
+
+All 83 mutants were caught at f05bab9.
+
 ### By a second, independent checker
 
 Somebody who wrote none of the product recorded its clients with a driver and a checker of their own, which are not in this repository. Each run had a cluster of 5 and one of 3, with 4 agents, release builds and default
@@ -122,6 +136,9 @@ Doctored records broke each of 26 rules. **No run gave a stale or wrong answer, 
   The failed run logged no charges, so that it had these causes is an inference. A deaf leader that still hears half of the servers can charge the rest for a silence: it did 2 times in the last 9 rounds, and suppressed nobody.
 - **A whole run with both fixes still failed promise 16**, on a debug build of 2904b6c at a load of 70 to 126. Nobody refused as suppressed, and promise 18 held. But 21 of 1.1 million calls were refused with `no_majority`,
   all by handles with no grace period. The short runs had such refusals too: 25 in 9 rounds before the fixes, and 12 after. The checker also missed 1 write, acknowledged 6 ms before the archiver was killed, 1 s before every disk was lost.
+- A release build of 56d5c6f, from before those fixes, also **failed** promises 16 and 18, at a load of 35 to 131: 37 refusals as suppressed, and 9 for `no_majority`, all by handles with no grace period.
+- **The final code, cb79c29, passed every promise** in its 1 run: a release build, seed 1 as in run 4, a load of 12 to 31, 1.9 million answers and 87,000 acknowledged writes, and no refusal on a healthy server.
+  So the refusals without a grace period have been seen only at a load of over twice the cores. They are not mended.
 - The checker was wrong 3 times. It left out promise 18's allowance for loading, and now allows what the nodes took but fails a load of over 4 s; without that, the third run fails too. It overlooked that a `join` changes
   a store whose binding is still being copied. And it took writes for lost that its own starved watch had not yet reached.
 
