@@ -52,6 +52,10 @@ Of 1,192,518,893 healthy checks, 7,589 waited and **386,635 were refused**: 324 
 A server refused 604 s after its own fault had ended, so there were refusals at the run's very end. Our guess is one stall of the whole machine. The agents'
 [synced](starting.md#real-power-loss) checkpoints share the nodes' disk here, but jitter spreads them over minutes, so they are only a candidate. The storms of 10 minutes on [separate machines](real-machines.md#short-leases) refused nothing.
 
+**A second run did not stall.** It was `cb79c29` with the same seed, for 620 s, to tell a timer from the end of the run. Waits were 31/132 ms, and the longest was 1,285, about 5 s in.
+Of 1,232,361,572 healthy checks none was refused, and 1,111 waited. Disk writes rose smoothly, so checkpoints do not come together. The machine's kernel writes dirty pages back after 600 s,
+which may have caused the first stall, but doing so refused nothing here. A rare fault of ours is not ruled out.
+
 ### Overload, and more caches
 
 Single runs, none beside `b708eb6`. Refusals are per 100,000 healthy checks. The private caches held 50,000 grants, and had no warm-up.
