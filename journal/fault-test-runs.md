@@ -93,7 +93,7 @@ excused most of each run from `Available`: **these runs are weak evidence for pr
   lost its office twice, so we suspect the proxies that carry every link. That is not proven. The run with only that fault did not bring the outage back. The 1,504 were not examined.
 - A build in which the feeder gave its own answer in every node's name broke `Refuse` 10,543 times and `Fresh` 24,927 times, with 3 faults that cut a server's only feeder from the nodes.
 
-**At full size, `verify` fails.** 2 runs of a release build of cb79c29, on an otherwise idle machine of 32 cores:
+**At full size, `verify` failed at cb79c29**, because [a refusal had become expensive](#why-verify-failed-at-full-size). These are 2 runs of a release build of cb79c29, on an otherwise idle machine of 32 cores:
 `verify --servers 1200 --workers 8 --checks 2000000 --round 32 --writes 500 --duration 120s`, seed 43375345. No answer was stale or wrong, and no acknowledged change was lost.
 
 | leases | answers judged | refused | writes sent, of those due | faults | broken |
@@ -102,10 +102,23 @@ excused most of each run from `Available`: **these runs are weak evidence for pr
 | `--lease 500ms` | 263 million | 138 million | 23% | 3 | `Wait` 48,916 times, `Progress` 1,202 times, `Evidence` |
 
 The load average passed 8,000 in both: nearly every worker was always runnable, and starved the nodes. In the first run, nodes took 15 s to start again, and then kept losing their leader.
-The run at 67e3452 passed before `verify` had checks under models, and a fixed lease now fails too. So we suspect that the larger workload no longer fits the machine. That is not proven:
-we have no profile, and did not run the old workload against this build. Until this is settled, the fault test at full size is no evidence for promises 5, 16 and 17.
 
 All 83 mutants were caught at f05bab9.
+
+### Why `verify` failed at full size
+
+We first blamed the checks under models, which `verify` had gained since its last pass, for no longer fitting one machine. **That guess was wrong.**
+The review of a6aca4c found the cause. A refused check that had no time left to wait still slept once, since the kernel puts a thread to sleep
+even for a timeout of zero. That took a refusal from 0.6 µs to 30 µs. When a fault makes the whole fleet refuse, 9,600 workers then starve the nodes
+that would end the outage. Such a check now returns at once, and a test counts its sleeps.
+
+The same change made the harness cheaper: a worker spells a ward's names once for each round, and not once for each check. These runs are the review's:
+
+| change | servers | runs | verdict |
+| --- | --- | --- | --- |
+| the library's and the harness's | 825 | 3 | all passed |
+| the same | 1,200, on seed 43375345 | 1 | passed |
+| the library's alone | not recorded | 2 | 1 passed. **1 failed `Wait` by 220 ms, in a stall that is not explained** |
 
 ### By a second, independent checker
 
