@@ -11,7 +11,7 @@ use inforce_protocol::{Origin, Position};
 
 use crate::{Batch, Point};
 
-const MAGIC: &[u8; 18] = b"inforce archive 1\n";
+const MAGIC: &[u8; 18] = b"inforce archive 2\n";
 
 /// The hash of a record, and so of all before it.
 pub(crate) type Hash = [u8; blake3::OUT_LEN];

@@ -79,8 +79,8 @@ fn write_an_hour(writer: &TrailWriter) -> Outcome<(Ledger, Grant)> {
             unix_ms: unix_ms - behind,
         };
         let kind = EventKind::Write(request.encode().into(), ledger.take_effects());
-        let (outcome, edition) = (AuditOutcome::Applied, inforce_ledger::Edition::CURRENT);
-        let event = Event { position, unix_ms, in_force, outcome, kind, edition, api_token: None };
+        let outcome = AuditOutcome::Applied;
+        let event = Event { position, unix_ms, in_force, outcome, kind, api_token: None };
         writer.record(vec![event.into()], position);
     }
     Ok((ledger, rarest.1))

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use inforce_api::{Administration, ApiToken, AuditOutcome};
-use inforce_ledger::{Edition, Effects, Fact, Request};
+use inforce_ledger::{Effects, Fact, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, EXPIRY_ACTOR};
 use serde::{Deserialize, Serialize};
@@ -45,9 +45,7 @@ pub struct Event {
     pub outcome: AuditOutcome,
     /// What happened.
     pub kind: EventKind,
-    /// The rules that the entry was committed under.
-    pub edition: Edition,
-    /// The token that its actor used. Records of the first edition name none.
+    /// The token that its actor used.
     pub api_token: Option<ApiToken>,
 }
 
@@ -144,8 +142,7 @@ impl Event {
             effective: effects.map(|effects| effects.effective().to_vec()).unwrap_or_default(),
             implied: Vec::new(),
         };
-        let token = self.api_token.as_ref().filter(|_| self.edition > Edition::First);
-        EncodedRecord::new(record, &implied, token)
+        EncodedRecord::new(record, &implied, self.api_token.as_ref())
     }
 }
 

@@ -107,7 +107,7 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use inforce_api::AuditOutcome;
-    use inforce_ledger::{Edition, Ledger, Op, Request};
+    use inforce_ledger::{Ledger, Op, Request};
     use inforce_protocol::Position;
 
     use super::*;
@@ -127,8 +127,7 @@ mod tests {
         let (in_force, outcome) = (InForceStamp::default(), AuditOutcome::Applied);
 
         let mut file = Vec::new();
-        let (edition, api_token) = (Edition::First, None);
-        Event { position, unix_ms: 0, in_force, outcome, kind, edition, api_token }
+        Event { position, unix_ms: 0, in_force, outcome, kind, api_token: None }
             .encode()
             .write(&mut file)
             .unwrap();

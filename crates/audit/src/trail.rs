@@ -4,7 +4,6 @@ use std::io::{self, Read, Write};
 
 use imbl::Vector;
 use inforce_api::{Administration, AuditOutcome, unix_ms};
-use inforce_ledger::Edition;
 use inforce_protocol::Position;
 
 use crate::record::{Event, EventKind, InForceStamp};
@@ -78,11 +77,11 @@ impl Trail {
         if let (EventKind::Act(act), AuditOutcome::Applied) = (&event.kind, event.outcome)
             && let Administration::Trim { before } = act.action
         {
-            self.trim(unix_ms(before), &event, store)?;
+            self.trim(unix_ms(before), event.unix_ms, store)?;
         }
         // A timestamp from the future would otherwise keep its segment open, and safe from a trim.
         let latest_ms = self.open.meta.latest_ms;
-        let put_right = event.edition > Edition::First && event.unix_ms + DAY_MS < latest_ms;
+        let put_right = event.unix_ms + DAY_MS < latest_ms;
         if event.unix_ms / DAY_MS > latest_ms / DAY_MS || put_right {
             self.seal(store)?;
         }
@@ -113,15 +112,11 @@ impl Trail {
         Ok(())
     }
 
-    fn trim(&mut self, before_ms: u64, trim: &Event, store: &SegmentStore) -> io::Result<()> {
+    fn trim(&mut self, before_ms: u64, now_ms: u64, store: &SegmentStore) -> io::Result<()> {
         if self.open.meta.latest_ms < before_ms {
             self.seal(store)?;
         }
-        let count = match trim.edition {
-            Edition::First => self.sealed.iter().take_while(|it| it.latest_ms < before_ms).count(),
-            _ => self.segments_before(before_ms, trim.unix_ms),
-        };
-        self.sealed = self.sealed.skip(count);
+        self.sealed = self.sealed.skip(self.segments_before(before_ms, now_ms));
         store.discard_through(self.trimmed().position)
     }
 

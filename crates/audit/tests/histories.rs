@@ -8,7 +8,7 @@ use inforce_api::{
 use inforce_audit::{
     Archive, Event, EventKind, InForceStamp, ReadError, Reader, Trail, TrailInput, TrailWriter,
 };
-use inforce_ledger::{Edition, Ledger, Request};
+use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
 use rand::rngs::StdRng;
@@ -67,7 +67,7 @@ impl World {
         for step in 1..=STEPS {
             let (position, now_ms) = (Position(step), step * STEP_MS);
             let kind = if step % 5 == 0 {
-                world.ledger.expire(position, now_ms, Edition::CURRENT).unwrap();
+                world.ledger.expire(position, now_ms).unwrap();
                 EventKind::Expiry(world.ledger.take_effects())
             } else {
                 let changes = (0..random.random_range(0..6)).map(|_| change(&mut random, now_ms));
@@ -96,7 +96,6 @@ impl World {
             in_force,
             outcome: AuditOutcome::Applied,
             kind,
-            edition: Edition::CURRENT,
             api_token: None,
         };
         self.writer.record(vec![event.into()], position);
@@ -257,7 +256,7 @@ fn a_trail_that_cannot_be_written_fails_the_snapshot_that_would_drop_its_log() {
 }
 
 /// Records an entry on each of `days`, and returns how many go in a trim up to day 105 on day 500.
-fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
+fn trimmed_after(days: &[u64]) -> u64 {
     const DAY_MS: u64 = 8 * STEP_MS;
     let dir = tempfile::tempdir().unwrap();
     let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
@@ -268,7 +267,7 @@ fn trimmed_after(days: &[u64], edition: Edition) -> u64 {
     {
         let (position, unix_ms) = (Position(position), day * DAY_MS);
         let (in_force, outcome) = (InForceStamp::default(), AuditOutcome::Applied);
-        let event = Event { position, unix_ms, in_force, outcome, kind, edition, api_token: None };
+        let event = Event { position, unix_ms, in_force, outcome, kind, api_token: None };
         writer.record(vec![event.into()], position);
     }
     writer.copy()().unwrap();
@@ -285,7 +284,6 @@ fn a_wrong_timestamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it()
         (&[100, 106, 107, 0, 108], 1),
         (&[106, 107, 0, 108], 0),
     ] {
-        assert_eq!(trimmed_after(days, Edition::Second), trimmed, "{days:?}");
+        assert_eq!(trimmed_after(days), trimmed, "{days:?}");
     }
-    assert_eq!(trimmed_after(&[100, 11_000, 101, 102, 106], Edition::First), 1);
 }

@@ -2,7 +2,7 @@
 
 use inforce_api::{AuditOutcome, AuditQuery, Change, Grant, Name, WriteRequest};
 use inforce_audit::{Event, EventKind, InForceStamp, Reader, TrailWriter};
-use inforce_ledger::{Edition, Ledger, Request};
+use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
 use tempfile::TempDir;
 
@@ -21,7 +21,6 @@ fn trail_of(requests: [Vec<Change>; 2]) -> (Reader, TempDir) {
             in_force: InForceStamp::default(),
             outcome: AuditOutcome::Applied,
             kind: EventKind::Write(request.encode().into(), ledger.take_effects()),
-            edition: Edition::CURRENT,
             api_token: None,
         };
         writer.record(vec![event.into()], position);

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use inforce_api::{ChangesReply, Problem, ProblemKind, Receipt, WriteReply, WriteRequest};
 use inforce_index::{Delta, Writer};
-use inforce_ledger::{Edition, Ledger, Outcome, Request};
+use inforce_ledger::{Ledger, Outcome, Request};
 use inforce_protocol::{Origin, Position, Token};
 
 pub(crate) struct State {
@@ -71,7 +71,7 @@ impl State {
         let unix_ms = now.as_millis().try_into().unwrap_or(u64::MAX);
         while self.ledger.next_expiry().is_some_and(|due| due <= unix_ms) {
             let next = self.ledger.position().next();
-            let delta = self.ledger.expire(next, unix_ms, Edition::CURRENT).map_err(out_of_room)?;
+            let delta = self.ledger.expire(next, unix_ms).map_err(out_of_room)?;
             self.feed(&delta)?;
         }
         Ok(unix_ms)

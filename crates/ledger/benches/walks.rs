@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use inforce_api::{MAX_CHANGES, Name};
 use inforce_index::{Question, Writer};
-use inforce_ledger::{Edition, Ledger, Op, Request, Triple};
+use inforce_ledger::{Ledger, Op, Request, Triple};
 use inforce_protocol::{Incarnation, Moment, Origin};
 
 const TIMED_FOR: Duration = Duration::from_millis(500);
@@ -75,7 +75,7 @@ fn judging() {
     let links = |resource| parents().map(move |parent| Op::SetParent { resource, parent });
     let ledger = ledger_of(&Vec::from_iter(charts.iter().flat_map(|chart| links(chart))));
     let (ward, began) = ([Name::new("ward").unwrap()], Instant::now());
-    let mut subtree = ledger.subtree(&ward, Edition::CURRENT);
+    let mut subtree = ledger.subtree(&ward);
     assert!(charts.iter().all(|chart| subtree.contains(chart)));
     println!("scope of 250,000 resources with 64 parents each: {:.0?}", began.elapsed());
 

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::thread;
 
-use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES, Name};
+use inforce_api::{MAX_REQUEST_BYTES, Name};
 use inforce_index::relate::plan;
 use inforce_index::{Delta, Edge, Relation, Space, Verdict, View, WriteError, Writer};
 use inforce_protocol::Position;
@@ -21,7 +21,7 @@ use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
 use crate::snapshot::OwnPart;
 use crate::stores::Stores;
-use crate::{Edition, Effects, Hazard, Objection, Pin, Snapshot};
+use crate::{Effects, Hazard, Objection, Pin, Snapshot};
 
 /// The grants that expire at one position. Their names then fit in a request however long they are,
 /// which bounds the audit entry that every watcher reads.
@@ -118,7 +118,7 @@ impl Ledger {
             let counting = scope.spawn(move || Parents::of(loaded.view()));
             let reverse = Reverse::load(from)?;
             let parents = counting.join().expect("counting children cannot fail");
-            let names = Names::of(mentions.unwrap_or_else(|| Names::count(index.view())));
+            let names = Names::of(mentions);
             let idempotency = indexing.join().expect("indexing the keys cannot fail");
             let (mut search_cache, effects) = (SearchCache::default(), Effects::default());
             search_cache.follow(index.view(), &Delta::default());
@@ -255,19 +255,13 @@ impl Ledger {
     }
 
     /// Revokes the grants that are due at `unix_ms`, but no more than one request could.
-    pub fn expire(
-        &mut self,
-        position: Position,
-        unix_ms: u64,
-        edition: Edition,
-    ) -> Result<Delta, Error> {
+    pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
         self.pass(position);
-        let limit = if edition == Edition::First { MAX_CHANGES } else { MAX_EXPIRIES };
         let (view, mut weight) = (self.index.view(), 0);
         let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
         let fits = |&grant: &Edge| {
             weight += removal_weight(view, grant);
-            weight <= limit
+            weight <= MAX_EXPIRIES
         };
         self.expiries.due(unix_ms).take_while(fits).for_each(|grant| batch.remove(grant));
         let finished = batch.finish(&mut self.expiries);

@@ -9,7 +9,6 @@ mod ancestry;
 mod batch;
 mod clock;
 mod crowding;
-mod edition;
 mod effects;
 mod expiries;
 #[cfg(test)]
@@ -35,7 +34,6 @@ mod suspensions;
 
 pub use ancestry::AncestryError;
 pub use crowding::Crowded;
-pub use edition::Edition;
 pub use effects::{Effects, Fact, Implied};
 pub use ledger::{Error, Ledger, Outcome};
 pub use lockouts::{Hazard, Objection};

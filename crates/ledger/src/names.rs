@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use inforce_index::{Edge, Id, Relation, Space, View};
+use inforce_index::{Edge, Id, Relation, Space};
 
 /// For each space, how many times edges mention each id.
 pub(crate) type Mentions = [Vec<u32>; Space::ALL.len()];
@@ -27,16 +27,6 @@ impl Names {
             let unused = (0..).zip(&mentions).filter(|&(_, &count)| count == 0);
             Ids { free: unused.map(|(id, _)| Reverse(Id(id))).collect(), mentions }
         }))
-    }
-
-    /// For a snapshot that lacks the mentions. At full size it takes longer than loading the rest.
-    pub(crate) fn count(view: View<'_>) -> Mentions {
-        let mut mentions = Space::ALL.map(|space| vec![0; view.id_limit(space) as usize]);
-        for relation in Relation::ALL.into_iter().filter(|relation| relation.is_forward()) {
-            let ids = view.all_edges(relation).flat_map(mentioned_by);
-            ids.for_each(|(space, id)| mentions[space as usize][id.0 as usize] += 1);
-        }
-        mentions
     }
 
     /// A copy, up to the last id in use, so that it is the same on every node.

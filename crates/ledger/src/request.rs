@@ -162,10 +162,9 @@ impl<'a> Request<'a> {
         Ok(postcard::from_bytes(bytes)?)
     }
 
-    /// The same, with the safeguards that follow it in an entry of the second edition.
+    /// The same, with the safeguards that follow it in a log entry.
     pub fn decode_guarded(bytes: &'a [u8]) -> Result<(Self, Vec<Safeguard>), BadRequest> {
-        let (request, rest) = postcard::take_from_bytes(bytes)?;
-        Ok((request, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? }))
+        Ok(postcard::from_bytes(bytes)?)
     }
 
     /// Tells a retry from another request under the same id. The actor and the reason are left

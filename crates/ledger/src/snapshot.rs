@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Edge, Id, Relation};
 use inforce_protocol::Position;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,13 +18,9 @@ use crate::names::Mentions;
 use crate::pin::{Pin, io_error};
 use crate::stores::Stores;
 
-const TAG: &[u8; 8] = b"ledger\0\x03";
-/// Adds the stores. A ledger without any keeps the format that earlier releases can read.
-const STORES_TAG: &[u8; 8] = b"ledger\0\x04";
+const TAG: &[u8; 8] = b"ledger\0\x05";
 /// The sets that can hold an edge which expires. Each has a list of its own.
 const EXPIRING: [Relation; 3] = [Relation::Grants, Relation::Objects, Relation::Usersets];
-/// The first release's format, which lacks the mentions.
-const FIRST_TAG: &[u8; 8] = b"ledger\0\x02";
 const ITEMS_PER_FRAME: usize = 4_096;
 const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 
@@ -40,18 +36,15 @@ impl Snapshot {
     /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
     pub fn write(&self, mut to: impl Write) -> io::Result<()> {
         let Self { pin, clock, attempts, mentions } = self;
-        let has_stores = !pin.stores.is_empty();
-        to.write_all(if has_stores { STORES_TAG } else { TAG })?;
+        to.write_all(TAG)?;
         write_frame(&mut to, &(pin.position, clock))?;
         let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
-        for &relation in expiring(has_stores) {
+        for relation in EXPIRING {
             let expiries = pin.expiries.iter().filter(|(edge, _)| edge.relation == relation);
             write_list(&mut to, expiries.map(|(edge, unix_ms)| (ids(edge), unix_ms)))?;
         }
-        if has_stores {
-            let bytes = postcard::to_stdvec(&pin.stores).map_err(io::Error::other)?;
-            write_list(&mut to, bytes.into_iter())?;
-        }
+        let stores = postcard::to_stdvec(&pin.stores).map_err(io::Error::other)?;
+        write_list(&mut to, stores.into_iter())?;
         write_list(&mut to, attempts.iter())?;
         mentions.iter().try_for_each(|counts| write_list(&mut to, counts.iter()))?;
         pin.write_cache_snapshot(&mut to)?;
@@ -65,36 +58,31 @@ pub(crate) struct OwnPart {
     pub(crate) clock: LogClock,
     pub(crate) expiries: Expiries,
     pub(crate) attempts: Attempts,
-    pub(crate) mentions: Option<Mentions>,
+    pub(crate) mentions: Mentions,
     pub(crate) stores: Stores,
 }
 
 impl OwnPart {
     pub(crate) fn read(from: &mut impl Read) -> io::Result<Self> {
-        let tag = &read_array(from)?;
-        if ![FIRST_TAG, TAG, STORES_TAG].contains(&tag) {
+        if read_array(from)? != *TAG {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
         let (position, clock) = read_frame(from)?;
         let (mut expiries, mut attempts) = (Expiries::default(), Attempts::new());
-        for &relation in expiring(tag == STORES_TAG) {
+        for relation in EXPIRING {
             read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
                 let [from, action, to] = ids.map(Id);
                 expiries.set(Edge { relation, from, to, action }, Some(unix_ms));
             })?;
         }
-        let stores = if tag == STORES_TAG { read_stores(from)? } else { Stores::default() };
+        let stores = read_stores(from)?;
         read_list(from, |attempt| attempts.push_back(attempt))?;
-        let mut mentions = (tag != FIRST_TAG).then(|| Space::ALL.map(|_| Vec::new()));
-        for counts in mentions.iter_mut().flatten() {
+        let mut mentions = Mentions::default();
+        for counts in &mut mentions {
             read_list(from, |count| counts.push(count))?;
         }
         Ok(Self { position, clock, expiries, attempts, mentions, stores })
     }
-}
-
-fn expiring(has_stores: bool) -> &'static [Relation] {
-    if has_stores { &EXPIRING } else { &EXPIRING[..1] }
 }
 
 fn read_stores(from: &mut impl Read) -> io::Result<Stores> {
@@ -152,33 +140,4 @@ fn read_array<const N: usize>(from: &mut impl Read) -> io::Result<[u8; N]> {
 
 fn damaged(why: &'static str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, why)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Ledger, Op, Request, Triple};
-
-    #[test]
-    fn the_mentions_that_the_first_format_lacks_are_counted() {
-        let mut ledger = Ledger::new().unwrap();
-        let reader = |subject| Triple { subject, action: "read", resource: "ward/4" };
-        let grants = ["ana", "bo", "cy", "di"]
-            .map(|name| Op::Grant { grant: reader(name), expires_unix_ms: None });
-        let revocations = ["bo", "di"].map(|name| Op::Revoke { grant: reader(name) });
-        for (id, changes) in [("1", grants.to_vec()), ("2", revocations.to_vec())] {
-            let request = Request { id, actor: "a", reason: None, preconditions: vec![], changes };
-            ledger.apply(ledger.position().next(), 0, &request).unwrap();
-        }
-        let Snapshot { pin, clock, attempts, mentions } = ledger.snapshot();
-        let mut first = FIRST_TAG.to_vec();
-        write_frame(&mut first, &(pin.position, clock)).unwrap();
-        write_list(&mut first, std::iter::empty::<u64>()).unwrap();
-        write_list(&mut first, attempts.iter()).unwrap();
-        pin.write_cache_snapshot(&mut first).unwrap();
-        pin.reverse.write_snapshot(&mut first).unwrap();
-
-        assert_eq!(mentions[Space::Subject as usize], [1, 0, 1]);
-        assert_eq!(Ledger::restore(&first[..]).unwrap().snapshot().mentions, mentions);
-    }
 }

@@ -4,10 +4,7 @@ use foldhash::{HashMap, HashSet};
 use inforce_api::Name;
 use inforce_index::{Id, Relation, Space, View};
 
-use crate::{Edition, Ledger};
-
-/// In [`Edition::First`] a resource with more ancestors, itself included, was under nothing.
-const FIRST_EDITION_ANCESTORS: usize = 256;
+use crate::Ledger;
 
 /// Some roots and all that lies under them. Walks are memoized, so any number of queries together
 /// follow each link at most once, and no limit has to refuse a revocation.
@@ -15,8 +12,6 @@ pub struct Subtree<'a> {
     view: View<'a>,
     roots: HashSet<&'a str>,
     marks: HashMap<Id, Mark>,
-    edition: Edition,
-    within_first_bound: HashMap<Id, bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -28,16 +23,14 @@ enum Mark {
 }
 
 impl Ledger {
-    /// `roots` and all that lies under them, as an entry of `edition` sees it.
-    pub fn subtree<'a>(&'a self, roots: &'a [Name], edition: Edition) -> Subtree<'a> {
+    /// `roots` and all that lies under them.
+    pub fn subtree<'a>(&'a self, roots: &'a [Name]) -> Subtree<'a> {
         let view = self.index.view();
         let ids = roots.iter().filter_map(|root| view.id(Space::Resource, root));
         Subtree {
             view,
             roots: roots.iter().map(Name::as_str).collect(),
             marks: ids.map(|id| (id, Mark::Inside)).collect(),
-            edition,
-            within_first_bound: HashMap::default(),
         }
     }
 }
@@ -46,14 +39,7 @@ impl Subtree<'_> {
     /// Whether `resource` is a root or lies under one.
     pub fn contains(&mut self, resource: &str) -> bool {
         self.roots.contains(resource)
-            || (self.view.id(Space::Resource, resource))
-                .is_some_and(|id| self.leads_to_root(id) && self.is_within_bound(id))
-    }
-
-    fn is_within_bound(&mut self, id: Id) -> bool {
-        let above = || self.view.reach_nearest(Relation::Parents, id, FIRST_EDITION_ANCESTORS + 1);
-        let measure = || above().len() <= FIRST_EDITION_ANCESTORS;
-        self.edition > Edition::First || *self.within_first_bound.entry(id).or_insert_with(measure)
+            || (self.view.id(Space::Resource, resource)).is_some_and(|id| self.leads_to_root(id))
     }
 
     /// Tarjan's search for strongly connected components, which stops at the first resource that

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use inforce_api::DEACTIVATED;
 use inforce_index::{Id, Pinned, Relation, Space, View};
 
-use crate::{Edition, Ledger};
+use crate::Ledger;
 
 /// The memberships that one walk may read: about 1 ms, and 100 times what anybody has above them.
 const MAX_STEPS: usize = 20_000;
@@ -16,7 +16,7 @@ pub struct Suspensions(Pinned);
 impl Suspensions {
     /// Whether `subject`, or any group above it, is suspended.
     pub fn lock_out(&self, subject: &str) -> bool {
-        lock_out(self.0.view(), subject, None, Edition::CURRENT)
+        lock_out(self.0.view(), subject, None)
     }
 }
 
@@ -27,20 +27,20 @@ impl Ledger {
     }
 
     /// Whether `subject`, or any group above it, is suspended.
-    pub fn locks_out(&self, subject: &str, edition: Edition) -> bool {
-        lock_out(self.index.view(), subject, None, edition)
+    pub fn locks_out(&self, subject: &str) -> bool {
+        lock_out(self.index.view(), subject, None)
     }
 
     /// The same, if an identity provider's deactivation does not count.
-    pub fn is_under_suspension(&self, subject: &str, edition: Edition) -> bool {
+    pub fn is_under_suspension(&self, subject: &str) -> bool {
         let view = self.index.view();
-        lock_out(view, subject, view.id(Space::Subject, DEACTIVATED), edition)
+        lock_out(view, subject, view.id(Space::Subject, DEACTIVATED))
     }
 }
 
 /// A walk that runs out of steps says "locked out", so joining many groups hides no suspension.
-fn lock_out(view: View<'_>, subject: &str, ignored: Option<Id>, edition: Edition) -> bool {
-    let mut steps = if edition >= Edition::Third { MAX_STEPS } else { usize::MAX };
+fn lock_out(view: View<'_>, subject: &str, ignored: Option<Id>) -> bool {
+    let mut steps = MAX_STEPS;
     let mut unvisited = Vec::from_iter(view.id(Space::Subject, subject));
     let mut seen = HashSet::from_iter(ignored);
     while let Some(next) = unvisited.pop() {

@@ -7,17 +7,14 @@ use inforce_audit::{InForceStamp, SegmentStore, Trail, TrailInput};
 use inforce_golden::Golden;
 use inforce_ledger::{Outcome, Request};
 use inforce_log::{Body, Committed, Stamp};
-use inforce_protocol::{Rosters, Version};
-use inforce_rights::{Administrators, Credential, Refusal, ReviewList};
-use inforce_scim::Directory;
+use inforce_rights::{Credential, Refusal};
 use serde_json::{Value, json};
 
 use crate::leases::gossip::Message;
-use crate::state::command::Command;
-use crate::state::enrolments::Enrolments;
-use crate::state::mode::Mode;
+use crate::state::command::{Command, Edition};
 use crate::state::provision::Answer;
-use crate::state::{Additions, Consequences, State};
+use crate::state::snapshot::Snapshot;
+use crate::state::{Consequences, State};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -25,12 +22,9 @@ const DAY_MS: u64 = 86_400_000;
 fn shapes() {
     Golden::default()
         .shape::<Message>("gossip")
-        .shape::<(Command, Request, Vec<Safeguard>)>("a log entry")
+        .shape::<(Edition, Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
-        .shape::<(Rosters, Administrators, Directory)>("the end of a snapshot")
-        .shape::<(Additions, Mode, ReviewList, Version, Enrolments)>(
-            "what later releases added to it",
-        )
+        .shape::<Snapshot>("the end of a snapshot")
         .check("node");
 }
 

@@ -9,7 +9,7 @@ mod execute;
 pub(crate) mod mode;
 pub(crate) mod provision;
 mod skip;
-mod snapshot;
+pub(crate) mod snapshot;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -20,16 +20,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
-use inforce_ledger::{Edition, Ledger, Pin, Suspensions};
+use inforce_ledger::{Ledger, Pin, Suspensions};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
     Author, CertificateId, Head, History, Membership, NodeAddress, NodeName, Origin, Position,
     Roster, Rosters, Version,
 };
-use inforce_rights::{Administrators, Issuers};
+use inforce_rights::Administrators;
 use inforce_scim::Directory;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::enrolments::Enrolments;
@@ -43,22 +42,14 @@ pub(crate) struct State {
     pub(crate) rosters: Rosters,
     pub(crate) administrators: Arc<Administrators>,
     pub(crate) directory: Directory,
-    pub(crate) additions: Additions,
+    /// Sorted.
+    pub(crate) revoked_certificates: Vec<CertificateId>,
     pub(crate) mode: Mode,
     /// The nodes that have left, so that removing one again can be told from a misspelling.
     pub(crate) former_members: BTreeSet<NodeName>,
     /// The cluster version (V1).
     pub(crate) version: Version,
     pub(crate) enrolments: Enrolments,
-}
-
-/// The state that the second [`Edition`] added. It ends a snapshot, and older snapshots lack it.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Additions {
-    /// Only in a snapshot: a running node has them in [`Administrators`].
-    pub(crate) issuers: Issuers,
-    /// Sorted.
-    pub(crate) revoked_certificates: Vec<CertificateId>,
 }
 
 /// What a batch of entries means for others.
@@ -132,17 +123,15 @@ impl NextExpiry {
 
 impl State {
     pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
-        let (head, rosters, administrators, directory, additions, mode) = Default::default();
-        let (ledger, former_members) = (Ledger::new()?, BTreeSet::new());
         Ok(Self {
-            ledger,
-            head,
-            rosters,
-            administrators,
-            directory,
-            additions,
-            mode,
-            former_members,
+            ledger: Ledger::new()?,
+            head: Head::default(),
+            rosters: Rosters::default(),
+            administrators: Arc::default(),
+            directory: Directory::default(),
+            revoked_certificates: Vec::new(),
+            mode: Mode::default(),
+            former_members: BTreeSet::new(),
             version: Version::default(),
             enrolments: Enrolments::default(),
         })
@@ -170,7 +159,7 @@ impl State {
     }
 
     pub(crate) fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
-        let revoked = self.additions.revoked_certificates.clone();
+        let revoked = self.revoked_certificates.clone();
         self.head.membership =
             Arc::new(Membership { nodes, roster, revoked, held: self.mode.held });
     }
@@ -209,7 +198,6 @@ impl State {
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });
                 if let Some(command) = command {
-                    let command = (Edition::First, command);
                     reply = self.execute(position, stamp.unix_ms, command, consequences)?;
                 }
             }

@@ -70,8 +70,8 @@ impl Proposal {
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
     pub(crate) fn decode(&self) -> (Credential, (Request<'_>, Vec<Safeguard>)) {
-        let decoded = postcard::take_from_bytes::<(Command, Command)>(&self.command).ok();
-        let write = decoded.and_then(|((_, command), rest)| {
+        let decoded = Command::decode(&self.command).ok();
+        let write = decoded.and_then(|(command, rest)| {
             command.credential().zip(Request::decode_guarded(rest).ok())
         });
         write.expect("this node has just encoded the write")

@@ -9,7 +9,7 @@ use inforce_api::{
     Administration, Administrator, ApiToken, Name, Reason, RequestId, Rights, RightsChange,
     Timestamp, unix_ms,
 };
-use inforce_ledger::{Edition, Ledger, Request};
+use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -36,23 +36,13 @@ pub struct Administrators {
     rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
     attempts: VecDeque<Attempt>,
-    /// Snapshots keep these apart from the rest, since those of the first edition lack them.
-    #[serde(skip)]
-    pub issuers: Issuers,
-    /// Who has broken the glass. Snapshots keep this apart too.
-    #[serde(skip)]
+    /// Who has broken the glass.
     pub review_list: ReviewList,
 }
-
-/// For each token, its [`ApiToken::issued_by`].
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Issuers(BTreeMap<Position, Arc<[Name]>>);
 
 /// What a judgement depends on, besides the administrators.
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
-    /// The rules that apply.
-    pub edition: Edition,
     /// The wall clock: for an entry of the log, the leader's.
     pub now_ms: u64,
     /// Whether the subject of this name is suspended, itself or through a group.
@@ -64,6 +54,8 @@ struct Issued {
     to: Name,
     hash: [u8; 32],
     expires_at: Timestamp,
+    /// See [`ApiToken::issued_by`].
+    issuers: Arc<[Name]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -129,7 +121,7 @@ impl Administrators {
         &self,
         name: &str,
         credential: Credential,
-        Context { edition, now_ms, locked_out }: Context<'_>,
+        Context { now_ms, locked_out }: Context<'_>,
     ) -> Result<&Rights, Refusal> {
         let expires_ms = match credential {
             Credential::Root => return Ok(&EVERY_RIGHT),
@@ -140,9 +132,6 @@ impl Administrators {
             return Err(Refusal::BadToken);
         }
         let rights = self.rights.get(name).ok_or_else(|| Refusal::Stranger(name.to_owned()))?;
-        if edition == Edition::First {
-            return Ok(rights);
-        }
         // A leader whose clock was years ahead must not have issued a token that lasts for years.
         let is_token = matches!(credential, Credential::Token(_));
         if is_token && expires_ms - now_ms > (MAX_TOKEN_DAYS + 1) * DAY_MS {
@@ -164,7 +153,7 @@ impl Administrators {
 
     fn issuers_of(&self, credential: Credential) -> &[Name] {
         let Credential::Token(id) = credential else { return &[] };
-        self.issuers.0.get(&id).map_or(&[], Arc::as_ref)
+        self.tokens.get(&id).map_or(&[], |token| &token.issuers)
     }
 
     /// What is known of the API token behind `credential`, unless it has been revoked.
@@ -184,11 +173,7 @@ impl Administrators {
     ) -> Result<(), Refusal> {
         let rights = self.rights_of(request.actor, credential, context)?;
         Need::Change.check(rights)?;
-        if rights.change {
-            Ok(())
-        } else {
-            scope::check(request, &rights.change_under, ledger, context.edition)
-        }
+        if rights.change { Ok(()) } else { scope::check(request, &rights.change_under, ledger) }
     }
 
     /// Whether `name` has been appointed, and not dismissed.
@@ -247,8 +232,9 @@ impl Administrators {
             Administration::Rights(change) => self.change(change),
             Administration::IssueToken { name, expires_at } => {
                 let hash = act.secret_hash.ok_or_else(|| invalid("a token needs a secret"))?;
-                let token = Issued { to: name.clone(), hash, expires_at: *expires_at };
-                self.issue(position, context, token, &act.actor)
+                let issuers = self.chain_from(&act.actor)?.into();
+                let token = Issued { to: name.clone(), hash, expires_at: *expires_at, issuers };
+                self.issue(position, context.now_ms, token)
             }
             // A restore may have brought back any other administrator, and a seal cannot be undone.
             Administration::Restore { .. }
@@ -287,21 +273,14 @@ impl Administrators {
             // A misspelt name is an error: its sender must not believe that someone is locked out.
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;
-                self.end_tokens(|token, issuers| token.to == *name || issuers.contains(name));
+                self.tokens.retain(|_, token| token.to != *name && !token.issuers.contains(name));
             }
             RightsChange::RevokeToken { name, id } => {
                 self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
                 self.tokens.remove(id);
-                self.issuers.0.remove(id);
             }
         }
         Ok(())
-    }
-
-    fn end_tokens(&mut self, ends: impl Fn(&Issued, &[Name]) -> bool) {
-        let Self { tokens, issuers: Issuers(issuers), .. } = self;
-        tokens.retain(|id, token| !ends(token, issuers.get(id).map_or(&[], Arc::as_ref)));
-        issuers.retain(|id, _| tokens.contains_key(id));
     }
 
     /// Whoever issued the token that `issuer` holds may be the one who is using it. Without them, an
@@ -315,14 +294,7 @@ impl Administrators {
         Ok(chain)
     }
 
-    fn issue(
-        &mut self,
-        id: Position,
-        Context { edition, now_ms, .. }: Context<'_>,
-        token: Issued,
-        issuer: &Actor,
-    ) -> Result<(), Refusal> {
-        let chain = self.chain_from(issuer)?;
+    fn issue(&mut self, id: Position, now_ms: u64, token: Issued) -> Result<(), Refusal> {
         if !self.rights.contains_key(&token.to) {
             return Err(no_such("administrator"));
         }
@@ -332,17 +304,14 @@ impl Administrators {
             )));
         }
         // Forgetting is for good, and to a clock that is ahead everybody's tokens look expired.
-        let anyones = edition == Edition::First || self.tokens.len() == MAX_TOKENS;
-        self.end_tokens(|old, _| {
-            unix_ms(old.expires_at) <= now_ms && (anyones || old.to == token.to)
-        });
+        let anyones = self.tokens.len() == MAX_TOKENS;
+        let is_spent =
+            |old: &Issued| unix_ms(old.expires_at) <= now_ms && (anyones || old.to == token.to);
+        self.tokens.retain(|_, old| !is_spent(old));
         if self.tokens.len() == MAX_TOKENS {
             return Err(invalid(format!("{MAX_TOKENS} tokens are the most: revoke some")));
         }
         self.tokens.insert(id, token);
-        if edition > Edition::First {
-            self.issuers.0.insert(id, chain.into());
-        }
         Ok(())
     }
 }

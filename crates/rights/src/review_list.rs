@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use inforce_api::{EmergencyAccess, Name, Review, ReviewPage, ReviewQuery, unix_ms};
-use inforce_ledger::Edition;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +19,7 @@ const MAX_EACH: usize = 100;
 /// The time within which accesses count towards [`MAX_EACH`], reviewed or not.
 const WINDOW_MS: u64 = 3_600_000;
 
-/// It ends a snapshot, and older snapshots lack it.
+/// The recent emergency accesses, by position.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ReviewList(BTreeMap<Position, Arc<EmergencyAccess>>);
 
@@ -63,12 +62,8 @@ impl ReviewList {
     }
 
     /// Adds an access, unless its person has taken too many within the hour.
-    pub fn add(&mut self, access: EmergencyAccess, edition: Edition) -> Result<(), Refusal> {
-        if edition < Edition::Third {
-            self.check_backlog(&access.subject)?;
-        } else {
-            self.check_rate(&access)?;
-        }
+    pub fn add(&mut self, access: EmergencyAccess) -> Result<(), Refusal> {
+        self.check_rate(&access)?;
         if let Some(spare) = (self.0.len() == MAX_KEPT).then(|| self.least_missed()).flatten() {
             self.0.remove(&spare);
         }
@@ -84,18 +79,6 @@ impl ReviewList {
             return Ok(());
         }
         Err(Refusal::Invalid(format!("you have broken the glass {MAX_EACH} times within 1 hour")))
-    }
-
-    /// The older rule, under which slow reviewers could keep somebody from a chart.
-    fn check_backlog(&self, person: &Name) -> Result<(), Refusal> {
-        let whose = if self.unreviewed().filter(|it| it.subject == *person).count() == MAX_EACH {
-            "of your emergency accesses"
-        } else if self.unreviewed().count() == MAX_KEPT {
-            "emergency accesses"
-        } else {
-            return Ok(());
-        };
-        Err(Refusal::Invalid(format!("too many {whose} wait for a review")))
     }
 
     /// The oldest access that has been reviewed, or else the oldest of whoever has the most. So a
@@ -157,33 +140,17 @@ mod tests {
     }
 
     #[test]
-    fn the_second_editions_list_is_bounded_and_forgets_only_what_was_reviewed() {
-        let mut list = ReviewList::default();
-        (0..MAX_EACH).for_each(|at| list.add(access(at, 0), Edition::Second).unwrap());
-        assert!(list.add(access(MAX_KEPT, 0), Edition::Second).is_err());
-        let others = (MAX_EACH..MAX_KEPT).map(|at| access(at, at));
-        list.0.extend(others.map(|it| (it.position, it.into())));
-        assert!(list.add(access(MAX_KEPT, 1), Edition::Second).is_err());
-
-        let by = "auditor".parse().unwrap();
-        let review = Review { position: Position::ZERO, time: time(0), by, note: None };
-        list.review(Position(7), review, &[]).unwrap();
-        list.add(access(MAX_KEPT, 0), Edition::Second).unwrap();
-        assert_eq!((list.unreviewed().count(), list.get(Position(7))), (MAX_KEPT, None));
-    }
-
-    #[test]
     fn slow_reviewers_never_refuse_an_emergency_but_a_flood_is_refused() {
         let mut list = ReviewList::default();
         let later = |at, person| EmergencyAccess { time: time(WINDOW_MS), ..access(at, person) };
-        list.add(access(0, 1), Edition::CURRENT).unwrap();
-        (1..=MAX_EACH).for_each(|at| list.add(access(at, 0), Edition::CURRENT).unwrap());
-        assert!(list.add(access(MAX_KEPT, 0), Edition::CURRENT).is_err());
+        list.add(access(0, 1)).unwrap();
+        (1..=MAX_EACH).for_each(|at| list.add(access(at, 0)).unwrap());
+        assert!(list.add(access(MAX_KEPT, 0)).is_err());
         let others = (MAX_EACH + 1..MAX_KEPT).map(|at| access(at, at));
         list.0.extend(others.map(|it| (it.position, it.into())));
 
-        list.add(later(MAX_KEPT, 0), Edition::CURRENT).unwrap();
-        list.add(later(MAX_KEPT + 1, 1), Edition::CURRENT).unwrap();
+        list.add(later(MAX_KEPT, 0)).unwrap();
+        list.add(later(MAX_KEPT + 1, 1)).unwrap();
         let kept = [0, 1, 2, 3].map(|at| list.get(Position(at)).is_some());
         assert_eq!((list.unreviewed().count(), kept), (MAX_KEPT, [true, false, false, true]));
     }

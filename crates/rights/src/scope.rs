@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt::Display;
 
 use inforce_api::Name;
-use inforce_ledger::{Edition, Ledger, Op, Request, TupleKey};
+use inforce_ledger::{Ledger, Op, Request, TupleKey};
 
 use crate::Refusal;
 
@@ -14,9 +14,8 @@ pub(crate) fn check(
     request: &Request<'_>,
     scopes: &[Name],
     ledger: &Ledger,
-    edition: Edition,
 ) -> Result<(), Refusal> {
-    let mut subtree = ledger.subtree(scopes, edition);
+    let mut subtree = ledger.subtree(scopes);
     let mut within = |resource| subtree.contains(resource);
     let relations = Relations::of(scopes, ledger);
     // A precondition's outcome tells whether a grant exists.
@@ -49,12 +48,7 @@ pub(crate) fn check(
     if let Some(index) = outside {
         return Err(Refusal::OutOfScope(format!("change {index}")));
     }
-    if edition == Edition::First {
-        return Ok(());
-    }
-    if edition >= Edition::Third {
-        ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
-    }
+    ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
     ledger.check_ancestry(&request.changes).map_err(needs_no_scope)
 }
 

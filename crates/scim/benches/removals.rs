@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use inforce_api::MAX_CHANGES;
-use inforce_ledger::{Edition, Ledger, Op, Request, Triple};
+use inforce_ledger::{Ledger, Op, Request, Triple};
 use inforce_scim::{Directory, Id, Kind, LogEntry, Operation, Revision};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
@@ -45,9 +45,9 @@ fn empty_a_group() {
     let group = Id::random(Kind::Group);
     let users = Vec::from_iter((0..MAX_CHANGES).map(|_| Id::random(Kind::User)));
     let mut provision = |operation| {
-        let (arrived, edition) = (ledger.position(), Edition::CURRENT);
+        let arrived = ledger.position();
         let position = arrived.next();
-        let entry = LogEntry { arrived, position, unix_ms: 0, edition, sender_may_change: false };
+        let entry = LogEntry { arrived, position, unix_ms: 0, sender_may_change: false };
         let done = directory.apply(&operation, &ledger, &|_| false, entry).unwrap();
         write(&mut ledger, done.changes.iter().map(Op::from).collect());
         directory = done.directory;

@@ -9,7 +9,7 @@ use std::cell::OnceCell;
 use inforce_api::{
     ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name,
 };
-use inforce_ledger::{Edition, Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, condition_bytes};
+use inforce_ledger::{Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, condition_bytes};
 
 use crate::Error;
 
@@ -20,20 +20,15 @@ pub(crate) struct Access<'a> {
     /// The same, if it has stores. Taken late, since that waits for the reverse index.
     pin: OnceCell<Option<Pin>>,
     is_administrator: &'a dyn Fn(&str) -> bool,
-    edition: Edition,
     changes: Vec<Change>,
     /// How many of them count towards the limits on a request, and the bytes of their names.
     counted: (usize, usize),
 }
 
 impl<'a> Access<'a> {
-    pub(crate) fn new(
-        ledger: &'a Ledger,
-        is_administrator: &'a dyn Fn(&str) -> bool,
-        edition: Edition,
-    ) -> Self {
+    pub(crate) fn new(ledger: &'a Ledger, is_administrator: &'a dyn Fn(&str) -> bool) -> Self {
         let (pin, changes, counted) = Default::default();
-        Self { ledger, pin, is_administrator, edition, changes, counted }
+        Self { ledger, pin, is_administrator, changes, counted }
     }
 
     pub(crate) fn finish(self) -> Vec<Change> {
@@ -82,9 +77,9 @@ impl<'a> Access<'a> {
     }
 
     /// Suspends the group each time, so that the user is locked out whatever was done to it.
-    pub(crate) fn deactivate(&mut self, user: &Name) -> Result<(), Error> {
-        self.take_away(Change::Suspend { subject: deactivated() })?;
-        self.take_away(Change::Join { subject: user.clone(), group: deactivated() })
+    pub(crate) fn deactivate(&mut self, user: &Name) {
+        self.take_away(Change::Suspend { subject: deactivated() });
+        self.take_away(Change::Join { subject: user.clone(), group: deactivated() });
     }
 
     pub(crate) fn activate(&mut self, user: &Name) -> Result<(), Error> {
@@ -96,7 +91,7 @@ impl<'a> Access<'a> {
 
     /// Joins a member whom the directory lists too. That takes twice the time, and so counts twice.
     pub(crate) fn enroll(&mut self, member: Name, group: Name) -> Result<(), Error> {
-        self.counted.0 += usize::from(self.edition >= Edition::Second);
+        self.counted.0 += 1;
         self.join(member, group)
     }
 
@@ -109,36 +104,31 @@ impl<'a> Access<'a> {
         &mut self,
         members: impl Iterator<Item = Name>,
         [before, now]: [&Name; 2],
-    ) -> Result<(), Error> {
+    ) {
         let ledger = self.ledger;
         let groups = [before].into_iter().chain((now != before).then_some(now));
         // Only an administrator can deactivate a group, so that counts as a suspension.
-        let is_locked = |group| match self.edition {
-            Edition::First => ledger.is_under_suspension(group, self.edition),
-            _ => ledger.locks_out(group, self.edition),
-        };
-        let groups = Vec::from_iter(groups.map(|it| (it, is_locked(it))));
+        let groups = Vec::from_iter(groups.map(|it| (it, ledger.locks_out(it))));
         for member in members {
             let joined = groups.iter().filter(|(group, _)| ledger.is_member(&member, group));
             // None if the member is in neither.
             let suspended = joined.map(|&(_, suspended)| suspended).max();
-            if suspended.is_none() && self.edition >= Edition::Second {
+            if suspended.is_none() {
                 continue;
             }
             if suspended == Some(true) {
-                self.take_away(Change::Suspend { subject: member.clone() })?;
+                self.take_away(Change::Suspend { subject: member.clone() });
             }
-            self.take_away(Change::Leave { subject: member, group: now.clone() })?;
+            self.take_away(Change::Leave { subject: member, group: now.clone() });
         }
-        Ok(())
     }
 
     /// Vacates a group's name, and takes every member out, whoever put them there.
-    pub(crate) fn disband(&mut self, group: &Name) -> Result<(), Error> {
+    pub(crate) fn disband(&mut self, group: &Name) {
         self.delete_tuples_on(group);
         // After `revoke_all`, a `leave` keeps a bound tuple on which a block depends.
-        self.vacate(group)?;
-        self.remove(self.ledger.members_of(group, usize::MAX), [group; 2])
+        self.vacate(group);
+        self.remove(self.ledger.members_of(group, usize::MAX), [group; 2]);
     }
 
     /// Deletes the tuples whose object is `name`, which `revoke_all` would leave, but lifts no block.
@@ -150,11 +140,11 @@ impl<'a> Access<'a> {
     }
 
     /// Leaves nothing for the next holder of a name, except that suspensions and blocks stay with it.
-    pub(crate) fn vacate(&mut self, name: &Name) -> Result<(), Error> {
-        if self.ledger.is_under_suspension(name, self.edition) {
-            self.take_away(Change::Suspend { subject: name.clone() })?;
+    pub(crate) fn vacate(&mut self, name: &Name) {
+        if self.ledger.is_under_suspension(name) {
+            self.take_away(Change::Suspend { subject: name.clone() });
         }
-        self.take_away(Change::RevokeAll { subject: name.clone() })
+        self.take_away(Change::RevokeAll { subject: name.clone() });
     }
 
     /// Moves grants, tuples, groups, members and any suspension to another name.
@@ -178,7 +168,8 @@ impl<'a> Access<'a> {
             self.push(Change::Suspend { subject: new.clone() })?;
         }
         self.move_tuples(old, new)?;
-        self.vacate(old)
+        self.vacate(old);
+        Ok(())
     }
 
     /// Refuses a name that a tuple cannot spell, since going on would shed that tuple.
@@ -208,13 +199,9 @@ impl<'a> Access<'a> {
         self.pin().into_iter().flat_map(move |pin| tuples(pin, name))
     }
 
-    /// No limit refuses a change that takes access away, except in an entry of the first edition.
-    fn take_away(&mut self, change: Change) -> Result<(), Error> {
-        if self.edition == Edition::First {
-            return self.push(change);
-        }
+    /// No limit refuses a change that takes access away.
+    fn take_away(&mut self, change: Change) {
         self.changes.push(change);
-        Ok(())
     }
 
     /// A short operation can stand for a long write, which must keep to the limits on a request.
@@ -222,7 +209,7 @@ impl<'a> Access<'a> {
         let (changes, bytes) = &mut self.counted;
         *changes += 1;
         let op = Op::from(&change);
-        if let Some((fact, _)) = op.fact().filter(|_| self.edition > Edition::First) {
+        if let Some((fact, _)) = op.fact() {
             *bytes += fact.names().map(str::len).sum::<usize>();
         }
         *bytes += op.tuple().map_or(0, |it| it.user.len() + it.relation.len() + it.object.len());

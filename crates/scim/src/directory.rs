@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{DEACTIVATED, Name, TypedId};
-use inforce_ledger::{Edition, Ledger};
+use inforce_ledger::Ledger;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,9 +36,7 @@ pub struct Directory {
     /// Keys `by_subject` at random, so that no names can be chosen to collide.
     #[serde(skip)]
     hasher: RandomState,
-    /// Snapshots keep these apart from the rest, since those before the third edition lack them.
-    #[serde(skip)]
-    pub plain_groups: PlainGroups,
+    plain_groups: PlainGroups,
 }
 
 impl Serialize for Directory {
@@ -84,10 +82,9 @@ impl Directory {
 
     /// Whether a member of `name` would share a person's deactivation: `name` is one of the
     /// provider's users, or one that it has deleted or renamed.
-    pub fn is_no_group(&self, name: &str, ledger: &Ledger, edition: Edition) -> bool {
+    pub fn is_no_group(&self, name: &str, ledger: &Ledger) -> bool {
         self.has_user(name)
-            || (edition >= Edition::Third
-                && !self.plain_groups.contains(name)
+            || (!self.plain_groups.contains(name)
                 && TypedId::of_subject(name).is_some_and(|it| it.kind == Kind::User.subject_type())
                 && ledger.is_member(name, DEACTIVATED))
     }

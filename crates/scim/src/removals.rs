@@ -5,7 +5,6 @@
 
 use imbl::OrdMap;
 use inforce_api::Name;
-use inforce_ledger::Edition;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,8 +20,6 @@ pub struct LogEntry {
     pub position: Position,
     /// When the leader appended the operation.
     pub unix_ms: u64,
-    /// The rules that the entry was committed under.
-    pub edition: Edition,
     /// Whether the sender has the right `change` too, and so gains nothing by taking a name.
     pub sender_may_change: bool,
 }

@@ -6,18 +6,16 @@ use inforce_protocol::Position;
 
 use super::frames::{FrameReader, malformed};
 use super::{END_OF_SPACE, MORE_LEAVES, Opening};
-use crate::changes::Changes;
-use crate::edge::{IdLimits, Key};
+use crate::edge::IdLimits;
 use crate::layout::block::Kind;
 use crate::layout::names::{Hash, Hint};
 use crate::layout::node::{Entry, Shape};
 use crate::layout::record;
-use crate::layout::state::State;
 use crate::region::{Region, no_room};
 use crate::write::catalog::Catalog;
 use crate::write::tree::{Levels, Tree};
 use crate::write::{Batch, Garbage, Store};
-use crate::{Delta, Edge, Id, MAX_NAME_BYTES, Relation, Space, WriteError};
+use crate::{Id, MAX_NAME_BYTES, Relation, WriteError};
 
 /// The words that an id takes in a region but not in a snapshot: two of its record's, and its
 /// share of the two tables.
@@ -47,27 +45,8 @@ pub(crate) fn load(
         }
         Err(error) => Err(error),
         Ok(()) if frames.finish()? > 0 => Err(malformed()),
-        Ok(()) => reverse_roles(store, State::at(region, position)?),
+        Ok(()) => Ok(()),
     }
-}
-
-/// The first release wrote `Roles` without `Actions`. Applying them again adds the reverse.
-fn reverse_roles(store: &mut Store, state: State) -> Result<(), WriteError> {
-    let actions = store.id_limits()[Space::Action as usize];
-    let mut roles = Delta::default();
-    for id in (0..actions).map(Id) {
-        let Some(record) = state.record(Space::Action, id)? else { continue };
-        if record.set(Relation::Actions)?.is_some() {
-            return Ok(());
-        }
-        let Some(mut keys) = state.keys(record, Relation::Roles, Key::FIRST)? else { continue };
-        while let Some(role) = keys.next()?.map(Key::to) {
-            state.linked(Space::Action, role).map_err(|_| malformed())?;
-            roles.set_edge(Edge::link(Relation::Roles, id, role), true);
-        }
-    }
-    let encoded = roles.encode();
-    store.apply(state.region, &mut Changes::decode(&encoded).ok_or_else(malformed)?, state.position)
 }
 
 /// Says how much room `snapshot` would take, for when there is none even to start a region in.

@@ -56,19 +56,6 @@ fn among_ten_thousand_roles_only_those_that_include_the_action_allow_it() {
     }
 }
 
-/// The first release kept no `Actions` beside its `Roles`.
-#[test]
-fn a_snapshot_without_the_reverse_of_its_roles_gains_it() {
-    let mut old = open_writer(None);
-    apply(&mut old, &cycle(Relation::Roles, 5));
-    let reverse = old.view().all_edges(Relation::Actions).map(|edge| (edge, false)).collect();
-    apply(&mut old, &reverse);
-
-    let mut new = open_writer(None);
-    new.load(&crate::snapshot(&old.pin())[..], old.position()).unwrap();
-    assert_eq!(check(&new.reader(), ANA_READS_CHART), Ok(true));
-}
-
 #[test]
 fn suspending_the_farthest_group_overrides_a_direct_grant() {
     let mut writer = open_writer(None);

@@ -4,7 +4,7 @@ use inforce_api::{
     DEACTIVATED, Grant, HoldersQuery, ImpactRequest, Name, PageSize, PermissionsQuery,
 };
 use inforce_index::{Delta, Space};
-use inforce_ledger::{Edition, Ledger, Op, Outcome, Request, Triple};
+use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
 
 use crate::replica::Replica;
@@ -71,10 +71,10 @@ fn a_renewed_grant_outlives_its_old_expiry() {
 
     // The leader saw the expiry fall due, but a renewal reached the log first.
     send(&mut ledger, NOON + 15, "renew", until(NOON + 20));
-    assert!(ledger.expire(Position(3), NOON + 15, Edition::CURRENT).unwrap().is_empty());
+    assert!(ledger.expire(Position(3), NOON + 15).unwrap().is_empty());
     assert!(ana_reads(&ledger));
 
-    ledger.expire(Position(4), NOON + 20, Edition::CURRENT).unwrap();
+    ledger.expire(Position(4), NOON + 20).unwrap();
     assert!(!ana_reads(&ledger));
     assert_eq!(ledger.next_expiry(), None);
 }
@@ -84,15 +84,13 @@ fn a_mass_expiry_is_split_so_that_no_audit_entry_is_larger_than_a_request() {
     let names = Vec::from_iter((0..30_000).map(|n| n.to_string()));
     let expiring =
         |subject| Op::Grant { grant: Triple { subject, ..ANA }, expires_unix_ms: Some(NOON + 1) };
-    for (edition, entries) in [(Edition::First, 1), (Edition::Second, 2)] {
-        let mut ledger = Ledger::new().unwrap();
-        send(&mut ledger, NOON, "grant", names.iter().map(String::as_str).map(expiring).collect());
-        for _ in 0..entries {
-            assert!(ledger.next_expiry().is_some());
-            ledger.expire(ledger.position().next(), NOON + 1, edition).unwrap();
-        }
-        assert_eq!(ledger.next_expiry(), None);
+    let mut ledger = Ledger::new().unwrap();
+    send(&mut ledger, NOON, "grant", names.iter().map(String::as_str).map(expiring).collect());
+    for _ in 0..2 {
+        assert!(ledger.next_expiry().is_some());
+        ledger.expire(ledger.position().next(), NOON + 1).unwrap();
     }
+    assert_eq!(ledger.next_expiry(), None);
 }
 
 #[test]

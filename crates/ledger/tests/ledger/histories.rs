@@ -10,7 +10,7 @@ use inforce_api::{
     NamesQuery, PermissionsQuery, Precondition, Receipt, Timestamp, Verdict, WriteRequest,
 };
 use inforce_index::Delta;
-use inforce_ledger::{Edition, Ledger, Pin, Request};
+use inforce_ledger::{Ledger, Pin, Request};
 use rand::prelude::*;
 
 use crate::receipts::assert_receipt;
@@ -101,8 +101,7 @@ impl History {
         let (at, now) = (self.ledger.position().next(), self.now as u64);
         let [delta, again] = if self.random.random_ratio(1, 8) {
             self.model.expire(self.now);
-            [&mut self.ledger, &mut self.restored]
-                .map(|ledger| ledger.expire(at, now, Edition::CURRENT).unwrap())
+            [&mut self.ledger, &mut self.restored].map(|ledger| ledger.expire(at, now).unwrap())
         } else {
             let request = self.request();
             let (before, logged) = (self.model.facts(), Request::new(&request, "admin").encode());

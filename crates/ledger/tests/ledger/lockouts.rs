@@ -1,7 +1,7 @@
 //! The safeguards: against what a request really does, and case by case.
 
 use inforce_api::{DEACTIVATED, MAX_CHANGES, Safeguard};
-use inforce_ledger::{Edition, Hazard, Ledger, Objection, Op, Outcome, Request};
+use inforce_ledger::{Hazard, Ledger, Objection, Op, Outcome, Request};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -66,14 +66,9 @@ fn a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume() {
         changes.push(suspend(pick()));
         let refused =
             ledger.objection(&changes, &[Safeguard::LiftsLockout], |_| false, |_| false).is_some();
-        let locked: Vec<_> =
-            NAMES.iter().filter(|it| ledger.is_under_suspension(it, Edition::CURRENT)).collect();
+        let locked: Vec<_> = NAMES.iter().filter(|it| ledger.is_under_suspension(it)).collect();
         apply(&mut ledger, &changes);
-        assert_eq!(
-            refused,
-            locked.iter().any(|it| !ledger.is_under_suspension(it, Edition::CURRENT)),
-            "seed {seed}"
-        );
+        assert_eq!(refused, locked.iter().any(|it| !ledger.is_under_suspension(it)), "seed {seed}");
         refusals += usize::from(refused);
     }
     assert!((100..1_900).contains(&refusals), "{refusals}");
@@ -149,10 +144,7 @@ fn a_walk_above_too_many_groups_is_cut_short_on_the_side_of_the_lock() {
     let groups = Vec::from_iter(groups);
     let joins = Vec::from_iter(groups.iter().map(|group| Op::Join { subject: "ana", group }));
     apply(&mut ledger, &joins[1..]);
-    assert!(!ledger.locks_out("ana", Edition::CURRENT));
+    assert!(!ledger.locks_out("ana"));
     apply(&mut ledger, &joins[..1]);
-    assert_eq!(
-        [Edition::Second, Edition::Third].map(|it| ledger.locks_out("ana", it)),
-        [false, true]
-    );
+    assert!(ledger.locks_out("ana"));
 }

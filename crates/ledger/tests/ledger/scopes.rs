@@ -1,7 +1,7 @@
 //! What is under a resource, and how many links a request leaves above one.
 
 use inforce_api::Name;
-use inforce_ledger::{AncestryError, Edition, Ledger, Op, Triple};
+use inforce_ledger::{AncestryError, Ledger, Op, Triple};
 use rand::prelude::*;
 
 use crate::cases::{NOON, send};
@@ -34,7 +34,7 @@ fn a_subtree_agrees_with_a_plain_closure_whatever_it_was_asked_before() {
             under.push(link.0);
         }
         let ledger = ledger_of(links.iter().map(|it| link(&names[it.0], &names[it.1])));
-        let mut subtree = ledger.subtree(&root, Edition::CURRENT);
+        let mut subtree = ledger.subtree(&root);
         for asked in (0..50).map(|_| any()) {
             assert_eq!(subtree.contains(&names[asked]), under.contains(&asked), "seed {seed}");
         }
@@ -43,14 +43,11 @@ fn a_subtree_agrees_with_a_plain_closure_whatever_it_was_asked_before() {
 
 /// A walk of its own for each resource would take over a billion steps.
 #[test]
-fn no_depth_takes_a_resource_out_of_a_subtree_except_in_the_first_edition() {
+fn no_depth_takes_a_resource_out_of_a_subtree() {
     let (names, root) = (names(50_000), [Name::new("r0").unwrap()]);
     let ledger = ledger_of(names.windows(2).map(|pair| link(&pair[1], &pair[0])));
-    let mut subtree = ledger.subtree(&root, Edition::CURRENT);
+    let mut subtree = ledger.subtree(&root);
     assert!(names.iter().rev().all(|name| subtree.contains(name)));
-
-    let mut subtree = ledger.subtree(&root, Edition::First);
-    assert_eq!(["r255", "r256"].map(|name| subtree.contains(name)), [true, false]);
 }
 
 #[test]

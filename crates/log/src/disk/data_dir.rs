@@ -21,8 +21,8 @@ use super::{Disk, damaged};
 use crate::Stopped;
 use crate::error::Halt;
 
-/// Raised whenever anything in a log's directory changes shape.
-const FORMAT: &str = "inforce log 2";
+/// Raised whenever the data directory changes in a way that a release cannot read.
+const FORMAT: &str = "inforce log 3";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_DIR: &str = "copy";

@@ -3,7 +3,6 @@
 use inforce_api::{
     Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, WriteRequest,
 };
-use inforce_ledger::Edition;
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Directory, Kind, Operation};
 use serde_json::{Value, json};
@@ -29,9 +28,8 @@ fn replace(path: &str, value: impl Into<Value>) -> Value {
 }
 
 #[test]
-fn an_old_entry_of_long_roles_with_many_actions_applies_cheaply() {
+fn an_entry_of_long_roles_with_many_actions_applies_cheaply() {
     let mut runner = Runner::new();
-    runner.edition = Edition::First;
     let actions = Vec::from_iter((0..MAX_ROLE_ACTIONS).map(|n| USERS.name(n)));
     let define = |n| Change::DefineRole { role: LONG_USERS.name(n), actions: actions.clone() };
     write(&mut runner, (0..30).map(define));
@@ -84,16 +82,12 @@ fn a_name_that_many_users_have_as_their_external_id_is_quick_to_look_up() {
 }
 
 #[test]
-fn a_group_is_deleted_however_many_members_it_has_but_an_old_refusal_stands() {
+fn a_group_is_deleted_however_many_members_it_has() {
     let mut runner = Runner::new();
     assert!(runner.provision("a new group", &GROUPS.create(0)));
     let join = |n| Change::Join { subject: USERS.name(n), group: GROUPS.name(0) };
     write(&mut runner, (0..MAX_CHANGES).map(join));
     let delete = Operation::Delete(GROUPS.id(0));
-    runner.edition = Edition::First;
-    // The first edition gathered changes up to the limit, as a rename does.
-    assert!(!runner.rename("an old deletion", &delete));
-    runner.edition = Edition::Second;
     assert!(runner.provision("a deletion", &delete));
     assert!(runner.state.ledger.members_of(&GROUPS.name(0), 1).next().is_none());
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use inforce_api::{AuditOutcome, MAX_CHANGES, MAX_REQUEST_BYTES, RequestId, WriteRequest};
 use inforce_audit::{Event, EventKind, InForceStamp, SegmentStore, Trail, TrailInput};
-use inforce_ledger::{Edition, Op, Request};
+use inforce_ledger::{Op, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
 use inforce_scim::{Id, Operation, Projection, View};
@@ -46,7 +46,6 @@ pub(super) struct Runner {
     pub(super) state: State,
     pub(super) now_ms: u64,
     /// The rules that entries say that they were committed under.
-    pub(super) edition: Edition,
     /// What the next entry counts as, besides what it carries and removes.
     allowance: Size,
     trail: Trail,
@@ -64,7 +63,6 @@ impl Runner {
         Self {
             state: State::empty().unwrap(),
             now_ms: 1_800_000_000_000,
-            edition: Edition::CURRENT,
             allowance: Size::default(),
             trail: Trail::default(),
             store: SegmentStore::open(directory.path()).unwrap(),
@@ -122,7 +120,7 @@ impl Runner {
     }
 
     pub(super) fn expire(&mut self) -> bool {
-        self.run("expiry", &Command::Expire.encode(), 0)
+        self.run("expiry", &Command::Expire(InForceStamp::default()).encode(), 0)
     }
 
     pub(super) fn sweep(&mut self) -> bool {
@@ -135,17 +133,13 @@ impl Runner {
     }
 
     fn run(&mut self, what: &str, entry: &Bytes, items: usize) -> bool {
-        let (Command::Under(_), command) = postcard::take_from_bytes(entry).unwrap() else {
-            panic!("every entry starts with its edition");
-        };
-        let command = (self.edition, &entry.slice_ref(command));
-        let is_scim = matches!(postcard::from_bytes(command.1), Ok(Command::Provision(_)));
+        let is_scim = matches!(Command::decode(entry), Ok((Command::Provision(_), _)));
         let (position, mut consequences) = (self.next_position(), Consequences::default());
         // A node shares these with its HTTP server, so an act cannot change them in place.
         let (_shared, mut held) = (self.state.administrators.clone(), Duration::ZERO);
         let applying = allocation_counter::measure(|| {
             let started = thread_time();
-            self.state.execute(position, self.now_ms, command, &mut consequences).unwrap();
+            self.state.execute(position, self.now_ms, entry, &mut consequences).unwrap();
             held = thread_time() - started;
         });
         if self.state.ledger.position() < position {

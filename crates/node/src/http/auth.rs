@@ -14,7 +14,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use inforce_api::{Name, Problem, ProblemKind, Rights};
 use inforce_http::Secret;
-use inforce_ledger::{Edition, Pin};
+use inforce_ledger::Pin;
 use inforce_rights::{Actor, Context, Credential, Need, Presented, Refusal};
 use parking_lot::Mutex;
 
@@ -130,9 +130,7 @@ impl Api {
             self.node.reader.rights.borrow().clone();
         let (now_ms, locked_out) =
             (self.leases.wall_clock.unix_ms(), &|it: &str| suspensions.lock_out(it));
-        administrators
-            .admit(actor, need, Context { edition: Edition::CURRENT, now_ms, locked_out })
-            .cloned()
+        administrators.admit(actor, need, Context { now_ms, locked_out }).cloned()
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {

@@ -9,7 +9,7 @@ use inforce_api::{
 };
 use inforce_audit::EventKind;
 use inforce_index::Delta;
-use inforce_ledger::{Edition, Request, Triple};
+use inforce_ledger::{Request, Triple};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Done, Need, Refusal};
 
@@ -20,7 +20,6 @@ impl State {
     pub(super) fn break_glass(
         &mut self,
         (position, now_ms): (Position, u64),
-        edition: Edition,
         act: Box<Act>,
         delta: &mut Delta,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
@@ -28,7 +27,7 @@ impl State {
             Ok(access) => access,
             Err(refusal) => return Ok((Err(refusal), EventKind::Act(act))),
         };
-        let done = self.enter_for_review(edition, &act, &access);
+        let done = self.enter_for_review(&act, &access);
         if done != Ok(Done::Now) {
             return Ok((done, EventKind::Act(act)));
         }
@@ -42,17 +41,12 @@ impl State {
         Ok((done, EventKind::ActWithWrite(act, request.into(), self.ledger.take_effects())))
     }
 
-    fn enter_for_review(
-        &mut self,
-        edition: Edition,
-        act: &Act,
-        access: &EmergencyAccess,
-    ) -> Result<Done, Refusal> {
+    fn enter_for_review(&mut self, act: &Act, access: &EmergencyAccess) -> Result<Done, Refusal> {
         // Before the right, which may have been lost since an attempt that applied.
         if let Some(first) = self.administrators.review_list.first_attempt(access)? {
             return Ok(Done::Before(first));
         }
-        self.admit(act, Need::Nothing, edition, unix_ms(access.time))?;
+        self.admit(act, Need::Nothing, unix_ms(access.time))?;
         let right = format!("{BREAK_GLASS_PREFIX}{}", access.action);
         let (subject, resource) = (&access.subject, &access.resource);
         // One refusal for every cause, so that it does not tell which resources exist.
@@ -60,18 +54,17 @@ impl State {
             return Err(Refusal::Lacks(right));
         }
         let review_list = &mut Arc::make_mut(&mut self.administrators).review_list;
-        review_list.add(access.clone(), edition).map(|()| Done::Now)
+        review_list.add(access.clone()).map(|()| Done::Now)
     }
 
     /// Marks the access at `of` as reviewed by the act's actor.
     pub(super) fn review(
         &mut self,
         (position, now_ms): (Position, u64),
-        edition: Edition,
         act: &Act,
         of: Position,
     ) -> Result<Done, Refusal> {
-        self.admit(act, Need::Read, edition, now_ms)?;
+        self.admit(act, Need::Read, now_ms)?;
         let token = self.administrators.token(act.actor.credential);
         let issuers = token.map(|it| it.issued_by).unwrap_or_default();
         let (by, note) = (act.actor.name.clone(), act.reason.clone());
@@ -79,9 +72,9 @@ impl State {
         Arc::make_mut(&mut self.administrators).review_list.review(of, review, &issuers)
     }
 
-    fn admit(&self, act: &Act, need: Need, edition: Edition, now_ms: u64) -> Result<(), Refusal> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
-        self.administrators.admit(&act.actor, need, Context { edition, now_ms, locked_out })?;
+    fn admit(&self, act: &Act, need: Need, now_ms: u64) -> Result<(), Refusal> {
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        self.administrators.admit(&act.actor, need, Context { now_ms, locked_out })?;
         self.mode.admit_change()
     }
 }

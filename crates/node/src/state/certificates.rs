@@ -1,7 +1,6 @@
 //! Who may get a certificate, and whose is revoked. Revocations reach every cache with the membership.
 
 use inforce_api::Administration;
-use inforce_ledger::Edition;
 use inforce_link::Generation;
 use inforce_protocol::CertificateId;
 use inforce_rights::{Actor, Context, Done, Need, Refusal};
@@ -16,13 +15,12 @@ impl State {
     pub(super) fn enrol(
         &mut self,
         request: (&str, &str, &str),
-        edition: Edition,
         now_ms: u64,
     ) -> Result<Done, Refusal> {
         self.mode.admit_change()?;
-        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
         let may_operate = |issuer: &Actor, now_ms| {
-            let context = Context { edition, now_ms, locked_out };
+            let context = Context { now_ms, locked_out };
             self.administrators.admit(issuer, Need::Operate, context).is_ok()
         };
         self.enrolments.spend(request, now_ms, may_operate).map(|()| Done::Now)
@@ -31,7 +29,7 @@ impl State {
     /// Does its part of an act that its actor had the right to. Revoking a certificate twice changes
     /// nothing, and a server twice ends only what it was given in between.
     pub(crate) fn revoke_certificate(&mut self, action: &Administration) -> Result<(), Refusal> {
-        let revoked = &mut self.additions.revoked_certificates;
+        let revoked = &mut self.revoked_certificates;
         let id: CertificateId = match action {
             Administration::RevokeCertificate { id, .. } => {
                 id.parse().map_err(|_| Refusal::NoSuch("certificate".into()))?

@@ -3,12 +3,19 @@
 use bytes::Bytes;
 use inforce_api::RequestId;
 use inforce_audit::InForceStamp;
-use inforce_ledger::Edition;
 use inforce_protocol::{Position, Version};
 use inforce_rights::{Act, Actor, Credential};
 use serde::{Deserialize, Serialize};
 
-/// The content of a log entry.
+/// The rules by which an entry is judged, which every entry names first. A node that replays its log
+/// must reach the outcomes that clients were told, so after a release a new rule needs a new edition.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Edition {
+    /// The rules of release 0.1.
+    First,
+}
+
+/// The content of a log entry, after its [`Edition`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// An administrator's changes, which follow this as an encoded [`inforce_ledger::Request`],
@@ -19,8 +26,8 @@ pub(crate) enum Command {
         /// For the audit trail.
         in_force: InForceStamp,
     },
-    /// Revokes the grants that have expired by the leader's clock. An [`InForceStamp`] may follow this.
-    Expire,
+    /// Revokes the grants that have expired by the leader's clock.
+    Expire(InForceStamp),
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
     /// A request about the service itself. The minimum retention of the node that took it may follow.
@@ -29,8 +36,6 @@ pub(crate) enum Command {
     Provision(Box<Provision>),
     /// Tells the audit trail when its last entry was in force, as no request has come to do that.
     Stamp(InForceStamp),
-    /// Says under which rules the command that follows this is judged.
-    Under(Edition),
     /// Raises the cluster version, since every member speaks this one (V1).
     Upgrade(Version),
     /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
@@ -58,13 +63,19 @@ impl Command {
         }
     }
 
+    /// Reads an entry's command, and returns it with what follows it. An unknown edition is an error.
+    pub(crate) fn decode(entry: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let ((Edition::First, command), rest) = postcard::take_from_bytes(entry)?;
+        Ok((command, rest))
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         self.encode_with(&())
     }
 
     /// Encodes the current edition, the command, and what follows the command.
     pub(crate) fn encode_with(&self, rest: &impl Serialize) -> Bytes {
-        let entry = (Self::Under(Edition::CURRENT), self, rest);
+        let entry = (Edition::First, self, rest);
         postcard::to_stdvec(&entry).expect("commands suit postcard").into()
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::{Administration, AuditOutcome, Safeguard};
 use inforce_audit::{Event, EventKind, TrailInput};
-use inforce_ledger::{Edition, Objection, Outcome, Request};
+use inforce_ledger::{Objection, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
@@ -20,37 +20,31 @@ impl State {
         &mut self,
         position: Position,
         unix_ms: u64,
-        (edition, command): (Edition, &Bytes),
+        command: &Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let (decoded, rest) =
-            postcard::take_from_bytes(command).map_err(|error| unreadable(position, error))?;
+            Command::decode(command).map_err(|error| unreadable(position, error))?;
         // Before the command, which may end the very token.
         let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, in_force } => {
                 let (at, request) = ((position, unix_ms), command.slice_ref(rest));
-                let outcome = self.write(at, edition, credential, &request, consequences)?;
+                let outcome = self.write(at, credential, &request, consequences)?;
                 let kind = EventKind::Write(request, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
             Command::Act(act, in_force) => {
-                let (done, kind) =
-                    self.act((position, unix_ms), edition, act, rest, consequences)?;
+                let (done, kind) = self.act((position, unix_ms), act, rest, consequences)?;
                 (done.map(outcome_of), kind, in_force)
             }
-            Command::Expire => {
-                let expired =
-                    self.ledger.expire(position, unix_ms, edition).map_err(io::Error::other)?;
+            Command::Expire(in_force) => {
+                let expired = self.ledger.expire(position, unix_ms).map_err(io::Error::other)?;
                 if expired.is_empty() {
                     return Ok(Bytes::new());
                 }
                 consequences.delta.merge(expired);
-                (
-                    Ok(Outcome::Applied),
-                    EventKind::Expiry(self.ledger.take_effects()),
-                    postcard::from_bytes(rest).unwrap_or_default(),
-                )
+                (Ok(Outcome::Applied), EventKind::Expiry(self.ledger.take_effects()), in_force)
             }
             Command::Sweep(in_force) => {
                 consequences.delta.merge(self.ledger.sweep(position).map_err(io::Error::other)?);
@@ -63,17 +57,7 @@ impl State {
             Command::Provision(provision) => {
                 let operation =
                     Operation::decode(rest).map_err(|error| unreadable(position, error))?;
-                return self.provision(
-                    (position, unix_ms),
-                    edition,
-                    &provision,
-                    &operation,
-                    consequences,
-                );
-            }
-            Command::Under(edition) => {
-                let command = command.slice_ref(rest);
-                return self.execute(position, unix_ms, (edition, &command), consequences);
+                return self.provision((position, unix_ms), &provision, &operation, consequences);
             }
             Command::Settle(change) => {
                 self.rosters.settle(change);
@@ -89,9 +73,9 @@ impl State {
             }
         };
         if let Some(outcome) = audited(&outcome) {
-            consequences.news.push(
-                Event { position, unix_ms, in_force, outcome, kind, edition, api_token }.into(),
-            );
+            consequences
+                .news
+                .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
@@ -99,27 +83,26 @@ impl State {
     fn act(
         &mut self,
         at @ (position, now_ms): (Position, u64),
-        edition: Edition,
         act: Box<Act>,
         rest: &[u8],
         consequences: &mut Consequences,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
         let done = match act.action {
             Administration::BreakGlass { .. } => {
-                return self.break_glass(at, edition, act, &mut consequences.delta);
+                return self.break_glass(at, act, &mut consequences.delta);
             }
-            Administration::Review { position: of } => self.review(at, edition, &act, of),
+            Administration::Review { position: of } => self.review(at, &act, of),
             // A server proves its name on its link, and needs no right.
             Administration::Enrol { ref token, ref key, .. } => {
-                self.enrol((&act.actor.name, token, key), edition, now_ms)
+                self.enrol((&act.actor.name, token, key), now_ms)
             }
             Administration::RenewCertificate { ref key, .. } => {
                 self.enrolments.renew(&act.actor.name, key, now_ms).map(|()| Done::Now)
             }
             _ => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
-                let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
-                let context = Context { edition, now_ms, locked_out };
+                let locked_out = &|it: &str| self.ledger.locks_out(it);
+                let context = Context { now_ms, locked_out };
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = (self.mode.admit_act(&act.action))
                     .and_then(|()| administrators.apply(position, &act, min_retention, context));
@@ -135,14 +118,13 @@ impl State {
     fn write(
         &mut self,
         (position, unix_ms): (Position, u64),
-        edition: Edition,
         credential: Credential,
         encoded: &Bytes,
         Consequences { delta, receipts, .. }: &mut Consequences,
     ) -> io::Result<Result<Outcome, Refusal>> {
         let write = &Request::decode_guarded(encoded).map_err(|it| unreadable(position, it))?;
         let (request, _) = write;
-        match self.screen(unix_ms, edition, credential, write) {
+        match self.screen(unix_ms, credential, write) {
             Err(refusal) => {
                 self.ledger.pass(position);
                 return Ok(self.unless_applied(request, refusal));
@@ -159,7 +141,7 @@ impl State {
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
         if outcome == Outcome::Applied {
-            self.directory.follow(&request.changes, &self.ledger, edition);
+            self.directory.follow(&request.changes, &self.ledger);
         }
         delta.merge(effect);
         Ok(Ok(outcome))
@@ -172,7 +154,7 @@ impl State {
         credential: Credential,
         write: &(Request<'_>, Vec<Safeguard>),
     ) -> Result<Outcome, Refusal> {
-        match self.screen(unix_ms, Edition::CURRENT, credential, write) {
+        match self.screen(unix_ms, credential, write) {
             Ok(objection) => Ok(self.ledger.dry_run(&write.0, objection)),
             Err(refusal) => self.unless_applied(&write.0, refusal),
         }
@@ -182,18 +164,14 @@ impl State {
     fn screen(
         &self,
         now_ms: u64,
-        edition: Edition,
         credential: Credential,
         (request, refuse): &(Request<'_>, Vec<Safeguard>),
     ) -> Result<Option<Objection>, Refusal> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
-        let context = Context { edition, now_ms, locked_out };
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let context = Context { now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_change()?;
-        if edition < Edition::Second {
-            return Ok(None);
-        }
-        let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger, edition);
+        let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
         let exists = |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
         Ok(self.ledger.objection(&request.changes, refuse, is_no_group, exists))
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 
-/// It ends a snapshot, and older snapshots lack it.
+/// The restrictions that an operator has put on the cluster.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Mode {
     /// Reaches every cache with the membership. Only a release ends it, and no new history does.

@@ -6,7 +6,7 @@ use std::io;
 use bytes::Bytes;
 use inforce_api::AuditOutcome;
 use inforce_audit::{Event, EventKind};
-use inforce_ledger::{Edition, Op, Outcome, Request};
+use inforce_ledger::{Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Context, Need, Refusal};
 use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource};
@@ -22,19 +22,18 @@ impl State {
     pub(crate) fn provision(
         &mut self,
         (position, unix_ms): (Position, u64),
-        edition: Edition,
         Provision { actor, id, in_force, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, news, .. }: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it, edition);
-        let context = Context { edition, now_ms: unix_ms, locked_out };
+        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let context = Context { now_ms: unix_ms, locked_out };
         let is_administrator = &|it: &str| self.administrators.contains(it);
         let judged =
             self.administrators.admit(actor, Need::Provision, context).and_then(|rights| {
                 self.mode.admit_change()?;
                 let (arrived, sender_may_change) = (*arrived, rights.change);
-                let entry = LogEntry { arrived, position, unix_ms, edition, sender_may_change };
+                let entry = LogEntry { arrived, position, unix_ms, sender_may_change };
                 Ok(self.directory.apply(operation, &self.ledger, is_administrator, entry))
             });
         let reason = operation.reason();
@@ -65,7 +64,7 @@ impl State {
         }
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let (in_force, api_token) = (*in_force, self.administrators.token(actor.credential));
-        news.push(Event { position, unix_ms, in_force, outcome, kind, edition, api_token }.into());
+        news.push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
         encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
     }
 }

@@ -4,7 +4,6 @@ use std::io;
 
 use inforce_api::{Administration, AuditOutcome, Name};
 use inforce_audit::{Event, EventKind, InForceStamp, TrailInput};
-use inforce_ledger::Edition;
 use inforce_log::{Skipped, Stamp};
 use inforce_rights::{Act, Actor};
 
@@ -20,14 +19,5 @@ pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<TrailInput> 
     };
     let (outcome, kind) = (AuditOutcome::Applied, EventKind::Act(Box::new(act)));
     let in_force = InForceStamp::default();
-    Ok(Event {
-        position,
-        unix_ms: stamp.unix_ms,
-        in_force,
-        outcome,
-        kind,
-        api_token: None,
-        edition: Edition::CURRENT,
-    }
-    .into())
+    Ok(Event { position, unix_ms: stamp.unix_ms, in_force, outcome, kind, api_token: None }.into())
 }

@@ -28,8 +28,7 @@ pub(crate) async fn expire_grants(writer: Arc<Writer>, next_expiry: NextExpiry) 
     loop {
         if next_expiry.overdue(writer.leases.wall_clock.unix_ms()).is_some()
             && writer.leads()
-            && let Err(error) =
-                writer.log.propose(Command::Expire.encode_with(&writer.stamp())).await
+            && let Err(error) = writer.log.propose(Command::Expire(writer.stamp()).encode()).await
         {
             tracing::warn!(%error, "cannot revoke the grants that have expired");
         }

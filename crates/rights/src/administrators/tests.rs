@@ -1,4 +1,4 @@
-//! Judgements that depend on the edition or on a wrong clock, which a running cluster cannot show.
+//! Judgements that depend on a wrong clock, which a running cluster cannot show.
 
 use inforce_api::time;
 
@@ -6,8 +6,8 @@ use super::*;
 
 const NOW_MS: u64 = 20_000 * DAY_MS;
 
-fn context(edition: Edition, now_ms: u64) -> Context<'static> {
-    Context { edition, now_ms, locked_out: &|name| name == "fred" }
+fn context(now_ms: u64) -> Context<'static> {
+    Context { now_ms, locked_out: &|_| false }
 }
 
 /// Appoints `name`, and issues them a token for a day.
@@ -29,20 +29,10 @@ fn appoint(
 }
 
 #[test]
-fn an_entry_of_the_first_edition_is_judged_as_it_was() {
-    let (mut administrators, first) = (Administrators::default(), context(Edition::First, NOW_MS));
-    let fred = appoint(&mut administrators, "fred", 1, first);
-    assert!(administrators.token(fred.credential).unwrap().issued_by.is_empty());
-    administrators.admit(&fred, Need::Change, first).unwrap();
-    let judged = administrators.admit(&fred, Need::Change, context(Edition::Second, NOW_MS));
-    assert_eq!(judged, Err(Refusal::LockedOut("fred".into())));
-}
-
-#[test]
 fn a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others() {
-    let (mut administrators, now) = (Administrators::default(), context(Edition::Second, NOW_MS));
+    let (mut administrators, now) = (Administrators::default(), context(NOW_MS));
     let maria = appoint(&mut administrators, "maria", 1, now);
-    let otto = appoint(&mut administrators, "otto", 2, context(Edition::Second, 2 * NOW_MS));
+    let otto = appoint(&mut administrators, "otto", 2, context(2 * NOW_MS));
     administrators.admit(&maria, Need::Change, now).unwrap();
     assert_eq!(administrators.admit(&otto, Need::Change, now), Err(Refusal::BadToken));
 }

@@ -3,25 +3,21 @@
 use std::collections::HashSet;
 
 use inforce_api::DEACTIVATED;
-use inforce_ledger::{Edition, Ledger, Op};
+use inforce_ledger::{Ledger, Op};
 
 use super::Directory;
 use crate::Kind;
 
 impl Directory {
     /// Takes note of an administrator's `changes`, which `ledger` has just applied.
-    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger, edition: Edition) {
-        if edition >= Edition::Third {
-            self.forget_vacated(changes);
-            for change in changes {
-                if let Op::Join { group, .. } = *change {
-                    self.plain_groups.insert(group);
-                }
+    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        self.forget_vacated(changes);
+        for change in changes {
+            if let Op::Join { group, .. } = *change {
+                self.plain_groups.insert(group);
             }
         }
-        if edition >= Edition::Second {
-            self.note_deactivations(changes, ledger);
-        }
+        self.note_deactivations(changes, ledger);
     }
 
     /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.

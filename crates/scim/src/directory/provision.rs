@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use inforce_api::{Change, Name, TypedId};
-use inforce_ledger::{Edition, Ledger};
+use inforce_ledger::Ledger;
 use serde_json::Value;
 
 use super::{Directory, Record, Resource, paired};
@@ -35,9 +35,7 @@ impl Directory {
         let apply =
             |operation: &Operation| self.apply_whole(operation, ledger, is_administrator, entry);
         match (apply(operation), operation) {
-            (Err(_), Operation::Revise(id, revision))
-                if entry.edition >= Edition::Second && revision.active() == Some(false) =>
-            {
+            (Err(_), Operation::Revise(id, revision)) if revision.active() == Some(false) => {
                 apply(&Operation::Revise(*id, Revision::deactivation()))
             }
             (outcome, _) => outcome,
@@ -51,8 +49,7 @@ impl Directory {
         is_administrator: &dyn Fn(&str) -> bool,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        let (mut directory, mut access) =
-            (self.clone(), Access::new(ledger, is_administrator, entry.edition));
+        let (mut directory, mut access) = (self.clone(), Access::new(ledger, is_administrator));
         let resource = match *operation {
             Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
                 if matches!(operation, Operation::Revise(..)) {
@@ -83,7 +80,7 @@ impl Directory {
         if before != Some(&subject) {
             self.adopt(id.kind, &subject, entry, access)?;
         }
-        if id.kind == Kind::User && entry.edition >= Edition::Second {
+        if id.kind == Kind::User {
             // The stored `active` may be older than the ledger's state, and so lets nobody in.
             let is_locked = before.is_some_and(|it| access.is_deactivated(it))
                 || access.withholds_access(&subject);
@@ -110,11 +107,8 @@ impl Directory {
             access.rename(before, &subject)?;
         }
         if id.kind == Kind::Group {
-            if entry.edition >= Edition::Second
-                && *before != subject
-                && access.is_deactivated(before)
-            {
-                access.deactivate(&subject)?;
+            if *before != subject && access.is_deactivated(before) {
+                access.deactivate(&subject);
             }
             return self.revise_members(id, revision, [before, &subject], entry, access);
         }
@@ -133,10 +127,10 @@ impl Directory {
         entry: LogEntry,
         access: &Access<'_>,
     ) -> Result<(), Error> {
-        if kind == Kind::User && entry.edition >= Edition::Second && access.is_reserved(name) {
+        if kind == Kind::User && access.is_reserved(name) {
             return Err(Error::Taken(kind.named_by().to_owned()));
         }
-        if entry.edition >= Edition::Third && !access.is_handed_over(name) {
+        if !access.is_handed_over(name) {
             let is_group = kind == Kind::Group;
             let guards_grants =
                 self.plain_groups.contains(name) || (is_group && !entry.sender_may_change);
@@ -166,19 +160,19 @@ impl Directory {
             }
         }
         if before != now {
-            self.deactivate(before, entry, access)?;
+            self.deactivate(before, entry, access);
         }
-        if active { access.activate(now) } else { self.deactivate(now, entry, access) }
+        if active {
+            access.activate(now)?;
+        } else {
+            self.deactivate(now, entry, access);
+        }
+        Ok(())
     }
 
-    fn deactivate(
-        &mut self,
-        user: &Name,
-        entry: LogEntry,
-        access: &mut Access<'_>,
-    ) -> Result<(), Error> {
+    fn deactivate(&mut self, user: &Name, entry: LogEntry, access: &mut Access<'_>) {
         self.removals.record(Entitlement::Login(user), entry);
-        access.deactivate(user)
+        access.deactivate(user);
     }
 
     /// Only a member who is new to the provider's list joins. So a provider that sends its whole
@@ -219,7 +213,8 @@ impl Directory {
                 self.set_member(group, member, is_in);
             }
         }
-        access.remove(leaving.iter().map(|record| record.subject.clone()), [before, now])
+        access.remove(leaving.iter().map(|record| record.subject.clone()), [before, now]);
+        Ok(())
     }
 
     fn delete(&mut self, id: Id, entry: LogEntry, access: &mut Access<'_>) -> Result<(), Error> {
@@ -227,10 +222,10 @@ impl Directory {
         match id.kind {
             Kind::User => {
                 access.delete_tuples_on(&record.subject);
-                access.vacate(&record.subject)?;
-                self.deactivate(&record.subject, entry, access)?;
+                access.vacate(&record.subject);
+                self.deactivate(&record.subject, entry, access);
             }
-            Kind::Group => access.disband(&record.subject)?,
+            Kind::Group => access.disband(&record.subject),
         }
         self.unlink(id);
         Ok(())

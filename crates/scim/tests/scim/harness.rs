@@ -1,7 +1,7 @@
 //! The test harness: a SCIM directory and a ledger that advance together, as they do in a node.
 
 use inforce_api::{Change, Grant, Verdict, WriteRequest};
-use inforce_ledger::{Edition, Ledger, Op, Request};
+use inforce_ledger::{Ledger, Op, Request};
 use inforce_protocol::Position;
 use inforce_scim::{
     Directory, Error, Id, Kind, LogEntry, Operation, Projection, Query, Revision, View,
@@ -13,7 +13,6 @@ pub(crate) struct Hospital {
     directory: Directory,
     /// If set, requests were held up since this position.
     pub(crate) held_since: Option<Position>,
-    pub(crate) edition: Edition,
     /// The changes of each position, as `watch` shows them.
     pub(crate) written: Vec<Vec<Change>>,
 }
@@ -32,7 +31,6 @@ impl Hospital {
             ledger: Ledger::new().unwrap(),
             directory: Directory::default(),
             held_since: None,
-            edition: Edition::CURRENT,
             written: Vec::new(),
         }
     }
@@ -52,7 +50,7 @@ impl Hospital {
     pub(crate) fn administer(&mut self, changes: Vec<Change>) {
         self.write(changes.clone());
         let changes = Vec::from_iter(changes.iter().map(Op::from));
-        self.directory.follow(&changes, &self.ledger, self.edition);
+        self.directory.follow(&changes, &self.ledger);
     }
 
     pub(crate) fn allows(&self, subject: &str) -> bool {
@@ -87,7 +85,6 @@ impl Hospital {
             arrived: self.held_since.unwrap_or(now),
             position: now.next(),
             unix_ms: 0,
-            edition: self.edition,
             sender_may_change: false,
         };
         let provisioned = self.directory.apply(&logged, &self.ledger, &|_| false, entry)?;

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use inforce_api::{Change, Timestamp};
-use inforce_ledger::Edition;
 use inforce_scim::{Error, Id, Kind, Operation};
 use proptest::prelude::*;
 use serde_json::json;
@@ -58,29 +57,24 @@ fn a_whole_list_sent_again_does_not_bring_back_whom_an_administrator_removed() {
 
 #[test]
 fn only_a_request_that_says_active_lifts_a_deactivation_that_the_record_does_not_know() {
-    for (edition, is_let_in) in [(Edition::First, true), (Edition::Second, false)] {
-        let mut hospital = Hospital::new();
-        hospital.edition = edition;
-        let [ana, bo, cy, di] = ["ana", "bo", "cy", "di"].map(|name| hospital.user(name));
-        hospital.change(json!({"op": "suspend", "subject": "scim/deactivated"}));
-        for name in ["ana", "bo", "cy", "ed", "flo"] {
-            hospital.write(vec![reader(name).grant()]);
-            hospital.change(json!({"op": "join", "subject": name, "group": "scim/deactivated"}));
-        }
-        hospital
-            .patch(ana, json!([{"op": "replace", "path": "displayName", "value": "A"}]))
-            .unwrap();
-        hospital.put(bo, json!({"userName": "bo"})).unwrap();
-        hospital.put(cy, json!({"userName": "cyrus"})).unwrap();
-        hospital.put(di, json!({"userName": "ed"})).unwrap();
-        hospital.create(Kind::User, json!({"userName": "flo"})).unwrap();
-        for name in ["ana", "bo", "cyrus", "ed", "flo"] {
-            assert_eq!(hospital.allows(name), is_let_in, "{name} in {edition:?}");
-        }
-        assert_eq!(hospital.get(ana)["active"], is_let_in);
-        hospital.put(ana, json!({"userName": "ana", "active": true})).unwrap();
-        assert!(hospital.allows("ana"));
+    let mut hospital = Hospital::new();
+    let [ana, bo, cy, di] = ["ana", "bo", "cy", "di"].map(|name| hospital.user(name));
+    hospital.change(json!({"op": "suspend", "subject": "scim/deactivated"}));
+    for name in ["ana", "bo", "cy", "ed", "flo"] {
+        hospital.write(vec![reader(name).grant()]);
+        hospital.change(json!({"op": "join", "subject": name, "group": "scim/deactivated"}));
     }
+    hospital.patch(ana, json!([{"op": "replace", "path": "displayName", "value": "A"}])).unwrap();
+    hospital.put(bo, json!({"userName": "bo"})).unwrap();
+    hospital.put(cy, json!({"userName": "cyrus"})).unwrap();
+    hospital.put(di, json!({"userName": "ed"})).unwrap();
+    hospital.create(Kind::User, json!({"userName": "flo"})).unwrap();
+    for name in ["ana", "bo", "cyrus", "ed", "flo"] {
+        assert!(!hospital.allows(name), "{name}");
+    }
+    assert_eq!(hospital.get(ana)["active"], false);
+    hospital.put(ana, json!({"userName": "ana", "active": true})).unwrap();
+    assert!(hospital.allows("ana"));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Which names a provider may take, and whose they are after a restore.
 
 use inforce_api::{ADOPTABLE, Change};
-use inforce_ledger::Edition;
 use inforce_scim::{Error, Id, Kind, Operation, Revision};
 use proptest::prelude::*;
 use serde_json::json;
@@ -51,9 +50,6 @@ fn a_group_takes_a_name_in_use_only_once_it_is_handed_over() {
     hospital.administer(vec![join("group/rights", ADOPTABLE)]);
     hospital.create(Kind::Group, document("rights")).unwrap();
     assert!(hospital.allows("eve"));
-
-    hospital.edition = Edition::Second;
-    hospital.create(Kind::Group, document("people")).unwrap();
 }
 
 const NAMES: [&str; 3] = ["a", "b", "c"];

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use inforce_index::{Delta, Question, Writer};
-use inforce_ledger::{Edition, Request};
+use inforce_ledger::Request;
 use inforce_protocol::{Incarnation, Moment, Origin, Position};
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +44,7 @@ impl Ledger for ProductLedger {
                 Some(Command::Write { unix_ms, request }) => {
                     self.0.apply(position, unix_ms, &request).map(|(_, delta)| delta)
                 }
-                Some(Command::Expire { unix_ms }) => {
-                    self.0.expire(position, unix_ms, Edition::CURRENT)
-                }
+                Some(Command::Expire { unix_ms }) => self.0.expire(position, unix_ms),
                 None => {
                     self.0.pass(position);
                     continue;

@@ -3,7 +3,7 @@
 use inforce_api::{NameKind, NamesQuery, WriteRequest};
 use inforce_index::relate::{self, Scope, Unanswerable};
 use inforce_index::{Question, Writer};
-use inforce_ledger::{Edition, Hazard, MAX_MODELS, Objection, Outcome, Request};
+use inforce_ledger::{Hazard, MAX_MODELS, Objection, Outcome, Request};
 use inforce_protocol::{Incarnation, Moment, Origin, Position};
 use serde_json::{Value, json};
 
@@ -107,7 +107,7 @@ fn a_tuple_expires_at_both_its_ends_even_after_a_restart() {
     node.send(expiring.into()).unwrap();
     node.restart();
     for (now_ms, allowed) in [(999, true), (1_000, false)] {
-        node.ledger.expire(node.ledger.position().next(), now_ms, Edition::CURRENT).unwrap();
+        node.ledger.expire(node.ledger.position().next(), now_ms).unwrap();
         assert_eq!(node.check("user:ana reader chart:1"), Ok(allowed));
         assert_eq!(node.check("user:bo member team:y"), Ok(allowed));
     }

@@ -150,9 +150,7 @@ fn whatever_removes_a_tuple_removes_its_context() {
     for removal in removals {
         node.write([&tuple]).unwrap();
         node.send(json!([removal])).unwrap();
-        node.ledger
-            .expire(node.ledger.position().next(), 5, inforce_ledger::Edition::CURRENT)
-            .unwrap();
+        node.ledger.expire(node.ledger.position().next(), 5).unwrap();
         assert_eq!(names(&node), empty, "{removal}");
     }
     node.write([&tuple]).unwrap();
@@ -178,7 +176,7 @@ fn an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry() {
     }
     // Each tuple has one name among the actions, for its terms. Their pieces are shared.
     let (most, before) = (inforce_api::MAX_REQUEST_BYTES / 32_000, names(&node));
-    node.ledger.expire(node.ledger.position().next(), 5, inforce_ledger::Edition::CURRENT).unwrap();
+    node.ledger.expire(node.ledger.position().next(), 5).unwrap();
     assert!((1..=most).contains(&(before - names(&node))));
 
     node.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
