@@ -1,9 +1,9 @@
 #!/bin/bash
-# Makes a fixture for upgrades.rs: the disks and a backup that a release wrote, and what it answered.
+# Makes a fixture for the next release's tests: the disks and a backup that a release wrote, and what it answered.
 #
 #     record.sh BINARY NAME.tar.gz
 #
-# The clock is set to 2 days in January 2026, and the test sets it back there, so nothing expires.
+# The clock is set to 2 days in January 2026, and a test must set it back there, so nothing expires.
 # The fixture holds no key. Its only secrets are 2 tokens of a cluster that no longer exists.
 set -euo pipefail
 binary=$(realpath "$1") fixture=$(realpath "$2") here=$(realpath "$(dirname "$0")")
