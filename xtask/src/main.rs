@@ -1,5 +1,6 @@
 //! The project's build and test tasks. `cargo xtask test` is all that CI runs.
 
+mod dependencies;
 mod deploy;
 mod dist;
 mod jobs;
@@ -28,6 +29,8 @@ enum Chore {
     Dist,
     /// Check only the house rules
     Tidy,
+    /// Look up known vulnerabilities in the dependencies, over the network
+    Advisories,
     /// Measure what each SDK adds to a check in Rust
     Overhead,
     /// Mutation testing: break the product in each listed way, and demand that a test fails
@@ -47,6 +50,7 @@ fn run(chore: Chore) -> Result<()> {
         Chore::Test(args) => test::run(&args),
         Chore::Dist => dist::run(),
         Chore::Tidy => tidy::run(),
+        Chore::Advisories => dependencies::advisories(),
         Chore::Overhead => sdks::overhead(),
         Chore::Mutants(args) => mutants::run(&args),
     }

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use crate::needs::{CURL, NODE, Need, OPENSSL};
 use crate::shell::sh;
-use crate::{deploy, dist, sdks, standards, tidy};
+use crate::{dependencies, deploy, dist, sdks, standards, tidy};
 
 pub(crate) struct Stage {
     pub(crate) name: &'static str,
@@ -30,7 +30,19 @@ const WHOLE_MACHINE: usize = usize::MAX;
 const ONE_CLUSTER: usize = 6;
 
 pub(crate) const GROUPS: &[Group] = &[
-    Group { cores_each: WHOLE_MACHINE, stages: &[FMT, TIDY, CLIPPY, DOCS, UNIT, INTEGRATION] },
+    Group {
+        cores_each: WHOLE_MACHINE,
+        stages: &[
+            FMT,
+            TIDY,
+            dependencies::FEATURES,
+            dependencies::DENY,
+            CLIPPY,
+            DOCS,
+            UNIT,
+            INTEGRATION,
+        ],
+    },
     // With the binary of `cargo test`.
     Group {
         cores_each: ONE_CLUSTER,
@@ -81,7 +93,7 @@ impl Stage {
         Self { name, quick: false, needs: &[], build: build_binaries, run: Some(run) }
     }
 
-    const fn lint(name: &'static str, lint: fn() -> Result<()>) -> Self {
+    pub(crate) const fn lint(name: &'static str, lint: fn() -> Result<()>) -> Self {
         Self { name, quick: true, needs: &[], build: lint, run: None }
     }
 }
@@ -107,7 +119,6 @@ const CLIPPY: Stage = Stage {
 
 const DOCS: Stage = Stage { quick: false, ..Stage::lint("docs", docs) };
 
-/// Always the whole workspace: fewer packages would mean other features, and a second build.
 const UNIT: Stage = Stage {
     quick: true,
     build: || sh("cargo test --quiet --workspace --lib --bins --no-run"),
