@@ -5,6 +5,15 @@ of their time; [docs/performance.md](../docs/performance.md) has the current fig
 *suppressed*, *weakening* for mutant, and *volume* for segment. Commands are given as they are spelt today. "The design study" is a set of models
 and trials that preceded the project, and is not in this repository.
 
+Some pages cite tools that have since been deleted, because nothing ran them. `a6aca4c` is the last commit that has them.
+
+| deleted | what measures the same today |
+| --- | --- |
+| `inforce-lab bench index` | `bench models grants uuids` for checks, memory and bursts, and `bench scale` for restarts. Nothing times a bare hash table, or checks through groups and roles. |
+| `inforce-lab bench openfga` | `bench models direct --openfga URL`, with one instance and no load beside it |
+| `cargo bench` in `inforce-ledger` and `inforce-log` | `bench scale` and `bench steady`, on whole nodes. Nothing times the widest walks. |
+| `cargo bench` in `inforce-scim` | nothing |
+
 | the protocol | asks |
 | --- | --- |
 | [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |

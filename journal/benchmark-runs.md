@@ -295,6 +295,8 @@ With a lease of 2 s, a cache that is a second and a quarter behind must refuse. 
 
 ## One server's index at full size
 
+`a6aca4c` is the last commit that has this command.
+
     inforce-lab bench index                                  # 60 million grants, 3 million subjects
     inforce-lab bench index --uuid --resources 20000000
     inforce-lab bench index --subjects 25000 --resources 100000    # about what each of 1,200 caches holds
@@ -393,7 +395,7 @@ heaviest request there is, half a million new names of 100 bytes, needs about 0.
 node's encoding to the cache's publishing, in a debug build. On two cores shared by five processes no check was refused; with four or more
 busy loops on the same two cores, checks were refused until the cache had caught up.
 
-The nodes' state alone, without log or network, is measured by `cargo bench -p inforce-ledger --bench full_size`; see
+The nodes' state alone, without log or network, was measured by `cargo bench -p inforce-ledger --bench full_size` (last in `a6aca4c`); see
 [the journal](ledger.md).
 
 ## On separate machines
@@ -446,6 +448,8 @@ The target is 5 s, and nearly all the time is the transfer. The slow machine rec
 **A slow server also holds up those that load from it.** Refusals after the 5 s count as a healthy server's: up to 1,653 in 100,000 with that machine, 0.07 without it, and 9,600 without sharing.
 
 ## Beside OpenFGA
+
+These runs used `inforce-lab bench openfga`. `a6aca4c` is the last commit that has it.
 
 One 8-core virtual machine that ran nothing else, over loopback: 500,000 grants, 500 changes and 2,000 checks a second, 15 s a scenario,
 three alternating runs on the same data. Cells are the median run, with the worst in brackets. OpenFGA 1.18.1 is two instances on

@@ -69,7 +69,7 @@ The right `change` has no quota, so imports stay parallel. Its holder could as w
 
 A profile of `revoke_all` showed 40% of the time in searching the subject's set for each edge that had just been read from that set, and 10% in
 inserting freed names one by one. Edges are now looked up with a cursor, and names are merged as a sorted run.
-`cargo bench -p inforce-scim --bench removals` gave these CPU times, in 3 runs of each build in turn, at a load of 63 to 102:
+`cargo bench -p inforce-scim --bench removals` (last in `a6aca4c`) gave these CPU times, in 3 runs of each build in turn, at a load of 63 to 102:
 
 | | before | after |
 | --- | --- | --- |

@@ -55,7 +55,7 @@ Over HTTP, with 3 million subjects and 1 million resources, barrier included (21
 | groups, "patel" (asks each id whether it has members) | 63 | 91 |
 | the first search on each of 3 nodes, which builds the copy | 867, 1,081 and 1,086 | |
 
-Writes pay for dropping blocks. Timed inside a release build of `cargo bench -p inforce-ledger --bench full_size -- 3000000`, that took 1.0 to 2.5 ms
+Writes pay for dropping blocks. Timed inside a release build of `cargo bench -p inforce-ledger --bench full_size -- 3000000` (last in `a6aca4c`), that took 1.0 to 2.5 ms
 of a 346 ms batch of 250,000 grants (8.4 ms in the first), and 0.3 ms for 10,000 new pairs of names. A single grant took 2.9 to 3.6 µs with it and
 3.0 to 3.6 µs without. Whole batches side by side were too noisy to compare: 340, 557 and 481 ms with it, and 310, 522 and 377 ms without.
 

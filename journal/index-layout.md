@@ -6,7 +6,7 @@ Eight workers must read 60 million grants from 700 MB, in about a microsecond, w
 may be frozen at any instruction and the writer killed at any other, and neither may hold up the other. A check
 reads up to a thousand sets, and must see all of them at one position.
 
-All figures are from `inforce-lab bench index`, three runs, on a machine oversubscribed two to five times.
+All figures are from `inforce-lab bench index` (last in `a6aca4c`), three runs, on a machine oversubscribed two to five times.
 
 ## Two layouts, both built
 

@@ -1,6 +1,6 @@
 # The nodes' state: ids, retries, the reverse index and the questions
 
-Figures are from `cargo bench -p inforce-ledger` at 60 million grants, single runs unless said, on a 32-core machine
+Figures are from `cargo bench -p inforce-ledger` (last in `a6aca4c`) at 60 million grants, single runs unless said, on a 32-core machine
 that other work had oversubscribed about twice. Compare them with each other rather than with another machine.
 
 ## Ids must be the same on every node

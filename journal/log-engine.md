@@ -31,7 +31,7 @@ after 26 of 134 flipped bits, against raft-log's 2 of 132. Those two leave an ol
 
 ## What we measured
 
-`cargo bench -p inforce-log`: three logs in one process, with TLS and real syncs. **The machine was
+`cargo bench -p inforce-log` (last in `a6aca4c`): three logs in one process, with TLS and real syncs. **The machine was
 overloaded**, at a load of 42 to 67 on 32 cores, and its disk was shared: a bare sync took 0.16, 0.24
 and 3.99 ms at the median in the three runs. The tails say more about the machine than about the log.
 

@@ -49,7 +49,7 @@ left the access in place stays. It concerns a resource that the caller may chang
 
 Measured in release builds on 32 shared cores under a load of 55 to 160, so all figures are rough and on the high side.
 
-`cargo bench -p inforce-ledger --bench full_size -- 3000000`, with each subject under 3 groups and each resource under 3 parents (medians):
+`cargo bench -p inforce-ledger --bench full_size -- 3000000` (last in `a6aca4c`), with each subject under 3 groups and each resource under 3 parents (medians):
 
 | revocations | the log waits for the pin | applying | the receipt, on another thread |
 | --- | --- | --- | --- |

@@ -18,7 +18,7 @@ Caches now hold `Actions`, the reverse of `Roles`. The delta's encoder adds it, 
 A walk keeps 1,024 ids on the stack, as before, and moves to the heap beyond that.
 
 All figures were measured on a 32-core machine with a load average near 60. Ordinary checks, as the p50 and p99 of
-`inforce-lab bench index --subjects 300000 --resources 100000 --seed 1` in µs, from two runs of each build in turn:
+`inforce-lab bench index --subjects 300000 --resources 100000 --seed 1` (last in `a6aca4c`) in µs, from two runs of each build in turn:
 
 | | with the bounds | without |
 | --- | --- | --- |
@@ -31,7 +31,7 @@ that our first version was 8 to 17% slower: one resumable walk served all three 
 With a plain loop for groups and parents, the best of 3,000 turns took 267 ns before and 268 ns after for a direct check,
 and 770 and 762 ns for a nested one.
 
-Wide checks, as means from one run of `cargo bench -p inforce-ledger --bench walks`. All but the one with 64 parents were errors before.
+Wide checks, as means from one run of `cargo bench -p inforce-ledger --bench walks` (last in `a6aca4c`). All but the one with 64 parents were errors before.
 
 | check | time |
 | --- | --- |

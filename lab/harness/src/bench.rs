@@ -13,12 +13,10 @@ mod cpu_priority;
 mod data;
 mod histogram;
 mod hostile;
-mod index;
 mod load;
 mod local;
 mod models;
 mod news;
-mod openfga;
 mod probe;
 mod remote;
 mod report;
@@ -64,7 +62,6 @@ pub(crate) struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Part {
-    Index(index::Args),
     Models(models::Args),
     Scale(scale::Args),
     PowerCut(scale::power_cut::Args),
@@ -74,8 +71,6 @@ enum Part {
     Load(remote::load::Args),
     /// Make one report from the results of a benchmark that spanned machines
     Merge(remote::merge::Args),
-    /// Put the same data and load on a running OpenFGA, for comparison
-    Openfga(openfga::Args),
     #[command(hide = true)]
     Worker(worker::Args),
     #[command(hide = true)]
@@ -117,8 +112,6 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     match &args.part {
         None => return local::run(&args.local, format),
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
-        Some(Part::Openfga(args)) => return openfga::run(args, format),
-        Some(Part::Index(args)) => print_rows(format, |show| index::run(args, show))?,
         Some(Part::Models(args)) => print_rows(format, |show| models::run(args, show))?,
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
         Some(Part::PowerCut(args)) => runtime()?.block_on(scale::power_cut::run(args, format))?,

@@ -1,7 +1,7 @@
 //! Generates a benchmark's grants from a seed, so that no process has to hold them.
 //!
-//! [`Data`] gives each subject 20 direct grants, for clusters. [`hospital`] is skewed and nested,
-//! for the index alone. A [`world`] fills a model with tuples, and [`samples`] has three.
+//! [`Data`] gives each subject 20 direct grants, for clusters. [`hospital`] gives them
+//! unevenly. A [`world`] fills a model with tuples, and [`samples`] has three.
 
 pub(super) mod hospital;
 pub(super) mod samples;
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const GRANTS_PER_SUBJECT: u64 = 20;
 const GRANTS_PER_RESOURCE: u64 = 60;
-pub(crate) const ACTIONS: [&str; 4] = ["read", "write", "prescribe", "discharge"];
+const ACTIONS: [&str; 4] = ["read", "write", "prescribe", "discharge"];
 const ZIPF_EXPONENT: f64 = 0.99;
 
 /// A prime above any number of subjects, so that multiplying by it shuffles them.

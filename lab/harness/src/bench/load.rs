@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use inforce_api::LeaseLengths;
+use inforce_api::client::Client;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use self::admin::Admin;
-pub(crate) use self::admin::{Draft, Service};
+use self::admin::{Admin, Draft};
 pub(crate) use self::overload::Overload;
 use self::picker::Picker;
 use crate::bench::baseline::Baseline;
@@ -86,7 +86,7 @@ pub(crate) struct Load {
     admin: Admin,
     /// They send the bursts.
     colleagues: Vec<Admin>,
-    observer: Arc<dyn Service>,
+    observer: Client,
     traffic: Traffic,
 }
 
@@ -94,7 +94,7 @@ impl Load {
     pub(crate) fn new(
         size: &Size,
         runtime: Handle,
-        connect: impl Fn() -> Result<Arc<dyn Service>>,
+        connect: impl Fn() -> Result<Client>,
         audience: Arc<dyn Audience>,
         traffic: Traffic,
     ) -> Result<Self> {
@@ -160,8 +160,8 @@ impl Load {
         let times = (0..).map(|step| begin + BETWEEN_LEASE_SAMPLES * step);
         let sample = |due| {
             sleep_until(due);
-            let ask = async { timeout(BETWEEN_LEASE_SAMPLES, self.observer.leases()).await };
-            self.runtime.block_on(ask).ok()?
+            let ask = async { timeout(BETWEEN_LEASE_SAMPLES, self.observer.status()).await };
+            self.runtime.block_on(ask).ok()?.ok()?.leases
         };
         times.take_while(|&due| due < end).filter_map(sample).collect()
     }

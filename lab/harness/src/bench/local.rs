@@ -49,7 +49,8 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let fleet = runtime.block_on(Fleet::start(config))?;
     let servers = Servers::plan(&site(&fleet, &size, build), &size, &args.plan.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
-    let (connect, audience) = (|| Ok(Arc::new(fleet.client()) as _), Arc::new(noticeboard));
+    let connect = || Ok(fleet.client());
+    let audience = Arc::new(noticeboard);
     let traffic = Traffic { node_ports: starvation::ports(fleet.nodes())? };
     let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic)?;
 

@@ -5,12 +5,14 @@
 
 mod cluster;
 mod datasets;
+mod openfga;
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::ValueEnum;
+use inforce_api::Change;
 use inforce_worker::Cache;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -23,6 +25,7 @@ use crate::bench::data::world::FULL_TUPLES;
 use crate::bench::rows::{Figure, Report, Row, Times};
 
 const BURSTS_A_ROUND: usize = 5;
+const SINGLES_A_ROUND: usize = 50;
 /// Of a round's checks, one in this many is also asked over HTTP, when OpenFGA is.
 const OVER_HTTP_EVERY: usize = 100;
 /// Cases are made up on this many threads, since the naive evaluator is slow.
@@ -95,6 +98,9 @@ pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
     for _ in 0..args.rounds {
         contenders.iter().try_for_each(|it| it.bursts(&runtime, &mut report))?;
     }
+    for _ in 0..args.rounds {
+        contenders.iter().try_for_each(|it| runtime.block_on(it.singles(&mut report)))?;
+    }
     Ok(report.rows)
 }
 
@@ -127,7 +133,7 @@ impl Contender {
         let Some(openfga) = &cluster.openfga else { return Ok(()) };
         let cases = &cases[..cases.len().div_ceil(OVER_HTTP_EVERY)];
         report.add("  an agent, over HTTP", runtime.block_on(cluster.ask_agent(cases))?.figures());
-        let theirs = in_turn(cases, async |names| openfga.check(0, names).await);
+        let theirs = in_turn(cases, async |names| openfga.check(names).await);
         report.add("  OpenFGA, over HTTP", runtime.block_on(theirs)?.figures());
         Ok(())
     }
@@ -155,6 +161,23 @@ impl Contender {
         runtime.block_on(openfga.write(&writes))
     }
 
+    /// Deletes tuples one request at a time, and writes them again.
+    async fn singles(&self, report: &mut Report<'_>) -> Result<()> {
+        let Self { name, cluster, .. } = self;
+        let (mut victims, _) = cluster.data.burst(&mut SmallRng::from_rng(&mut rand::rng()));
+        victims.truncate(SINGLES_A_ROUND);
+        let deletions = cluster.changes(victims.iter().cloned(), false);
+        let writes = cluster.changes(victims.into_iter(), true);
+
+        let ours = singly(&deletions, async |it| cluster.write(vec![it]).await.map(drop)).await?;
+        report.add(format!("{name}: one deletion in force"), ours.figures());
+        cluster.write(writes.clone()).await?;
+        let Some(openfga) = &cluster.openfga else { return Ok(()) };
+        let theirs = singly(&deletions, async |it| openfga.write(&[it]).await).await?;
+        report.add("  OpenFGA", theirs.figures());
+        openfga.write(&writes).await
+    }
+
     fn cases(&self, count: usize) -> Vec<Case> {
         let data = &self.cluster.data;
         let some = || {
@@ -166,4 +189,15 @@ impl Contender {
             threads.into_iter().flat_map(|it| it.join().expect("a generator panicked")).collect()
         })
     }
+}
+
+/// Times each change, one after another.
+async fn singly(changes: &[Change], send: impl AsyncFn(Change) -> Result<()>) -> Result<Times> {
+    let mut times = Times::default();
+    for change in changes {
+        let began = Instant::now();
+        send(change.clone()).await?;
+        times.record(began.elapsed());
+    }
+    Ok(times)
 }

@@ -140,7 +140,7 @@ impl<'a> Probe<'a> {
 }
 
 /// Draws the next question: about a recent change, or about a popular subject.
-pub(crate) fn draw(data: &Data, history: &History, rng: &mut impl Rng) -> Question {
+fn draw(data: &Data, history: &History, rng: &mut impl Rng) -> Question {
     if rng.random_bool(AIMED_SHARE) {
         let reach = 1 << rng.random_range(0..=AIM_BITS);
         if let Some(key) = history.recent(rng.random_range(0..reach)) {

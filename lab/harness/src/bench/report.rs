@@ -56,11 +56,6 @@ impl Report {
         Ok(Self { output, format, size, title, heading, scenarios: Vec::new() })
     }
 
-    /// For a report on something other than a fleet.
-    pub(crate) fn titled(self, title: String) -> Self {
-        Self { heading: title.clone(), title, ..self }
-    }
-
     /// Shows a scenario as soon as it has ended.
     pub(crate) fn add(
         &mut self,

@@ -17,7 +17,8 @@ use inforce_local::{Node, Port, Process};
 use inforce_protocol::Moment;
 use rustix::process::Signal;
 
-pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations, record};
+use self::recorder::record;
+pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations};
 use self::server::Server;
 use crate::bench::board::{Board, Count, Mark, Tally};
 use crate::bench::clock::{self, poll};
@@ -77,14 +78,6 @@ pub(crate) struct Noticeboard {
     cues: Sender<Cue>,
 }
 
-impl Noticeboard {
-    /// Also returns the cues that will be heard there.
-    pub(crate) fn new(board: Arc<Board>) -> (Self, Receiver<Cue>) {
-        let (cues, heard) = mpsc::channel();
-        (Self { board, cues }, heard)
-    }
-}
-
 impl Audience for Noticeboard {
     fn tell(&self, news: News) -> Result<()> {
         match news {
@@ -121,8 +114,10 @@ impl Servers {
         Ok(Self { size, first, servers, board, _ports: ports })
     }
 
+    /// Also returns the cues that will be heard there.
     pub(crate) fn noticeboard(&self) -> (Noticeboard, Receiver<Cue>) {
-        Noticeboard::new(self.board.clone())
+        let (cues, heard) = mpsc::channel();
+        (Noticeboard { board: self.board.clone(), cues }, heard)
     }
 
     /// Returns once every worker has had an answer. The grants must be in force by now.

@@ -107,11 +107,11 @@ async fn it_takes_a_cluster_through_every_heavy_moment() {
 async fn every_dataset_of_models_agrees_with_the_naive_evaluator() {
     let lab = Lab::new().await;
     let size = "--tuples 20000 --checks 2000 --rounds 1 --nodes 1 --servers 1 --scratch .";
-    let line = format!("bench models grants direct hospital github gdrive {size} --json");
+    let line = format!("bench models grants direct uuids hospital github gdrive {size} --json");
     let rows = lab.run(&line).await.json();
     let figures = rows.as_array().unwrap().iter().flat_map(|it| it["figures"].as_array().unwrap());
     let allowed: Vec<_> = figures.filter(|it| it["name"] == "percent allowed").collect();
-    assert_eq!(allowed.len(), 5);
+    assert_eq!(allowed.len(), 6);
     for share in allowed {
         assert!((20.0..95.0).contains(&share["value"].as_f64().unwrap()), "{share}");
     }

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, TryFutureExt};
 use inforce_api::client::Client;
-use inforce_api::{Grant, LeaseLengths, WriteRequest};
+use inforce_api::{Grant, WriteRequest};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -20,53 +18,17 @@ use crate::bench::news::{Audience, News};
 const TIMEOUT: Duration = Duration::from_secs(120);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 
-/// What the administrator sends changes to.
-pub(crate) trait Service: Send + Sync {
-    fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>>;
-
-    /// Makes one attempt. `None` means that it should be made again.
-    fn offer<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Option<Position>>> {
-        self.write(draft).map_ok(Some).boxed()
-    }
-
-    /// The lengths of the leases that are running, if it says.
-    fn leases(&self) -> BoxFuture<'_, Option<LeaseLengths>> {
-        Box::pin(async { None })
-    }
-}
-
-impl Service for Client {
-    fn write<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Position>> {
-        let client = self.clone().with_timeout(TIMEOUT);
-        Box::pin(async move { Ok(client.write(&draft.request).await?.position) })
-    }
-
-    fn offer<'a>(&'a self, draft: &'a Draft) -> BoxFuture<'a, Result<Option<Position>>> {
-        Box::pin(async move {
-            match self.write_once(rand::random::<u16>().into(), &draft.request).await {
-                Ok(reply) => Ok(Some(reply.position)),
-                Err(error) if error.is_retryable() => Ok(None),
-                Err(error) => Err(error.into()),
-            }
-        })
-    }
-
-    fn leases(&self) -> BoxFuture<'_, Option<LeaseLengths>> {
-        Box::pin(async { self.status().await.ok()?.leases })
-    }
-}
-
 #[derive(Clone)]
 pub(super) struct Admin {
-    service: Arc<dyn Service>,
+    client: Client,
     audience: Arc<dyn Audience>,
     flights: Arc<Mutex<Flights>>,
 }
 
 /// A request that is ready to send, so that building it is no part of the wait.
-pub(crate) struct Draft {
-    pub request: WriteRequest,
-    pub toggles: Vec<Toggle>,
+pub(super) struct Draft {
+    request: WriteRequest,
+    toggles: Vec<Toggle>,
 }
 
 impl Draft {
@@ -91,22 +53,23 @@ impl Draft {
 }
 
 impl Admin {
-    pub(super) fn new(service: Arc<dyn Service>, audience: Arc<dyn Audience>) -> Self {
-        Self { service, audience, flights: Arc::default() }
+    pub(super) fn new(client: Client, audience: Arc<dyn Audience>) -> Self {
+        Self { client, audience, flights: Arc::default() }
     }
 
     /// Another administrator, whose requests do not queue behind this one's.
-    pub(super) fn colleague(&self, service: Arc<dyn Service>) -> Self {
-        Self { service, ..self.clone() }
+    pub(super) fn colleague(&self, client: Client) -> Self {
+        Self { client, ..self.clone() }
     }
 
     /// Returns when the change was acknowledged. A failure ends the run, since the truth would
     /// be unknown from then on.
     pub(super) async fn send(self, draft: Draft) -> Result<Instant> {
         let flight = self.flights.lock().depart();
-        let position = self.service.write(&draft).await.context("a change failed")?;
+        let client = self.client.clone().with_timeout(TIMEOUT);
+        let reply = client.write(&draft.request).await.context("a change failed")?;
         let acknowledged = Instant::now();
-        self.announce(flight, draft, position)?;
+        self.announce(flight, draft, reply.position)?;
         Ok(acknowledged)
     }
 
@@ -115,10 +78,13 @@ impl Admin {
         let (flight, began) = (self.flights.lock().depart(), Instant::now());
         let mut turned_away = 0;
         while began.elapsed() < TIMEOUT {
-            if let Some(position) = self.service.offer(&draft).await.context("a change failed")? {
-                return self.announce(flight, draft, position).map(|()| turned_away);
+            match self.client.write_once(rand::random::<u16>().into(), &draft.request).await {
+                Ok(reply) => {
+                    return self.announce(flight, draft, reply.position).map(|()| turned_away);
+                }
+                Err(error) if error.is_retryable() => turned_away += 1,
+                Err(error) => return Err(error).context("a change failed"),
             }
-            turned_away += 1;
             tokio::time::sleep(BETWEEN_ATTEMPTS).await;
         }
         bail!("a request was turned away for {TIMEOUT:?}")

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::Args;
 use super::datasets::{Case, Dataset, Names};
-use crate::bench::openfga::api::Store;
+use super::openfga::Store;
 use crate::bench::rows::Times;
 use crate::models;
 
@@ -46,7 +46,7 @@ impl Cluster {
         if let Some(definition) = model {
             if let Some(url) = &args.openfga {
                 let model = serde_json::from_str(&definition)?;
-                cluster.openfga = Some(Store::create(std::slice::from_ref(url), model).await?);
+                cluster.openfga = Some(Store::create(url, model).await?);
             }
             let (name, store) = (STORE.parse()?, STORE.parse()?);
             cluster

@@ -9,9 +9,10 @@ use rand::{RngExt, rngs::SmallRng};
 use crate::bench::data::hospital::{ACTIONS, Hospital};
 use crate::bench::data::samples;
 use crate::bench::data::world::{Goal, World, scattered};
-use crate::bench::index::traffic::ALLOWED_SHARE;
 use crate::models::{self, Rule};
 
+/// The share of questions that are made up to be allowed.
+const ALLOWED_SHARE: f64 = 0.8;
 /// The deletions of one burst, unless the data has fewer.
 const BURST: usize = 20_000;
 /// How many ways down from an object are tried, to find somebody who has to do with it.
@@ -19,10 +20,12 @@ const TRIES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(super) enum Kind {
-    /// The direct grants of `bench index`, with no model
+    /// Direct grants, spread very unevenly, with no model
     Grants,
     /// The same, as tuples
     Direct,
+    /// Grants on 20 times as many resources, with UUIDs for names
+    Uuids,
     /// Care teams, an intersection, blocks and sensitive charts
     Hospital,
     /// Roles within roles, nested teams and organisations
@@ -58,6 +61,10 @@ impl Kind {
         match self {
             Self::Grants => Box::new(Flat { hospital, as_tuples: false }),
             Self::Direct => Box::new(Flat { hospital, as_tuples: true }),
+            Self::Uuids => {
+                let hospital = Hospital { resources: 20 * resources, uuid: true, ..hospital };
+                Box::new(Flat { hospital, as_tuples: false })
+            }
             Self::Hospital => Box::new(World::new(samples::hospital(), seed, tuples)),
             Self::Github => Box::new(World::new(samples::github(), seed, tuples)),
             Self::Gdrive => Box::new(World::new(samples::gdrive(), seed, tuples)),

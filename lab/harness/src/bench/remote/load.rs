@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::{Hello, Part, Results, Run, receive, send};
 use crate::bench::Plan;
-use crate::bench::load::{Load, Service, Writes};
+use crate::bench::load::{Load, Writes};
 use crate::bench::news::{Audience, News};
 use crate::bench::traffic::Traffic;
 
@@ -98,11 +98,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     Results { run, part: Part::Load(writes) }.write(&args.results)
 }
 
-fn client(args: &Args) -> Result<Arc<dyn Service>> {
+fn client(args: &Args) -> Result<Client> {
     let token = fs::read_to_string(&args.token_file).context("cannot read the token")?;
     let authority = args.ca_file.as_ref().map(fs::read).transpose();
     let authority = authority.context("cannot read the authority's certificate")?;
-    Ok(Arc::new(Client::with_authority(&args.url, &token, authority.as_deref())?))
+    Ok(Client::with_authority(&args.url, &token, authority.as_deref())?)
 }
 
 /// Listens only now that the grants are in force, so machines start their servers on connecting.

@@ -143,7 +143,7 @@ impl Latencies {
 }
 
 /// Records from `begin` until the cue to end.
-pub(crate) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
+pub(super) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
     let mut checks = Checks::default();
     let (first, at_begin) = (Counts::read(tallies), Latencies::read(tallies));
     let (mut previous, mut before_burst) = (first, Latencies::default());
