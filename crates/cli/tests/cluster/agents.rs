@@ -8,11 +8,11 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, eventually, reader};
+use crate::harness::{Cluster, Worker, eventually, lease_if_fixed, reader};
 
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
-    let cluster = Cluster::start_with_lease(2, MAX_LEASE).await;
+    let cluster = Cluster::start_with_lease(2, lease_if_fixed(MAX_LEASE)).await;
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);
@@ -82,14 +82,14 @@ async fn a_checkpoint_from_before_the_nodes_snapshots_is_still_of_use_after_a_po
 
 #[tokio::test]
 async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
-    const LEASE: Duration = Duration::from_secs(1);
+    const DOWNTIME: Duration = Duration::from_secs(1);
     const UPTIME: Duration = Duration::from_secs(2);
-    let cluster = Cluster::start_with_lease(3, LEASE).await;
+    let cluster = Cluster::start(3).await;
     let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
     let crashes = async |_: &_| {
         for crash in 0..5 {
             server.kill();
-            sleep(LEASE).await;
+            sleep(DOWNTIME).await;
             server.start().unwrap();
             sleep(UPTIME).await;
             match crash {
@@ -109,7 +109,7 @@ async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
 async fn an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops() {
     const PAUSE: Duration = Duration::from_millis(750);
     const HEALTHY: Duration = Duration::from_millis(2_200);
-    let cluster = Cluster::start_with_lease(3, Duration::from_secs(1)).await;
+    let cluster = Cluster::start(3).await;
     let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
     let pauses = async |_: &_| {
         for pause in 0..7 {

@@ -20,7 +20,7 @@ use tokio::net::TcpListener;
 use tokio::process::Command;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, eventually, reader};
+use crate::harness::{Cluster, eventually, lease_if_fixed, reader};
 
 pub(crate) fn dialer(tls: &Path) -> Dialer {
     Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
@@ -74,7 +74,7 @@ async fn lie_about(
 
 #[tokio::test]
 async fn a_cache_cannot_report_or_leave_for_another() {
-    let cluster = Cluster::start_with_lease(2, MAX_LEASE).await;
+    let cluster = Cluster::start_with_lease(2, lease_if_fixed(MAX_LEASE)).await;
     let (mut worker, ana) = (cluster.worker(0), reader("ana"));
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);

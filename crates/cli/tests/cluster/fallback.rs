@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, Worker, eventually, http, inforce, reader, reply};
+use crate::harness::{Cluster, Worker, eventually, http, inforce, lease_if_fixed, reader, reply};
 
 #[tokio::test]
 async fn a_neighbour_answers_for_a_frozen_or_dead_agent_and_a_refusal_names_both_causes() {
@@ -48,7 +48,7 @@ async fn with_no_cache_at_all_a_check_goes_to_an_agent_but_never_in_the_clear() 
 
 #[tokio::test]
 async fn the_agent_stays_ready_and_holds_a_check_through_a_brief_lapse() {
-    let cluster = Cluster::start_with_lease(1, Duration::from_millis(200)).await;
+    let cluster = Cluster::start_with_lease(1, lease_if_fixed(Duration::from_millis(200))).await;
     let url = cluster.server(0).url.clone().unwrap();
     let get = |path| http(Method::GET, format!("{url}{path}")).send();
     let check = |wait_ms| {

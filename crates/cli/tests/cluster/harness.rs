@@ -1,6 +1,7 @@
 //! The test harness: a cluster for one test, with its client, command line and workers.
 
 mod command;
+mod leases;
 mod load;
 mod shell;
 mod transcript;
@@ -16,12 +17,14 @@ use inforce_api::client::Client;
 use inforce_api::{Change, Grant, WriteReply, WriteRequest};
 use inforce_faults::Network;
 use inforce_local::{Config, Fleet};
+use inforce_protocol::LeaseLength;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
+pub(crate) use self::leases::{LEASE, lease_flag, lease_if_fixed, leases_are_fixed};
 pub(crate) use self::shell::Shell;
 pub(crate) use self::transcript::{Page, Transcript};
 pub(crate) use self::worker::{Answer, Worker};
@@ -30,9 +33,6 @@ pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_inforce");
 
 /// How long to wait for what is bound to happen. No test measures speed by it.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Long enough that a busy test machine does not make a healthy server refuse.
-pub(crate) const LEASE: Duration = Duration::from_secs(1);
 
 const CORES_A_CLUSTER: usize = 4;
 
@@ -60,16 +60,19 @@ impl Cluster {
         Self::start_with(|config| config.servers = servers).await
     }
 
-    pub(crate) async fn start_with_lease(servers: usize, lease: Duration) -> Self {
-        let lease = lease.try_into().unwrap();
-        Self::start_with(|config| (config.servers, config.server.lease) = (servers, Some(lease)))
-            .await
+    /// The same, with leases that are fixed at this length, or adaptive if it is `None`.
+    pub(crate) async fn start_with_lease(servers: usize, lease: Option<LeaseLength>) -> Self {
+        Self::start_with(|config| {
+            config.servers = servers;
+            config.server.lease = lease;
+        })
+        .await
     }
 
     pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
-        config.server.lease = Some(LEASE.try_into().unwrap());
+        config.server.lease = lease_if_fixed(LEASE);
         let network = Arc::new(Network::default());
         config.router = Some(network.clone());
         shape(&mut config);
@@ -104,7 +107,7 @@ impl Cluster {
     pub(crate) fn worker(&self, server: usize) -> Worker {
         let cache = &self.server(server).cache;
         match self.config().server.lease {
-            Some(_) => Worker::shared(cache),
+            Some(_) => Worker::without_grace(cache),
             None => Worker::with_grace(cache),
         }
     }

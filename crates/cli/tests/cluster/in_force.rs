@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use inforce_api::CacheState;
-use inforce_protocol::MAX_LEASE;
+use inforce_protocol::{LeaseLength, MAX_LEASE};
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
@@ -54,7 +54,7 @@ async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses(
 
 #[tokio::test]
 async fn the_longest_lease_keeps_the_promised_bound_and_status_names_the_culprit() {
-    let cluster = Cluster::start_with_lease(2, MAX_LEASE).await;
+    let cluster = Cluster::start_with_lease(2, Some(LeaseLength::MAX)).await;
     cluster.server(1).freeze();
     let write = async {
         let sent = Instant::now();

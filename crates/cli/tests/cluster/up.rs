@@ -12,7 +12,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, Ran, Shell, Transcript, Worker, eventually, inforce, reader, turn};
+use crate::harness::{
+    Cluster, Ran, Shell, Transcript, Worker, eventually, inforce, lease_flag, reader, turn,
+};
 
 struct Up {
     child: Child,
@@ -110,7 +112,7 @@ async fn the_demo_shows_a_patients_block_and_offboards_the_firm_from_its_store()
 #[tokio::test]
 async fn the_tour_in_the_readme_prints_what_it_shows() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
-    let up = Up::start(home.path(), "--lease 1s").await;
+    let up = Up::start(home.path(), &lease_flag()).await;
     Transcript::of(include_str!("../../../../README.md"))
         .replay(&mut Shell::local(home.path(), &[]))
         .await;
@@ -122,7 +124,8 @@ async fn it_resumes_however_it_ended_and_imports_only_once() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
     let grants = "subject,action,resource\nana,read,ward/4\nbo,read,ward/4\n";
     fs::write(home.path().join("grants.csv"), grants).unwrap();
-    let mut up = Up::start(home.path(), "--servers 1 --lease 1s --import grants.csv").await;
+    let mut up =
+        Up::start(home.path(), &format!("--servers 1 {} --import grants.csv", lease_flag())).await;
     let mut worker = Worker::shared(up.cache());
     inforce("up").within(home.path()).run().await.ended(1, "running in");
     inforce("revoke ana read ward/4 --cluster demo").within(home.path()).run().await.succeeded();
@@ -140,7 +143,7 @@ async fn it_resumes_however_it_ended_and_imports_only_once() {
 #[tokio::test]
 async fn anyone_can_restart_an_emptied_member_from_its_argv() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
-    let up = Up::start(home.path(), "--servers 1 --lease 1s").await;
+    let up = Up::start(home.path(), &format!("--servers 1 {}", lease_flag())).await;
     let command = |line: &str| inforce(line).env("INFORCE_CLUSTER", home.path().join("demo")).run();
     command("grant ana read ward/4").await.succeeded();
     let mut successors = Vec::new();
@@ -164,7 +167,7 @@ async fn anyone_can_restart_an_emptied_member_from_its_argv() {
 #[tokio::test]
 async fn the_members_need_nothing_from_it_once_it_is_gone() {
     let (_turn, home) = (turn().await, TempDir::new().unwrap());
-    let up = Up::start(home.path(), "--servers 1 --lease 1s").await;
+    let up = Up::start(home.path(), &format!("--servers 1 {}", lease_flag())).await;
     inforce("grant ana read ward/4 --cluster demo").within(home.path()).run().await.succeeded();
     let (cluster, cache) = (up.cluster.clone(), up.cache().to_owned());
     up.end(Signal::KILL).await;

@@ -6,9 +6,13 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use inforce_local::Port;
 use serde_json::Value;
 
-use crate::harness::{LAB, Lab, inforce_binary};
+use crate::harness::{LAB, Lab, fixed_lease, inforce_binary};
 
-const TINY: &str = "--servers 2 --workers 2 --grants 2000 --seconds 2 --seed 1 --lease 1s";
+/// The flags of a tiny fleet with this run's leases.
+fn tiny() -> String {
+    let lease = fixed_lease().map_or(String::new(), |it| format!("--lease {}ms", it.as_millis()));
+    format!("--servers 2 --workers 2 --grants 2000 --seconds 2 --seed 1 {lease}")
+}
 
 fn assert_all_verified(report: &Value, scenarios: usize) {
     let all = report["scenarios"].as_array().unwrap();
@@ -26,7 +30,7 @@ fn assert_all_verified(report: &Value, scenarios: usize) {
 async fn it_plays_scenarios_draws_them_and_leaves_nothing_behind() {
     let lab = Lab::new().await;
     fs::create_dir(lab.dir.path().join("scratch")).unwrap();
-    let line = format!("bench floor storm burst overload restart-empty {TINY} --json");
+    let line = format!("bench floor storm burst overload restart-empty {} --json", tiny());
     let report = lab.run(&format!("{line} --out out --scratch scratch")).await.json();
 
     assert_all_verified(&report, 5);
@@ -39,14 +43,14 @@ async fn it_plays_scenarios_draws_them_and_leaves_nothing_behind() {
 #[tokio::test]
 async fn the_answers_of_killed_private_caches_are_verified_too() {
     let lab = Lab::new().await;
-    let bench = lab.run(&format!("bench restart-killed --shape private {TINY} --json")).await;
+    let bench = lab.run(&format!("bench restart-killed --shape private {} --json", tiny())).await;
     assert_all_verified(&bench.json(), 1);
 }
 
 #[tokio::test]
 async fn neighbours_answer_through_a_rolling_upgrade_and_their_answers_are_verified() {
     let lab = Lab::new().await;
-    let line = format!("bench rolling-upgrade --fallback --tick 2ms {TINY} --json");
+    let line = format!("bench rolling-upgrade --fallback --tick 2ms {} --json", tiny());
     let report = lab.run(&line).await.json();
     assert_all_verified(&report, 1);
     assert!(report["scenarios"][0]["fell_back"].as_u64() > Some(0), "{report}");
@@ -62,7 +66,7 @@ async fn it_fails_on_a_build_that_answers_wrongly() {
     fs::write(&faulty, script).unwrap();
     fs::set_permissions(&faulty, fs::Permissions::from_mode(0o755)).unwrap();
 
-    let ran = lab.run(&format!("bench steady {TINY} --json --binary inforce")).await;
+    let ran = lab.run(&format!("bench steady {} --json --binary inforce", tiny())).await;
     assert_eq!(ran.code, Some(1), "{ran:#?}");
     let report: Value = serde_json::from_str(&ran.stdout).unwrap();
     assert!(report["scenarios"][0]["violations"]["wrong"].as_u64() > Some(0));
@@ -72,7 +76,7 @@ async fn it_fails_on_a_build_that_answers_wrongly() {
 async fn its_parts_run_apart_and_merge_into_one_report() {
     let lab = Lab::new().await;
     let (cluster, port) = (lab.cluster(0).await, Port::any().unwrap());
-    let (run, address) = (format!("storm burst {TINY}"), port.address());
+    let (run, address) = (format!("storm burst {}", tiny()), port.address());
     let nodes: String = cluster.node_addresses().iter().map(|it| format!(" --node {it}")).collect();
     let urls: String = cluster.nodes().iter().map(|it| format!(" --url {}", it.url)).collect();
     let servers = async |number: usize| {

@@ -16,8 +16,13 @@ pub(crate) const LAB: &str = env!("CARGO_BIN_EXE_inforce-lab");
 
 /// How long to wait for what is bound to happen. No test measures speed by it.
 const TIMEOUT: Duration = Duration::from_secs(60);
-const LEASE: Duration = Duration::from_secs(1);
 const CORES_PER_CLUSTER: usize = 4;
+
+/// Leases are adaptive, as users get them, unless the environment has `INFORCE_TEST_LEASES=fixed`.
+pub(crate) fn fixed_lease() -> Option<Duration> {
+    let is_fixed = std::env::var("INFORCE_TEST_LEASES").is_ok_and(|it| it == "fixed");
+    is_fixed.then_some(Duration::from_secs(1))
+}
 
 pub(crate) fn inforce_binary() -> PathBuf {
     Path::new(LAB).with_file_name("inforce")
@@ -50,7 +55,7 @@ impl Lab {
     pub(crate) async fn cluster(&self, servers: usize) -> Fleet {
         let mut config = Config::new(inforce_binary(), self.dir.path());
         (config.servers, config.timeout) = (servers, TIMEOUT);
-        config.server.lease = Some(LEASE.try_into().unwrap());
+        config.server.lease = fixed_lease().map(|it| it.try_into().unwrap());
         Fleet::start(config).await.unwrap()
     }
 

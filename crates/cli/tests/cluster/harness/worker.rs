@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout};
 
-use super::{Inforce, LEASE, TIMEOUT, inforce};
+use super::{Inforce, TIMEOUT, inforce, lease_flag, leases_are_fixed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -27,14 +27,18 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    /// One that reads the region at `cache`. It waits for no renewal, since a fixed lease must not
-    /// lapse at all.
+    /// One that reads the region at `cache`, whose agent has this run's leases.
     pub(crate) fn shared(cache: &Path) -> Self {
+        if leases_are_fixed() { Self::without_grace(cache) } else { Self::with_grace(cache) }
+    }
+
+    /// One that waits for no renewal, since a fixed lease must not lapse at all.
+    pub(super) fn without_grace(cache: &Path) -> Self {
         Self::start(inforce("check --stdin --wait 0s --cache").arg(cache))
     }
 
-    /// The same, with the default grace period, on which short adaptive leases rely.
-    pub(crate) fn with_grace(cache: &Path) -> Self {
+    /// One with the default grace period, on which short adaptive leases rely.
+    pub(super) fn with_grace(cache: &Path) -> Self {
         Self::start(inforce("check --stdin --cache").arg(cache))
     }
 
@@ -46,8 +50,9 @@ impl Worker {
     /// One that runs a cache of its own, under the name of `server`.
     pub(crate) fn private(fleet: &Fleet, server: &Server) -> Self {
         let nodes: Vec<String> = fleet.node_addresses().iter().map(ToString::to_string).collect();
-        let (nodes, lease) = (nodes.join(","), LEASE.as_millis());
-        let line = format!("check --stdin --wait 0s --lease {lease}ms --node {nodes} --tls");
+        let wait = if leases_are_fixed() { "--wait 0s" } else { "" };
+        let line =
+            format!("check --stdin {wait} {} --node {} --tls", lease_flag(), nodes.join(","));
         Self::start(inforce(&line).arg(&server.tls))
     }
 

@@ -62,7 +62,7 @@ fn leaves(events: &str) -> BTreeMap<String, (String, String)> {
 #[tokio::test]
 #[ignore = "needs OpenFGA's suites: run `cargo xtask test openfga`"]
 async fn its_own_suites_pass() {
-    let cluster = Cluster::start_with_lease(1, inforce_protocol::MAX_LEASE).await;
+    let cluster = Cluster::start(1).await;
     let mut suites = client(&cluster, "go");
     suites.args("tool test2json openfga-suites -test.v=test2json -test.parallel=4".split(' '));
     let tests = leaves(&String::from_utf8(suites.output().await.unwrap().stdout).unwrap());
@@ -86,7 +86,7 @@ async fn its_own_suites_pass() {
 #[tokio::test]
 #[ignore = "needs OpenFGA's clients: run `cargo xtask test openfga`"]
 async fn its_cli_and_sdks_work_unchanged() {
-    let cluster = Cluster::start_with_lease(1, inforce_protocol::MAX_LEASE).await;
+    let cluster = Cluster::start(1).await;
     fs::write(cluster.dir().join("model.json"), hospital().to_string()).unwrap();
     let python = format!("{INSTALLED}/bin/python");
     for (program, script) in [("bash", "cli.sh"), (&python, "sdk.py"), ("node", "sdk.cjs")] {
