@@ -22,6 +22,10 @@ BINARY = os.environ.get("INFORCE_BINARY", ROOT / "target/debug/inforce")
 # Seconds to wait for what is bound to happen. No test measures speed by it.
 TIMEOUT = 60
 
+# Users get adaptive leases. INFORCE_TEST_LEASES=fixed runs the same tests with fixed ones.
+LEASES = {"adaptive": [], "fixed": ["--lease", "1s"]}
+LEASE_FLAGS = LEASES[os.environ.get("INFORCE_TEST_LEASES", "adaptive")]
+
 
 class Cluster:
     """Three nodes and one server."""
@@ -93,7 +97,7 @@ class Cluster:
 def running():
     with ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="inforce-sdk-"))
-        argv = [BINARY, "up", "--dir", directory, "--servers", "1", "--lease", "1s"]
+        argv = [BINARY, "up", "--dir", directory, "--servers", "1", *LEASE_FLAGS]
         up = stack.enter_context(started(argv, stdout=subprocess.DEVNULL))
         file = Path(directory, "cluster.json")
         eventually(lambda: file.exists() or up.poll() is not None)

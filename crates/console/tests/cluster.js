@@ -12,6 +12,9 @@ const BINARY =
   process.env.INFORCE_BINARY ??
   fileURLToPath(new URL("../../../target/debug/inforce", import.meta.url));
 
+/** Users get adaptive leases. INFORCE_TEST_LEASES=fixed runs the same tests with fixed ones. */
+export const LEASES_ARE_FIXED = process.env.INFORCE_TEST_LEASES === "fixed";
+
 const ANSWERS = { 0: "allow", 1: "deny", 75: "refused" };
 
 export class Cluster {

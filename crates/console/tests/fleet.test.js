@@ -1,6 +1,6 @@
 // The live view of nodes and servers.
 
-import { whileFrozen } from "./cluster.js";
+import { LEASES_ARE_FIXED, whileFrozen } from "./cluster.js";
 import { expect, expectAccessible, section, test, visit } from "./harness.js";
 
 const wall = (page) => section(page, "Servers").getByRole("img");
@@ -8,13 +8,15 @@ const wall = (page) => section(page, "Servers").getByRole("img");
 test("a frozen server is shown refusing, and its wait is charted", async ({ page, cluster }) => {
   await expect(wall(page)).toHaveAccessibleName("3 current, 0 refusing, 0 lagging");
   await expect(section(page, "Nodes").getByText("Leader")).toHaveCount(1);
-  await expect(page.locator(".figures")).toContainText("Median lease2.0 sAll are as long");
+  await expect(page.locator(".figures")).toContainText(
+    LEASES_ARE_FIXED ? "Median lease2.0 sAll are as long" : /Median lease\d+ ms/,
+  );
   await whileFrozen(cluster.servers[1], async () => {
     // Through another node than the console's.
     await cluster.write([]);
     await expect(page.getByRole("row", { name: "server-2 Refusing" })).toBeVisible();
     await expect(section(page, "Recent waits").getByRole("img")).toHaveAccessibleName(
-      /up to \d\.\d s/,
+      LEASES_ARE_FIXED ? /up to \d\.\d s/ : /up to (\d+ ms|\d\.\d s)/,
     );
     await expectAccessible(page);
   });

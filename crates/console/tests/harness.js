@@ -4,12 +4,14 @@
 
 import AxeBuilder from "@axe-core/playwright";
 import { test as base, expect } from "@playwright/test";
-import { Cluster } from "./cluster.js";
+import { Cluster, LEASES_ARE_FIXED } from "./cluster.js";
 
 export { expect };
 
+const FLAGS = LEASES_ARE_FIXED ? "--servers 3 --lease 2s" : "--servers 3";
+
 export const test = base.extend({
-  flags: ["--servers 3 --lease 2s", { scope: "worker", option: true }],
+  flags: [FLAGS, { scope: "worker", option: true }],
 
   /** The identity provider that the nodes trust, if any. */
   provider: [undefined, { scope: "worker" }],

@@ -1,6 +1,6 @@
 // Offboarding, and the promise of every write's dialog: never a false success or a false failure.
 
-import { grant, member, whileFrozen } from "./cluster.js";
+import { grant, LEASES_ARE_FIXED, member, whileFrozen } from "./cluster.js";
 import {
   DONE,
   enter,
@@ -61,10 +61,13 @@ test("with a server frozen, it names the server and is done only when that refus
     await page.waitForFunction(() => document.querySelector("dialog").textContent.includes("Done"));
     expect(firm.answers()).toEqual(["deny", "deny", "refused"]);
   });
-  const waiting =
-    /not yet in force.*2 of 3 servers confirmed.*Waiting for server-3(.+) of lease left/;
-  const timesLeft = (await texts()).flatMap((text) => text.match(waiting)?.[1] ?? []);
-  expect(new Set(timesLeft).size, "the lease counts down").toBeGreaterThan(1);
+  // An adaptive lease has usually run out before the browser sends the write.
+  if (LEASES_ARE_FIXED) {
+    const waiting =
+      /not yet in force.*2 of 3 servers confirmed.*Waiting for server-3(.+) of lease left/;
+    const timesLeft = (await texts()).flatMap((text) => text.match(waiting)?.[1] ?? []);
+    expect(new Set(timesLeft).size, "the lease counts down").toBeGreaterThan(1);
+  }
   await expect(page.getByRole("dialog").getByRole("definition")).toHaveText(["2", "1", /\d m?s/]);
   await expectAccessible(page);
   await press(page, "Close");
@@ -100,6 +103,7 @@ test("when its node dies after the commit, the outcome is unknown until a retry"
   page,
   cluster,
 }) => {
+  test.skip(!LEASES_ARE_FIXED, "only a long lease holds the write until its node is killed");
   const firm = await prepare(page, cluster, "killed");
   const ids = [];
   page.on("request", (it) => it.url().endsWith("/follow") && ids.push(it.postDataJSON().id));
