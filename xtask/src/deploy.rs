@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use crate::needs::Need;
-use crate::shell::sh;
+use crate::shell::{sh, sh_with_both_leases};
 use crate::stages::Stage;
 use crate::standards;
 
@@ -31,6 +31,6 @@ fn files() -> Result<()> {
 
 fn alerts() -> Result<()> {
     sh("promtool check rules --lint-fatal deploy/monitoring/alerts.yml
-        promtool test rules deploy/tests/alerts.yml
-        cargo test --workspace --test cluster -- --ignored monitoring::")
+        promtool test rules deploy/tests/alerts.yml")?;
+    sh_with_both_leases("cargo test --workspace --test cluster -- --ignored monitoring::")
 }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-use crate::shell::read;
+use crate::shell::{FIXED_LEASES, read};
 
 const COPY: &str = "target/mutants";
 
@@ -90,7 +90,9 @@ fn try_out(mutant: &Mutant, tree: &Tree, tests: &str) -> Result<String> {
 
 /// Runs tests in the copy, and returns the first failure. Code that does not build is an error.
 fn test(tests: &str) -> Result<Option<String>> {
-    let cargo_test = format!("cd {COPY} && RUST_BACKTRACE=0 cargo test --target-dir target");
+    // A short lease may run out by itself before a mutant's stale answer is asked for.
+    let cargo_test =
+        format!("{FIXED_LEASES} cd {COPY} && RUST_BACKTRACE=0 cargo test --target-dir target");
     read(&format!("{cargo_test} --quiet --no-run {tests}")).context("it does not compile")?;
     let output = read(&format!("{cargo_test} {tests} 2>&1 || true"))?;
     // Each test program reports by itself, even one that has none of the tests.

@@ -6,7 +6,7 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::Result;
 
 use crate::needs::{self, Need, OPENSSL};
-use crate::shell::sh;
+use crate::shell::{sh, sh_with_both_leases};
 use crate::stages::{Stage, build_binaries};
 
 const VENV: &str = "target/sdks/venv";
@@ -144,7 +144,7 @@ fn conform(language: &str) -> Result<()> {
 }
 
 fn pytest(tests: &str) -> Result<()> {
-    sh(&format!(
+    sh_with_both_leases(&format!(
         "cargo build --quiet && {BIN}/pytest --quiet -c sdks/conformance/pytest.ini {tests}"
     ))
 }

@@ -38,6 +38,15 @@ pub(crate) fn sh(line: &str) -> Result<()> {
     Ok(())
 }
 
+/// Goes before a line of tests, and gives their clusters fixed leases in place of the default.
+pub(crate) const FIXED_LEASES: &str = "export INFORCE_TEST_LEASES=fixed;";
+
+/// Runs a line of fault tests twice: with adaptive leases, and then with fixed ones.
+pub(crate) fn sh_with_both_leases(line: &str) -> Result<()> {
+    sh(line)?;
+    sh(&format!("{FIXED_LEASES} {line}"))
+}
+
 /// What a line of shell prints.
 pub(crate) fn read(line: &str) -> Result<String> {
     let output = shell(line).output().context("cannot start a shell")?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use crate::needs::{CURL, NODE, Need, OPENSSL};
-use crate::shell::sh;
+use crate::shell::{FIXED_LEASES, sh};
 use crate::{dependencies, deploy, dist, sdks, standards, tidy};
 
 pub(crate) struct Stage {
@@ -41,6 +41,7 @@ pub(crate) const GROUPS: &[Group] = &[
             DOCS,
             UNIT,
             INTEGRATION,
+            FIXED,
         ],
     },
     // With the binary of `cargo test`.
@@ -71,17 +72,18 @@ pub(crate) const GROUPS: &[Group] = &[
             deploy::FILES,
         ],
     },
-    // The first is long enough for every kind of fault; the second has the other layout and size.
-    // Both hold a fixed lease to its length. The third has the default, and is judged by what was
-    // granted. The last has time for both kinds of absence.
+    // 390 s are enough for every kind of fault, and 35 s for both kinds of absence. A fixed lease is
+    // held to its length, and an adaptive one to what was granted. Each run draws a seed of its own.
     Group {
         cores_each: ONE_CLUSTER,
         stages: &[
+            Stage::new("verify-long", || verify("--duration 390s")),
             Stage::new("verify-fixed", || verify("--lease 500ms --duration 390s")),
-            Stage::new("verify-private", || {
+            Stage::new("verify-adaptive", || verify("--duration 220s")),
+            Stage::new("verify-private", || verify("--duration 160s --nodes 5 --layout private")),
+            Stage::new("verify-private-fixed", || {
                 verify("--lease 500ms --duration 160s --nodes 5 --layout private")
             }),
-            Stage::new("verify-adaptive", || verify("--duration 220s")),
             Stage::new("verify-absences", || verify("--duration 35s --absences --nodes 5")),
         ],
     },
@@ -131,6 +133,15 @@ const INTEGRATION: Stage = Stage {
     ..Stage::new("integration", || sh("cargo test --workspace --test '*' --no-fail-fast"))
 };
 
+/// The cluster tests again. Fixed leases are renewed in another way, so faults take other paths.
+const FIXED: Stage = Stage {
+    name: "fixed-leases",
+    run: Some(|| {
+        sh(&format!("{FIXED_LEASES} cargo test --workspace --test cluster --no-fail-fast"))
+    }),
+    ..INTEGRATION
+};
+
 const CONSOLE: Stage = Stage {
     needs: &[
         NODE,
@@ -142,7 +153,10 @@ const CONSOLE: Stage = Stage {
         build_binaries()
     },
     ..Stage::new("console", || {
-        sh("cargo build --quiet && npm --prefix crates/console test --silent")
+        let test = "npm --prefix crates/console test --silent";
+        sh(&format!("cargo build --quiet && {test}"))?;
+        // These two files inject the faults.
+        sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js offboard.test.js"))
     })
 };
 

@@ -97,10 +97,10 @@ fn run_stages<'a>(due: impl Iterator<Item = &'a mut Progress>, cores_each: usize
 }
 
 fn report(progress: &[Progress], took: Duration) -> Result<()> {
-    println!("\n{:26} {:>6} {:>6}", format!("{} s in all", took.as_secs()), "build", "run");
+    println!("\n{:28} {:>6} {:>6}", format!("{} s in all", took.as_secs()), "build", "run");
     for Progress { stage, outcome, building, running } in progress {
         let (building, running) = (building.as_secs(), running.as_secs());
-        println!("{:18} {:7} {building:4} s {running:4} s", stage.name, outcome.word());
+        println!("{:20} {:7} {building:4} s {running:4} s", stage.name, outcome.word());
     }
     let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]
         .map(|wanted| progress.iter().filter(|it| it.outcome == wanted).count());
