@@ -34,6 +34,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
 | [Starting without an operator](unattended-recovery.md) | What if a node never comes back from a power cut? |
 | [The archive](archive.md) | How does a restore let nobody back in, and what can prove that it lost nothing? |
+| [Direct links](direct-links.md) | How do `roster` and `drain` know that the servers can do without a node? |
 | [Poison entries](poison-entries.md) | What if one committed entry crashes every node? |
 
 | the parts | asks |

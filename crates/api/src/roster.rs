@@ -15,7 +15,7 @@ pub struct Drain {
     /// The node.
     #[schema(value_type = String)]
     pub node: NodeName,
-    /// Settles for a bare majority of other nodes, whether or not every cache holds their leases.
+    /// Settles for a bare majority of other nodes, whether or not every cache reaches them.
     #[serde(default)]
     pub force: bool,
 }

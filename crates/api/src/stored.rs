@@ -182,7 +182,7 @@ pub struct RosterChange {
     /// A member, running or not.
     #[schema(value_type = Option<String>)]
     pub remove: Option<NodeName>,
-    /// Goes on although some caches lack leases from the nodes that will count. Those may refuse.
+    /// Goes on although some caches do not reach the nodes that will count. Those may refuse.
     #[serde(default)]
     pub force: bool,
 }

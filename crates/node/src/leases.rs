@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use inforce_link::Dialer;
 use inforce_log::WallClock;
-use inforce_protocol::node::{CacheView, Grantor, InForce, SURVEY_EVERY};
+use inforce_protocol::node::{CacheView, Grantor, InForce, LinkCount, SURVEY_EVERY};
 use inforce_protocol::policy::{FleetLag, Suppression};
 use inforce_protocol::{Head, Membership, Moment, NodeName, Origin, Position, Report, Rosters};
 use parking_lot::Mutex;
@@ -166,7 +166,8 @@ impl Leases {
         let (granting, vouching) = (grantor.is_granting(), grantor.is_vouching(clock::now()));
         let stalled = self.stalled.load(Ordering::Relaxed);
         let waiting = self.waiting.load(Ordering::Relaxed);
-        Service { granting, vouching, stalled, waiting, leaseholders: grantor.leaseholders() }
+        let LinkCount { caches, linked } = grantor.link_count();
+        Service { granting, vouching, stalled, waiting, caches, linked }
     }
 
     /// Changes the grantor and vouches for what then can be, in one step (N1). The clock is read

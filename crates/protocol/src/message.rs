@@ -20,7 +20,7 @@ pub enum ToGrantor {
 }
 
 /// Numbers one incarnation's lease requests.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
 /// A cache's request for a lease. It is a report as well.

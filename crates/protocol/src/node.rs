@@ -1,6 +1,7 @@
 //! The rules for a node: it grants leases, vouches, collects vouches and feeds caches.
 
 mod collector;
+mod direct_link;
 mod grantor;
 mod record;
 mod relay;
@@ -8,6 +9,7 @@ mod view;
 mod window;
 
 pub use collector::{Collector, InForce};
+pub use direct_link::LinkCount;
 pub use grantor::{Grantor, SURVEY_EVERY};
 pub use record::Record;
 pub use relay::Relay;

@@ -20,8 +20,8 @@ pub(crate) enum Command {
     /// Add a node, or change a member's address
     ///
     /// Start it first, with a certificate of its own, an empty directory, and members as --peer. It
-    /// counts once it has caught up and the caches hold its leases. A member must already answer at
-    /// its new address.
+    /// counts once it has caught up and every cache reaches it. A member must already answer at its
+    /// new address.
     #[command(after_help = "Example:\n  inforce roster add node-4=10.0.0.4:7400 --cluster demo")]
     Add {
         /// The node, at the address that the other nodes and the caches reach it at.
@@ -75,7 +75,7 @@ pub(crate) struct DrainArgs {
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub(crate) struct Options {
-    /// Settle for a bare majority of nodes, even if some caches lack their leases and will refuse.
+    /// Settle for a bare majority of nodes, even if some caches do not reach them and will refuse.
     #[arg(long)]
     force: bool,
     /// How long to wait for nodes and caches to be ready.

@@ -220,6 +220,63 @@ async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
     assert_eq!(roster(&cluster, &format!("add {}", new.address)).await[3], "node-4");
 }
 
+/// Two servers with adaptive leases, so that a feeder relays those of a node that they cannot reach.
+async fn start_with_relayed_leases(spare_nodes: usize) -> Cluster {
+    Cluster::start_with(|config| {
+        config.spare_nodes = spare_nodes;
+        config.servers = 2;
+        config.server.proxied = true;
+        config.server.lease = None;
+    })
+    .await
+}
+
+/// Repeats `command` until it lacks only the link from one server to `node`. It must never succeed.
+async fn waits_for_a_link(cluster: &Cluster, command: &str, node: &str) {
+    let lack =
+        format!("gave up waiting for all 2 caches to reach {node} and hold its leases (1 do)");
+    eventually("only a link is missing", async || {
+        let ran = cluster.inforce(&format!("{command} --wait-up-to 3s")).run().await;
+        assert_eq!(ran.code, Some(1), "{ran:?}");
+        ran.stderr.contains(&lack)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_is_not_replaced_by_one_that_a_server_reaches_only_through_a_feeder() {
+    let cluster = start_with_relayed_leases(1).await;
+    let new = &cluster.nodes()[3];
+    cluster.network.set("server-1", "node-4", Flow::Cut);
+    new.start().unwrap();
+    let replace = format!("replace node-1 {}", new.address);
+    waits_for_a_link(&cluster, &format!("roster {replace}"), "node-4").await;
+    cluster.network.heal();
+    assert_eq!(roster(&cluster, &replace).await, json!(["node-2", "node-3", "node-4"]));
+}
+
+#[tokio::test]
+async fn a_node_is_not_drained_or_removed_while_a_server_reaches_another_only_through_a_feeder() {
+    let cluster = start_with_relayed_leases(0).await;
+    cluster.network.set("server-1", "node-3", Flow::Cut);
+    cluster.nodes()[2].restart().unwrap();
+    cluster.wait_for_node(2).await.unwrap();
+    waits_for_a_link(&cluster, "drain node-1", "node-3").await;
+    waits_for_a_link(&cluster, "roster remove node-1", "node-3").await;
+    cluster.network.heal();
+    cluster.inforce("drain node-1").run().await.succeeded();
+}
+
+#[tokio::test]
+async fn a_link_that_is_only_idle_holds_up_no_drain_and_one_that_is_silently_cut_does() {
+    let cluster = start_with_relayed_leases(0).await;
+    cluster.network.set("server-1", "node-3", Flow::Cut);
+    // Longer than a node counts a link that carries nothing.
+    sleep(Duration::from_secs(13)).await;
+    cluster.inforce("drain node-3 --wait-up-to 3s").run().await.succeeded();
+    waits_for_a_link(&cluster, "drain node-1", "node-3").await;
+}
+
 #[tokio::test]
 async fn a_voter_is_not_moved_to_an_address_where_it_does_not_answer() {
     let cluster = start(3, 1).await;

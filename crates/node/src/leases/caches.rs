@@ -43,6 +43,32 @@ impl TurnedAway {
     }
 }
 
+/// Tells the grantor what a cache's link carries, and when it ends (R3).
+struct OpenLink<'a> {
+    leases: &'a Leases,
+    server: CacheName,
+    last: Option<LeaseRequest>,
+}
+
+impl OpenLink<'_> {
+    fn request(&mut self, request: LeaseRequest) -> LeaseReply {
+        self.last = Some(request);
+        self.leases.update(|grantor, now| {
+            let reply = grantor.request(now, self.server, request);
+            grantor.link_carried(now, &request);
+            reply
+        })
+    }
+}
+
+impl Drop for OpenLink<'_> {
+    fn drop(&mut self) {
+        if let Some(last) = &self.last {
+            self.leases.grantor.lock().link_closed(last);
+        }
+    }
+}
+
 /// Answers a cache's requests until it leaves. If the link ends first, its leases stand: its
 /// workers may still be reading (C5).
 ///
@@ -55,6 +81,7 @@ pub(crate) async fn serve_cache(
     mut link: Link,
 ) -> Result<(), LinkError> {
     let mut permit = None;
+    let mut open_link = OpenLink { leases, server, last: None };
     loop {
         let message = link.receive_within(IDLE_TIMEOUT).await?;
         let (ToGrantor::Request(LeaseRequest { incarnation, .. }) | ToGrantor::Left(incarnation)) =
@@ -68,7 +95,7 @@ pub(crate) async fn serve_cache(
             ToGrantor::Request(asked) => {
                 let request =
                     LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };
-                let reply = leases.update(|grantor, now| grantor.request(now, server, request));
+                let reply = open_link.request(request);
                 let mut reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 if reply.floor == Err(Withheld::Starting) {
                     leases.turned_away.note(server, asked.applied.position);

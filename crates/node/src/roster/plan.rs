@@ -126,16 +126,22 @@ impl View {
     }
 
     /// What `node` still has to do before the fleet can rely on it.
+    ///
+    /// The fleet is every cache that holds leases, by whatever way. Each must reach `node` by
+    /// itself, because the node that relays its leases today may be the one that is about to stop.
     fn lack(&self, node: &NodeName, ignore_caches: bool) -> Option<String> {
-        let holders = |node: &NodeName| self.services.get(node).map_or(0, |it| it.leaseholders);
-        let fleet = self.roster.reached_by_majority(holders);
+        let caches = |node: &NodeName| self.services.get(node).map_or(0, |it| it.caches);
+        let fleet = self.roster.reached_by_majority(caches);
         match self.services.get(node) {
             None => Some(format!("{node} to answer")),
             Some(service) if service.stalled => Some(format!("the disk of {node} to recover")),
             Some(service) if !service.granting => Some(format!("{node} to catch up with the log")),
             Some(service) if !service.vouching => Some(format!("{node} to vouch")),
-            Some(service) if service.leaseholders < fleet && !ignore_caches => {
-                Some(format!("all {fleet} caches to hold leases from {node}"))
+            Some(service) if service.linked < fleet && !ignore_caches => {
+                let linked = service.linked;
+                Some(format!(
+                    "all {fleet} caches to reach {node} and hold its leases ({linked} do)"
+                ))
             }
             Some(_) => None,
         }
@@ -146,8 +152,14 @@ impl View {
 mod tests {
     use super::*;
 
-    const FIT: Service =
-        Service { granting: true, vouching: true, stalled: false, waiting: false, leaseholders: 8 };
+    const FIT: Service = Service {
+        granting: true,
+        vouching: true,
+        stalled: false,
+        waiting: false,
+        caches: 8,
+        linked: 8,
+    };
 
     fn node(number: u64) -> NodeAddress {
         NodeAddress { name: number.into(), address: format!("host-{number}:1") }
@@ -177,7 +189,7 @@ mod tests {
         waits_for(view.step_towards(&change), "node-4 to answer");
         view.services.insert(4.into(), Service { vouching: false, ..FIT });
         waits_for(view.step_towards(&change), "node-4 to vouch");
-        view.services.insert(4.into(), Service { leaseholders: 7, ..FIT });
+        view.services.insert(4.into(), Service { caches: 7, linked: 7, ..FIT });
         waits_for(view.step_towards(&change), "8 caches");
         view.services.insert(4.into(), FIT);
         assert_eq!(view.step_towards(&change), Ok(Step::HandOver(1.into())));
@@ -190,6 +202,22 @@ mod tests {
         assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::RemoveLearner(1.into()))));
         view.former_members.insert(view.members.remove(0).name);
         assert_eq!(view.step_towards(&change), Ok(Step::Done));
+    }
+
+    #[test]
+    fn no_operation_relies_on_a_node_whose_leases_are_only_relayed() {
+        let relayed = Service { linked: 7, ..FIT };
+        let change = |add, remove| RosterChange { add, remove, force: false };
+        let mut joining = view(3);
+        joining.members.push(node(4));
+        joining.services.insert(4.into(), relayed);
+        waits_for(joining.step_towards(&change(Some(node(4)), None)), "reach node-4");
+        waits_for(joining.step_towards(&change(Some(node(4)), Some(2.into()))), "reach node-4");
+
+        let mut leaving = view(3);
+        leaving.services.insert(3.into(), relayed);
+        waits_for(leaving.step_towards(&change(None, Some(2.into()))), "reach node-3");
+        waits_for(leaving.step_to_drain(&Drain { node: 2.into(), force: false }), "reach node-3");
     }
 
     #[test]

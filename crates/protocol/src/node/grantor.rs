@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 
+use super::direct_link::LinkCount;
 use super::record::{Granted, Record};
 use super::view::CacheView;
 use crate::policy::{Cache, Decision, Policy, Suppression};
@@ -38,6 +39,7 @@ pub struct Grantor<P: Policy = Suppression> {
     /// The incarnation that held the last vouch back. While it still does, no scan is needed.
     laggard: Option<Incarnation>,
     leaseholders: u32,
+    link_count: LinkCount,
     pruned_at: Moment,
     vouch: Vouch,
 }
@@ -61,6 +63,7 @@ impl<P: Policy> Grantor<P> {
             records: HashMap::default(),
             laggard: None,
             leaseholders: 0,
+            link_count: LinkCount::default(),
             pruned_at: now,
             vouch: Vouch::default(),
         }
@@ -108,6 +111,20 @@ impl<P: Policy> Grantor<P> {
         let (latest, origin) = (self.history.mark(), self.history.origin());
         let length = length.unwrap_or(request.length);
         LeaseReply { incarnation, id, floor, length, latest, origin, warning }
+    }
+
+    /// `request` came over the cache's own link to this node, and not through a feeder.
+    pub fn link_carried(&mut self, now: Moment, request: &LeaseRequest) {
+        if let Some((record, _)) = self.records.get_mut(&request.incarnation) {
+            record.direct_link.carried(now, request.id);
+        }
+    }
+
+    /// The link that carried `last` has ended. The cache's leases stand (C5).
+    pub fn link_closed(&mut self, last: &LeaseRequest) {
+        if let Some((record, _)) = self.records.get_mut(&last.incarnation) {
+            record.direct_link.closed(last.id);
+        }
     }
 
     /// Takes note of a report, from the cache itself or passed on by another node.
@@ -165,9 +182,14 @@ impl<P: Policy> Grantor<P> {
         }
         let mut caches = Vec::with_capacity(self.records.len());
         self.leaseholders = 0;
+        self.link_count = LinkCount::default();
         for (record, account) in self.records.values_mut() {
             record.match_report(&self.history);
             self.leaseholders += u32::from(record.holds_lease(now));
+            if record.held_lease_lately(now) {
+                self.link_count.caches += 1;
+                self.link_count.linked += u32::from(record.direct_link.is_open(now));
+            }
             caches.push(Cache { record, account });
         }
         self.policy.on_survey(now, &mut caches);
@@ -181,6 +203,11 @@ impl<P: Policy> Grantor<P> {
     /// How many caches held a lease from this node at the last survey.
     pub fn leaseholders(&self) -> u32 {
         self.leaseholders
+    }
+
+    /// How many caches relied on this node at the last survey, and how many of them reached it.
+    pub fn link_count(&self) -> LinkCount {
+        self.link_count
     }
 
     /// Every cache that has asked for a lease since this start, unless it has left or is long gone.

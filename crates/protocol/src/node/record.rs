@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::direct_link::DirectLink;
 use crate::{CacheName, History, MAX_LEASE, Mark, Moment, Position};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
@@ -32,6 +33,7 @@ pub struct Record {
     heard_at: Moment,
     /// Known from its first request until it leaves. Boxed, since a vouch scans all records.
     server: Option<Box<CacheName>>,
+    pub(super) direct_link: DirectLink,
 }
 
 impl Record {
@@ -63,6 +65,11 @@ impl Record {
     /// Whether it holds an unexpired lease whose floor it has reported.
     pub fn may_answer(&self, now: Moment) -> bool {
         self.unexpired(now).any(|lease| lease.floor <= self.applied)
+    }
+
+    /// An adaptive lease lapses in any short pause, after which the cache is still one of the fleet.
+    pub(super) fn held_lease_lately(&self, now: Moment) -> bool {
+        self.leases.iter().any(|lease| now < lease.expiry + MAX_LEASE)
     }
 
     pub(super) fn server(&self) -> Option<CacheName> {

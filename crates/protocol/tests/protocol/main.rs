@@ -3,6 +3,7 @@
 mod congestion;
 mod garbage;
 mod hostile;
+mod links;
 mod pauses;
 mod races;
 mod recoveries;
