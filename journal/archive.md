@@ -1,5 +1,8 @@
 # The archive, and a restore that lets nobody back in
 
+**Decision, which stands:** a process copies the log's committed entries off the nodes, and `restore` replays them. Every restore keeps servers
+refusing until root releases them, unless its replay reaches a seal.
+
 A restore brought back whoever had lost access since the backup, and servers answered before `restore` had even returned. The runbook said to
 keep the output of `watch` and repeat it by hand. `apply` could not read that output, and it lacked tokens, SCIM's records and idempotency keys.
 
@@ -41,6 +44,15 @@ The hold is a flag in the state instead, and travels with the membership. A cach
 Caches load, follow and renew as usual, so the release is an ordinary write: each cache answers as soon as it has applied it.
 Only root can release, because the gap may hold the dismissal of any other administrator.
 
+At first the hold was a choice. `--replay` implied it, `--hold` asked for it, and a restore with neither printed a warning and served the
+backup at once. The review of a6aca4c pointed out that the shortest command was thus the one that gave revoked access back.
+
+| option | verdict |
+| --- | --- |
+| Keep the warning | The servers answer before anybody has read it. |
+| Hold by default, with a flag to opt out | The flag would save one command, `inforce release`, and keep a second path through `restore` that left no entry in the audit trail. |
+| **Always hold** | There is one path, and every restore is audited. The price is that every restore loads the state on the operator's machine. |
+
 ## Figures
 
 Measured once, on a debug build with optimisation, 3 nodes and 1 machine at a load average above 100 on 32 cores. They are rough.
@@ -58,5 +70,8 @@ Restoring an empty backup with all of that archive took 8.6 s and 526 MB, and th
 - We meant to place a backup within a batch by the batch's two ends. But after every disk is rolled back, two logs can part inside a batch, and a
   backup on the other branch would agree with its start. A batch now ends with its era.
 - An idle archive looked the same as one whose node was cut off. A barrier every 2 s makes the age of the last entry the lag.
+- `--left-out` read the archive with a loop of its own, which dropped the reason why the reader had stopped. After a gap the file lacked later revocations,
+  and looked whole. It now shares the replay's loop, and `restore` says where the file ends and why. We warn rather than fail, because the servers are held
+  anyway, and a failure would leave the operator with no way to undo the mistake.
 - A surviving disk may hold entries that the archive lacks. `restore` cannot read them yet, so the operator repeats those changes by hand.
 - Damage costs the rest of its file, up to 1 hour of entries, unless a later backup passes it. Nothing scrubs the archive before a restore reads it.

@@ -76,7 +76,7 @@ pub(crate) fn administration(action: &Administration) -> String {
             format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
         }
         Administration::Restore { held } => {
-            format!("restore{}", if *held { " --hold" } else { "" })
+            format!("restore{}", if *held { " (held)" } else { "" })
         }
         Administration::Release {} => "release".to_owned(),
         Administration::BreakGlass { action, resource, seconds } => {

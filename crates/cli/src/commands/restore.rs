@@ -1,11 +1,12 @@
 //! `inforce restore`: a new cluster from a backup, and from the archive that continues it.
 
+mod left_out;
 mod replay;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use inforce_api::{AuditEntry, Timestamp};
+use inforce_api::Timestamp;
 use inforce_audit::SegmentStore;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_log::Backup;
@@ -14,9 +15,9 @@ use inforce_protocol::{MAX_LEASE, Position};
 use serde_json::json;
 use tempfile::TempDir;
 
-use self::replay::{Reach, use_every_seal, write_left_out};
+use self::left_out::LeftOut;
+use self::replay::{Reach, use_every_seal};
 use super::archive::ARCHIVE_DIR;
-use super::audit::show::describe;
 use super::backup::{SEGMENTS_DIR, open};
 use crate::failure::BadInput;
 use crate::operator::Operator;
@@ -27,9 +28,9 @@ const BY_HAND: &str = "Copy them into the directory `audit` of any one node.";
 
 /// Create a new cluster from a backup
 ///
-/// Give --replay, or at least --hold. With neither, people who have lost access since the backup
-/// get it back at once, until you revoke it again. Either flag loads the whole state into this
-/// machine's memory, and writes a copy under TMPDIR.
+/// Every server then refuses checks until `inforce release`, so that you can first repeat the
+/// revocations that the restore has lost. Only a replay that reaches a seal needs no release. The
+/// command loads the whole state into this machine's memory, and writes a copy under TMPDIR.
 ///
 /// Stop every node of the old cluster for good. Start the new nodes with empty directories, and run
 /// this in place of `inforce init`. Agents that are still running refuse checks, and then load the
@@ -41,8 +42,7 @@ const BY_HAND: &str = "Copy them into the directory `audit` of any one node.";
 pub(crate) struct Args {
     /// A file that `inforce backup` wrote, with its directory `audit-volumes` beside it.
     file: PathBuf,
-    /// First apply the directory `archive` beside the file, which `inforce archive` wrote. Implies
-    /// --hold, unless the old cluster was sealed and the replay reaches the seal.
+    /// First apply the directory `archive` beside the file, which `inforce archive` wrote.
     #[arg(long)]
     replay: bool,
     /// Replay only what was committed by this time, such as 2030-01-31T17:00:00Z, or 2h ago.
@@ -51,9 +51,6 @@ pub(crate) struct Args {
     /// Write the archived changes that --until leaves out to this file, for `inforce apply`.
     #[arg(long, value_name = "FILE", requires = "until")]
     left_out: Option<PathBuf>,
-    /// Keep every server refusing checks until `inforce release`. Changes can be made meanwhile.
-    #[arg(long)]
-    hold: bool,
     /// Confirm that no node of the old cluster runs, or will again. Servers that could still reach
     /// them would go on answering from the old state.
     #[arg(long)]
@@ -67,27 +64,19 @@ struct Prepared {
     backup: Backup,
     reach: Reach,
     held: bool,
-    /// The requests that `--until` leaves out, and that `apply` cannot repeat.
-    left_out: Vec<AuditEntry>,
+    left_out: Option<LeftOut>,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let backup = open(&args.file).context(BadInput)?;
-    let reach = Reach::of(&backup)?;
     if !args.old_nodes_are_stopped {
-        let risk = if args.replay || args.hold { String::new() } else { warning(&reach) + " " };
         let advice = "To go on, stop every old node for good and add --old-nodes-are-stopped.";
-        return Err(anyhow!("{risk}{advice}").context(BadInput));
+        return Err(anyhow!(advice).context(BadInput));
     }
     // The old nodes' last leases must have run out before the new cluster acknowledges anything.
     let leases_run_out = tokio::time::sleep(MAX_LEASE);
     let mut scratch = TempDir::with_prefix("inforce-restore-")?;
-    let prepared = if args.replay || args.hold {
-        prepare(&args, &backup, reach, scratch.path())?
-    } else {
-        eprintln!("WARNING: {}", warning(&reach));
-        Prepared { backup, reach, held: false, left_out: Vec::new() }
-    };
+    let prepared = prepare(&args, &backup, scratch.path())?;
     use_every_seal(&args.file.with_file_name(ARCHIVE_DIR));
     leases_run_out.await;
 
@@ -115,15 +104,16 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         "time": reach.time,
         "gap": reach.gap,
         "held": held,
-        "warning": (!held && reach.gap.is_some()).then(|| warning(reach)),
-        "left_out": left_out,
+        "left_out": left_out.as_ref().map_or(&[][..], |it| &it.others),
+        "left_out_reach": left_out.as_ref().map(|it| &it.reach),
         "audit_volumes_missing": missing,
     });
     output.show(&json, text)
 }
 
 /// Makes the state to restore, before any node or server can see it.
-fn prepare(args: &Args, backup: &Backup, mut reach: Reach, scratch: &Path) -> Result<Prepared> {
+fn prepare(args: &Args, backup: &Backup, scratch: &Path) -> Result<Prepared> {
+    let mut reach = Reach::of(backup)?;
     if let Some(until) = args.until {
         let earlier =
             anyhow!("the backup is from {:.3}, after --until: use an earlier one", reach.time);
@@ -134,12 +124,13 @@ fn prepare(args: &Args, backup: &Backup, mut reach: Reach, scratch: &Path) -> Re
     if args.replay {
         reach.extend(&mut state, &archive, args.until)?;
     }
-    let held = args.hold || reach.gap.is_some() || state.is_held();
+    // H2: only a seal proves that no revocation is lost.
+    let held = reach.gap.is_some() || state.is_held();
     let replayed = state.finish(held, &scratch.join("backup"))?;
-    let mut left_out = Vec::new();
+    let mut left_out = None;
     if let Some(file) = &args.left_out {
         let state = Replay::load(backup, &scratch.join("left-out"))?;
-        left_out = write_left_out(state, &archive, reach.position, file)?;
+        left_out = Some(LeftOut::write(state, Reach::of(backup)?, &archive, reach.position, file)?);
     }
     Ok(Prepared { backup: replayed, reach, held, left_out })
 }
@@ -150,29 +141,17 @@ impl Prepared {
         let mut lines = vec![format!("The cluster is restored to position {position}.")];
         lines.push(match gap {
             None => "The old cluster was sealed, so it acknowledged no later change.".to_owned(),
-            Some(_) if !self.held => warning(&self.reach) + " Make those revocations again now.",
             Some(why) => {
                 format!("GAP: changes acknowledged since {time:.3} may be missing: {why}.")
             }
         });
-        if !self.left_out.is_empty() {
-            lines.push("These requests are left out too, and `apply` cannot repeat them:".into());
-            lines.extend(self.left_out.iter().map(|entry| describe(entry, 1)));
-        }
+        lines.extend(self.left_out.iter().flat_map(LeftOut::describe));
         if self.held {
             let next = "Repeat any missing revocations, and then run `inforce release`.";
             lines.push(format!("Every server refuses checks. {next}"));
         }
         lines.join("\n")
     }
-}
-
-fn warning(Reach { position, time, .. }: &Reach) -> String {
-    format!(
-        "Every change after position {position} ({time:.0}) is lost. Access that was revoked since \
-         then is granted again, and so are administrators' rights and tokens. --replay or --hold \
-         prevents that."
-    )
 }
 
 /// Gives every node the segments in `dirs`, and says how many none of them has. One node is enough,

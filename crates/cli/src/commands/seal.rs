@@ -9,7 +9,7 @@ use crate::output::Output;
 /// Make a cluster refuse every further change, before moving it by a restore
 ///
 /// Checks go on, but nobody's access can be revoked until the restore is done. A seal is the only
-/// proof that an archive is complete, so `inforce restore --replay` then need not hold the servers.
+/// proof that an archive is complete, so `inforce restore --replay` then needs no release.
 /// It needs the root token.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce seal --for-good --cluster demo")]

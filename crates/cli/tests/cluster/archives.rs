@@ -200,19 +200,17 @@ async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_coun
 
 #[tokio::test]
 async fn a_restore_that_replays_nothing_uses_up_the_seal_too() {
-    for flags in ["", "--hold"] {
-        let cluster = Cluster::start(1).await;
-        cluster.write([reader("ana").grant()]).await;
-        cluster.archiver().await.kill();
-        cluster.inforce("seal --for-good").run().await.succeeded();
-        cluster.inforce("backup sealed.backup").run().await.succeeded();
-        cluster.restore_from(1, flags).await.succeeded();
-        cluster.inforce("release").run().await.succeeded();
-        cluster.write([reader("ana").revoke()]).await;
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.archiver().await.kill();
+    cluster.inforce("seal --for-good").run().await.succeeded();
+    cluster.inforce("backup sealed.backup").run().await.succeeded();
+    cluster.restore_from(1, "").await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
 
-        cluster.restore_from(1, "--replay").await.ended(0, "may have gone on from the seal");
-        cluster.wait_until_held().await;
-    }
+    cluster.restore_from(1, "--replay").await.ended(0, "may have gone on from the seal");
+    cluster.wait_until_held().await;
 }
 
 #[tokio::test]
@@ -241,7 +239,7 @@ async fn a_store_is_backed_up_and_replayed_with_its_models_blocks_and_expiries()
         .succeeded();
     cluster.wait_for_archive().await;
     archiver.kill();
-    cluster.restore_from(0, "--replay --hold").await.succeeded();
+    cluster.restore_from(0, "--replay").await.succeeded();
     cluster.inforce("release").run().await.succeeded();
     eventually("the last tuple has expired", async || cluster.export_store().await == before).await;
     assert!(
@@ -265,7 +263,7 @@ async fn a_hold_outlasts_restarts_and_compaction_and_only_root_ends_it() {
     cluster.write([reader("ana").revoke()]).await;
 
     let events = async {
-        cluster.restore_from(0, "--hold").await.ended(0, "Every server refuses checks");
+        cluster.restore_from(0, "").await.ended(0, "Every server refuses checks");
         cluster.wait_until_held().await;
         for round in 0..30 {
             cluster.write([reader(round).grant()]).await;
@@ -294,7 +292,7 @@ async fn a_hold_outlasts_restarts_and_compaction_and_only_root_ends_it() {
     };
     cluster.never_allows(&[reader("ana")], events).await;
     assert_eq!(cluster.worker(1).check_waiting(&reader("bo")).await, Allow);
-    cluster.inforce("audit").run().await.ended(0, "restore --hold");
+    cluster.inforce("audit").run().await.ended(0, "restore (held)");
 }
 
 #[tokio::test]
@@ -316,6 +314,7 @@ async fn a_replay_to_a_chosen_time_holds_and_gives_what_it_left_out_in_a_form_th
         let ran = cluster.restore_from(0, &flags).await;
         ran.ended(0, "--until leaves out the rest");
         ran.ended(0, "appoint eve");
+        ran.ended(0, "where the archive ends");
         let rows = ["bo,read,ward/4", "cy,read,ward/4"];
         assert_eq!(cluster.export().await, rows);
         cluster.wait_until_held().await;
@@ -363,6 +362,41 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
     bytes[revocation + 1] = b'c';
     fs::write(&file, bytes).unwrap();
     restores(newest, "torn or altered", &["bo,read,ward/4"]).await;
+}
+
+#[tokio::test]
+async fn a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_incomplete() {
+    let cluster =
+        Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=100".into()]).await;
+    let archiver = cluster.archiver().await;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    cluster.write([reader("bo").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    for _ in 0..250 {
+        cluster.write([reader("nobody").revoke()]).await;
+    }
+    archiver.start().unwrap();
+    cluster.write([reader("fired").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+
+    let flags = format!("--replay --until {chosen} --left-out later.jsonl");
+    let ran = cluster.restore_from(0, &flags).await;
+    ran.ended(0, "INCOMPLETE: later.jsonl stops at position");
+    ran.ended(0, "the archive has a gap");
+    let later = fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
+    assert!(later.contains("\"bo\"") && !later.contains("fired"), "{later}");
+
+    let file = &cluster.archive_files()[0];
+    let mut bytes = fs::read(file).unwrap();
+    let revocation = bytes.windows(3).rposition(|it| it == b"\x02bo").unwrap();
+    bytes[revocation + 1] = b'c';
+    fs::write(file, bytes).unwrap();
+    let restored = cluster.restore_from(0, &format!("{flags} --json")).await.json();
+    let why = restored["left_out_reach"]["gap"].as_str();
+    assert!(why.is_some_and(|why| why.contains("torn or altered")), "{restored}");
 }
 
 #[tokio::test]

@@ -59,8 +59,9 @@ async fn caches_of_the_old_history_refuse_and_then_load_the_restored_one() {
     nodes.iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     let confirmed = Instant::now();
     let ran = restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await;
-    ran.ended(0, "revoked since then is granted again");
+    ran.ended(0, "Every server refuses checks");
     assert!(confirmed.elapsed() >= MAX_LEASE);
+    cluster.inforce("release").run().await.succeeded();
     (1..3).for_each(|server| cluster.server(server).thaw());
     cluster.server(3).start().unwrap();
 
@@ -120,6 +121,7 @@ async fn a_backup_taken_under_load_is_restored_into_other_nodes_once_the_old_one
     new.iter().for_each(|node| node.start().unwrap());
     attempt("monday").await.succeeded();
     attempt("monday").await.ended(1, "has a log already");
+    cluster.inforce("release").run().await.succeeded();
     let restored = cluster.export().await;
     let mut lasting = before.iter().filter(|row| row.starts_with("kept"));
     assert!(lasting.all(|row| restored.contains(row)));

@@ -150,6 +150,7 @@ async fn conditions_come_back_from_a_backup() {
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
     change(&cluster, "user:cy treats patient:1").await;
     expect(&cluster, "user:cy", &json!({}), "allow").await;
     expect(&cluster, "user:ana", &from("10.1.2.3", 9), "allow").await;

@@ -196,6 +196,7 @@ async fn revoking_a_server_ends_all_its_certificates_and_tokens_even_after_a_res
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     restore(&cluster, 0..3, "before --old-nodes-are-stopped").run().await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
     cluster.enrol("server-1", "tls/server-1", 0).await.ended(1, "revoked");
     cluster.inforce("cert revoke stolen/cert.pem --ca ca").run().await.succeeded();

@@ -1,13 +1,11 @@
 //! Brings a backup up to date from the archive, and decides whether that is provably everything.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use inforce_api::{Timestamp, time, unix_ms};
 use inforce_archive::{End, Reader};
-use inforce_files::AtomicFile;
 use inforce_log::Backup;
 use inforce_node::Replay;
 use inforce_protocol::{Origin, Position};
@@ -30,35 +28,45 @@ impl Reach {
         Ok(Self { position: backup.position(), time: backup.time().try_into()?, gap })
     }
 
-    /// Applies the entries in `archive`, up to the first that was appended after `until`.
+    /// Replays `archive`, and judges whether anything may be missing after that.
     pub(super) fn extend(
         &mut self,
         state: &mut Replay,
         archive: &Path,
         until: Option<Timestamp>,
     ) -> Result<()> {
-        let cannot_read = || format!("cannot replay {}", archive.display());
-        let mut reader =
-            Reader::open(archive, state.history().clone()).with_context(cannot_read)?;
-        let end = loop {
-            let entry = match reader.peek().with_context(cannot_read)? {
-                Ok(entry) if until.is_some_and(|it| entry.unix_ms() > Some(unix_ms(it))) => {
-                    break None;
-                }
-                Ok(entry) => entry,
-                Err(end) => break Some(end),
-            };
-            state.apply(entry)?;
-            (self.position, self.time) = (entry.position, entry.unix_ms().map_or(self.time, time));
-            reader.advance();
-        };
-        self.gap = match end {
+        self.gap = match self.apply(state, archive, until)? {
             None => Some("--until leaves out the rest of the archive".to_owned()),
             Some(End::Reached) if state.is_sealed() => use_seal(archive, state.history().origin()),
             Some(End::Reached) => Some("the archive ends there, with no seal".to_owned()),
             Some(end) => Some(end.to_string()),
         };
         Ok(())
+    }
+
+    /// Applies the entries in `archive`, up to the first that was appended after `until`. Returns
+    /// why the archive gave no more, unless `until` came first.
+    pub(super) fn apply(
+        &mut self,
+        state: &mut Replay,
+        archive: &Path,
+        until: Option<Timestamp>,
+    ) -> Result<Option<End>> {
+        let cannot_read = || format!("cannot replay {}", archive.display());
+        let mut reader =
+            Reader::open(archive, state.history().clone()).with_context(cannot_read)?;
+        loop {
+            let entry = match reader.peek().with_context(cannot_read)? {
+                Ok(entry) if until.is_some_and(|it| entry.unix_ms() > Some(unix_ms(it))) => {
+                    return Ok(None);
+                }
+                Ok(entry) => entry,
+                Err(end) => return Ok(Some(end)),
+            };
+            state.apply(entry)?;
+            (self.position, self.time) = (entry.position, entry.unix_ms().map_or(self.time, time));
+            reader.advance();
+        }
     }
 }
 
@@ -77,29 +85,4 @@ pub(super) fn use_every_seal(archive: &Path) {
     for origin in inforce_archive::origins(archive).unwrap_or_default() {
         use_seal(archive, origin);
     }
-}
-
-/// Writes the changes that `archive` holds after `position` to `file`, as `inforce apply` reads
-/// them. Returns the other requests, which concern administrators and certificates.
-pub(super) fn write_left_out(
-    mut state: Replay,
-    archive: &Path,
-    position: Position,
-    file: &Path,
-) -> Result<Vec<inforce_api::AuditEntry>> {
-    let mut reader = Reader::open(archive, state.history().clone())?;
-    while let Ok(entry) = reader.peek()? {
-        state.apply(entry)?;
-        reader.advance();
-    }
-    let (mut out, mut others) = (BufWriter::new(AtomicFile::create(file)?), Vec::new());
-    state.requests_after(position, |entry| {
-        for change in &entry.changes {
-            writeln!(out, "{}", serde_json::to_string(change)?)?;
-        }
-        others.extend(entry.administration.is_some().then_some(entry));
-        Ok(())
-    })?;
-    out.into_inner().map_err(std::io::IntoInnerError::into_error)?.commit()?;
-    Ok(others)
 }

@@ -1,0 +1,68 @@
+//! `--left-out`: what the archive holds after `--until`, and how much of that could be read.
+
+use std::io::{BufWriter, IntoInnerError, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use inforce_api::AuditEntry;
+use inforce_archive::End;
+use inforce_files::AtomicFile;
+use inforce_node::Replay;
+use inforce_protocol::Position;
+
+use super::replay::Reach;
+use crate::commands::audit::show::describe;
+
+/// A file of the changes that a restore leaves out, and what that file lacks.
+pub(super) struct LeftOut {
+    file: PathBuf,
+    /// Where the file ends. It has a gap only if the archive could not be read to its end.
+    pub(super) reach: Reach,
+    /// The requests that `apply` cannot repeat, which concern administrators and certificates.
+    pub(super) others: Vec<AuditEntry>,
+}
+
+impl LeftOut {
+    /// Writes the changes that `archive` holds after `position` to `file`, as `inforce apply` reads
+    /// them. `state` and `reach` are the backup's.
+    pub(super) fn write(
+        mut state: Replay,
+        mut reach: Reach,
+        archive: &Path,
+        position: Position,
+        file: &Path,
+    ) -> Result<Self> {
+        let end = reach.apply(&mut state, archive, None)?;
+        reach.gap = end.filter(|end| *end != End::Reached).map(|end| end.to_string());
+
+        let mut out = BufWriter::new(AtomicFile::create(file)?);
+        let mut others = Vec::new();
+        state.requests_after(position, |entry| {
+            for change in &entry.changes {
+                writeln!(out, "{}", serde_json::to_string(change)?)?;
+            }
+            others.extend(entry.administration.is_some().then_some(entry));
+            Ok(())
+        })?;
+        out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
+        Ok(Self { file: file.to_owned(), reach, others })
+    }
+
+    pub(super) fn describe(&self) -> Vec<String> {
+        let file = self.file.display();
+        let Reach { position, time, gap } = &self.reach;
+        let end = format!("position {position} ({time:.3})");
+        let mut lines = vec![match gap {
+            None => format!("{file} has the later changes up to {end}, where the archive ends."),
+            Some(why) => format!(
+                "INCOMPLETE: {file} stops at {end}, before the end of the archive: {why}. \
+                 Revocations since then are not in the file, so repeat them by hand."
+            ),
+        }];
+        if !self.others.is_empty() {
+            lines.push("These requests are left out too, and `apply` cannot repeat them:".into());
+            lines.extend(self.others.iter().map(|entry| describe(entry, 1)));
+        }
+        lines
+    }
+}
