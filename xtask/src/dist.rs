@@ -95,7 +95,7 @@ fn server() -> Result<()> {
         mkdir -p target/static
         cc -O2 -fPIC -c -o $resolver deploy/packages/resolver.c
         cargo rustc --quiet --release --locked --target-dir target/static --package inforce \
-            --bin inforce -- -C target-feature=+crt-static -C link-arg=$PWD/$resolver
+            --bin inforce -- -C strip=symbols -C target-feature=+crt-static -C link-arg=$PWD/$resolver
         deploy/packages/deb.sh {BINARY} {DIST}
         deploy/packages/image.sh {BINARY} {DIST}/inforce-{VERSION}-{ARCH}-oci.tar"
     ))?;
