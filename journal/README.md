@@ -79,3 +79,4 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Real machines](real-machines.md) | What did a real network show that loopback hides? |
 | [The baseline](baseline.md) | What are later versions measured against? |
 | [Local fleets](local-fleets.md) | How do the demo, the tests and the benchmark share one way to start a cluster? |
+| [One build](one-build.md) | Why did each test command compile the dependencies anew? |
