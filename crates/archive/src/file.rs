@@ -11,7 +11,7 @@ use inforce_protocol::{Origin, Position};
 
 use crate::{Batch, Point};
 
-const MAGIC: &[u8; 18] = b"inforce archive 2\n";
+const MAGIC: &str = "inforce archive 2\n";
 
 /// The hash of a record, and so of all before it.
 pub(crate) type Hash = [u8; blake3::OUT_LEN];
@@ -54,7 +54,7 @@ impl Name {
 
 /// The start of a file that follows `previous`.
 pub(crate) fn header(previous: Hash) -> Vec<u8> {
-    [MAGIC.as_slice(), &previous].concat()
+    [MAGIC.as_bytes(), &previous].concat()
 }
 
 /// The record of `batch` that follows `previous`, and its hash.
@@ -81,7 +81,8 @@ impl Records {
         let rest = BufReader::new(file).take(length);
         let mut records = Self { rest, hash: Hash::default(), damaged: false };
         let header = records.take(MAGIC.len() + size_of::<Hash>())?;
-        match header.strip_prefix(MAGIC).and_then(|hash| hash.try_into().ok()) {
+        inforce_files::refuse_other_version(&header, MAGIC)?;
+        match header.strip_prefix(MAGIC.as_bytes()).and_then(|hash| hash.try_into().ok()) {
             Some(hash) => records.hash = hash,
             None => records.damaged = true,
         }

@@ -37,7 +37,6 @@ impl Writer {
     /// Opens the archive in `dir`, or makes it, and finds its last good record.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let _lock = inforce_files::lock_dir(dir)?;
-        inforce_files::remove_drafts(dir)?;
         let (mut last_number, mut hash, mut end) = Default::default();
         if let Some(last) = Name::list(dir)?.pop() {
             let mut records = Records::open(&last.path(dir))?;
@@ -48,6 +47,8 @@ impl Writer {
             File::open(last.path(dir))?.sync_data()?;
             (last_number, hash) = (last.number, records.hash);
         }
+        // Only now, so that another version's archive is left as it was.
+        inforce_files::remove_drafts(dir)?;
         Ok(Self { dir: dir.to_owned(), _lock, last_number, hash, end, open: None })
     }
 

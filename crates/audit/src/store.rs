@@ -33,7 +33,6 @@ impl SegmentStore {
     /// Opens the directory, or makes it, and locks it for as long as any clone lives.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let lock = inforce_files::lock_dir(dir)?;
-        inforce_files::restrict_dir(dir)?;
         inforce_files::remove_drafts(dir)?;
         Ok(Self { dir: dir.to_owned(), _lock: Some(Arc::new(lock)) })
     }

@@ -1,8 +1,8 @@
 //! Making, syncing and locking a directory.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -19,18 +19,6 @@ pub fn create_dir(path: &Path) -> io::Result<()> {
     let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
     DirBuilder::new().recursive(true).mode(PRIVATE).create(&path)?;
     path.ancestors().skip(1).take(missing).try_for_each(sync_dir)
-}
-
-/// Makes private a directory that inforce named itself, and that an earlier release left readable.
-pub fn restrict_dir(path: &Path) -> io::Result<()> {
-    if fs::metadata(path)?.permissions().mode() & 0o077 == 0 {
-        return Ok(());
-    }
-    match fs::set_permissions(path, Permissions::from_mode(PRIVATE)) {
-        // The mode is then another user's choice, or that of a network share.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
-        outcome => outcome,
-    }
 }
 
 /// Makes the names in a directory durable.

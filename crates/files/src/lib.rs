@@ -5,10 +5,12 @@
 
 mod atomic;
 mod directory;
+mod format;
 mod pending;
 
 pub use atomic::{AtomicFile, remove_drafts, write};
-pub use directory::{create_dir, lock_dir, restrict_dir, sync_dir};
+pub use directory::{create_dir, lock_dir, sync_dir};
+pub use format::{other_format, refuse_other_version};
 pub use pending::{overdue, timed};
 
 /// Raises this process's soft limit on open files to its hard limit.

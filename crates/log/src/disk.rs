@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::contents::{Contents, Edit};
 pub(crate) use self::data_dir::DataDir;
+pub use self::data_dir::check_version;
 pub(crate) use self::snapshot::{Draft, Header, Snapshot};
 pub(crate) use self::wal::WatermarkSink;
 use self::wal::{Synced, Wal};
@@ -58,7 +59,6 @@ impl Disk {
     /// Reads and verifies everything under `path`, and syncs it: a killed process may have left
     /// writes that only the page cache holds. Blocks.
     fn open(path: PathBuf, halt: Halt) -> io::Result<Self> {
-        inforce_files::restrict_dir(&path)?;
         inforce_files::remove_drafts(&path)?;
         let snapshot = Snapshot::open(path.join(SNAPSHOT_FILE))?;
         snapshot.as_ref().map(Snapshot::verify).transpose()?;

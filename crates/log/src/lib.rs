@@ -33,6 +33,7 @@ mod watchdog;
 pub use backup::{Backup, restore};
 pub use clock::WallClock;
 pub use config::{Config, MAX_COMMAND_BYTES};
+pub use disk::check_version;
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
 pub use leader::Change;
 pub use log::Log;

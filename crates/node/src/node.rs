@@ -76,6 +76,9 @@ pub enum StartError {
     /// The port is taken, or the address is not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    /// Another version wrote the data directory.
+    #[error(transparent)]
+    Format(#[from] inforce_log::Stopped),
     /// No memory for the state.
     #[error(transparent)]
     Ledger(#[from] inforce_ledger::Error),
@@ -99,9 +102,9 @@ impl Node {
     /// Starts a node on the current runtime. It repairs its disk and catches up in the background.
     pub fn start(config: Config) -> Result<Self, StartError> {
         let Config { credentials, data, listen: address, caches_per_server: caches, .. } = config;
-        let &Identity::Node(name) = credentials.identity() else {
-            return Err(StartError::NotANode(credentials.identity().clone()));
-        };
+        let name = node_name(credentials.identity())?;
+        // First, since the feed and the audit trail tidy their directories as they open them.
+        inforce_log::check_version(&data)?;
         let runtimes = Runtimes::start()?;
         let listener = bind(&runtimes, address).map_err(|why| StartError::Listen(address, why))?;
         let dialer = Dialer::new(credentials.clone(), config.routes);
@@ -224,6 +227,13 @@ async fn report_trouble(log: Log, leases: Arc<Leases>) {
         leases.waiting.store(matches!(log.status().phase, Phase::WaitingFor(_)), Ordering::Relaxed);
         log.note_caches(leases.turned_away.summary());
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn node_name(identity: &Identity) -> Result<NodeName, StartError> {
+    match identity {
+        &Identity::Node(name) => Ok(name),
+        other => Err(StartError::NotANode(other.clone())),
     }
 }
 

@@ -31,8 +31,7 @@ pub struct Scope {
     pub pin: Option<u32>,
 }
 
-/// A scope is packed into the ward's number, so that the workers of builds from before stores
-/// record rounds that can still be read.
+/// A scope is packed into the ward's number, so that a round has one shape for grants and tuples.
 impl Ward {
     /// No ward of grants has this number, or a higher one.
     pub const FIRST_STORE: u32 = 1 << 31;

@@ -44,17 +44,10 @@ async fn a_second_node_with_the_same_data_directory_touches_nothing_in_it() {
 #[tokio::test]
 async fn whatever_holds_names_is_private() {
     let cluster = Cluster::start(1).await;
-    let (node, server) = (&cluster.nodes()[0], cluster.server(0));
+    let server = cluster.server(0);
     cluster.write([reader("ana").grant()]).await;
     cluster.inforce("backup monday").run().await.succeeded();
     eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
-    // As an earlier release left them.
-    node.stop().await;
-    for directory in fs::read_dir(&node.data).unwrap() {
-        fs::set_permissions(directory.unwrap().path(), fs::Permissions::from_mode(0o755)).unwrap();
-    }
-    node.start().unwrap();
-    cluster.wait_for_node(0).await.unwrap();
 
     for name in ["data", "monday"] {
         assert_eq!(exposed(&cluster.dir().join(name)), [] as [PathBuf; 0]);

@@ -38,14 +38,13 @@ pub(crate) struct DataDir {
 impl DataDir {
     /// Opens the directory and the log in it. A missing or damaged log opens as an empty one (D3).
     pub(crate) fn open(path: PathBuf, halt: Halt) -> Result<(Self, Disk), Stopped> {
+        check_version(&path)?;
         let opened = lock_dir(&path).and_then(|lock| {
             let dir = Self { path: path.clone(), halt, _lock: Arc::new(lock) };
             dir.open_or_create().map(|disk| (dir, disk))
         });
         opened.map_err(|error| match error.kind() {
-            io::ErrorKind::Unsupported | io::ErrorKind::WouldBlock => {
-                Stopped::Unusable { dir: path, reason: error.to_string() }
-            }
+            io::ErrorKind::Unsupported | io::ErrorKind::WouldBlock => unusable(&path, &error),
             _ => Stopped::disk(path, error),
         })
     }
@@ -62,7 +61,7 @@ impl DataDir {
     /// Makes a synced copy the log, and opens it anew in its new place.
     pub(crate) fn swap_in(&self, copy: &Disk) -> io::Result<Disk> {
         copy.close();
-        let number = self.numbers()?.last().map_or(1, |last| last + 1);
+        let number = numbers(&self.path)?.last().map_or(1, |last| last + 1);
         fs::rename(self.path.join(COPY_DIR), self.log(number))?;
         sync_dir(&self.path)?;
         self.tidy()?;
@@ -71,7 +70,7 @@ impl DataDir {
 
     /// Removes replaced logs and an unfinished copy.
     pub(crate) fn tidy(&self) -> io::Result<()> {
-        for number in self.numbers()?.into_iter().rev().skip(1) {
+        for number in numbers(&self.path)?.into_iter().rev().skip(1) {
             remove(&self.log(number))?;
         }
         remove(&self.path.join(COPY_DIR))
@@ -81,7 +80,7 @@ impl DataDir {
         // A rename that a killed process left unsynced must not be undone later.
         sync_dir(&self.path)?;
         self.tidy()?;
-        if let Some(path) = self.numbers()?.pop().map(|number| self.log(number)) {
+        if let Some(path) = numbers(&self.path)?.pop().map(|number| self.log(number)) {
             match check_format(&path).and_then(|()| Disk::open(path.clone(), self.halt.clone())) {
                 Err(error) if is_damage(&error) => self.set_aside(&path, &error)?,
                 outcome => return outcome,
@@ -100,20 +99,39 @@ impl DataDir {
         fs::rename(log, aside)
     }
 
-    fn numbers(&self) -> io::Result<Vec<u64>> {
-        let mut numbers = Vec::new();
-        for file in fs::read_dir(&self.path)? {
-            let name = file?.file_name();
-            let number = name.to_str().and_then(|name| name.strip_prefix(LOG_PREFIX));
-            numbers.extend(number.and_then(|number| number.parse::<u64>().ok()));
-        }
-        numbers.sort_unstable();
-        Ok(numbers)
-    }
-
     fn log(&self, number: u64) -> PathBuf {
-        self.path.join(format!("{LOG_PREFIX}{number}"))
+        log_path(&self.path, number)
     }
+}
+
+/// Fails if the log in the data directory is in another version's format. It changes no file, so
+/// call it before anything that might. Any other fault is left for the log to find as it opens.
+pub fn check_version(data: &Path) -> Result<(), Stopped> {
+    let Some(number) = numbers(data).unwrap_or_default().pop() else { return Ok(()) };
+    match check_format(&log_path(data, number)) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(unusable(data, &error)),
+        _ => Ok(()),
+    }
+}
+
+fn unusable(data: &Path, reason: &io::Error) -> Stopped {
+    Stopped::Unusable { dir: data.to_owned(), reason: reason.to_string() }
+}
+
+/// The numbers of the logs in the data directory, in rising order.
+fn numbers(data: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for file in fs::read_dir(data)? {
+        let name = file?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_prefix(LOG_PREFIX));
+        numbers.extend(number.and_then(|number| number.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+fn log_path(data: &Path, number: u64) -> PathBuf {
+    data.join(format!("{LOG_PREFIX}{number}"))
 }
 
 /// With a checksum, so that a flipped bit cannot pass for another version.
@@ -125,10 +143,7 @@ fn check_format(log: &Path) -> io::Result<()> {
     let text = fs::read_to_string(log.join(FORMAT_FILE))?;
     match text.lines().next().filter(|format| with_checksum(format) == text) {
         Some(FORMAT) => Ok(()),
-        Some(other) => Err(io::Error::new(
-            io::ErrorKind::Unsupported,
-            format!("its format is \"{other}\", and this version reads only \"{FORMAT}\""),
-        )),
+        Some(other) => Err(inforce_files::other_format(other, FORMAT)),
         None => Err(damaged("its format file is unreadable")),
     }
 }

@@ -20,7 +20,7 @@ use crate::clock::WallClock;
 use crate::types::{Addresses, Entry, LogId, Membership, Types, log_id, node_address};
 use crate::{Founding, WriteSnapshot};
 
-const MAGIC: &[u8] = b"inforce snapshot 3\n";
+const MAGIC: &str = "inforce snapshot 3\n";
 const CHECKSUM_BYTES: u64 = size_of::<u128>() as u64;
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -107,8 +107,10 @@ impl Snapshot {
         let mut head = Span { file: &file, range: 0..end };
         let mut mark = [0; MAGIC.len()];
         head.read_exact(&mut mark)?;
-        if mark != MAGIC {
-            return Err(damaged("it is no snapshot, or one of another version"));
+        // Within a log this is damage, since the log's own format has been checked by now.
+        inforce_files::refuse_other_version(&mark, MAGIC).map_err(damaged)?;
+        if mark != MAGIC.as_bytes() {
+            return Err(damaged("it is no snapshot"));
         }
         let Record(header) = Record::decode(&mut head)?;
         let mut checksum = [0; CHECKSUM_BYTES as usize];
@@ -188,7 +190,7 @@ impl Draft {
 
     /// Writes what comes before the machine's bytes.
     pub(crate) fn with_header(mut self, header: Header) -> io::Result<Self> {
-        self.write_all(MAGIC)?;
+        self.write_all(MAGIC.as_bytes())?;
         Record(header).encode(&mut self).map(|_| self)
     }
 

@@ -39,7 +39,6 @@ impl SavedRanges {
     pub(super) fn open(data: &Path) -> io::Result<Self> {
         let directory = data.join(DIRECTORY);
         inforce_files::create_dir(&directory)?;
-        inforce_files::restrict_dir(&directory)?;
         Ok(Self { directory })
     }
 

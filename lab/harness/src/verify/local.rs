@@ -46,12 +46,7 @@ async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
             death = testbed.unexpected_exit() => Err(death),
         }
     };
-    let mut load = args.load;
-    if args.binary.is_some() && testbed.administrator.predates_stores().await {
-        println!("this build has no stores, so only grants are tested");
-        load.stores = 0;
-    }
-    let ending = testbed.administrator.work(load, seed, true, watched_play).await;
+    let ending = testbed.administrator.work(args.load, seed, true, watched_play).await;
     for error in [ending, testbed.clear().await].into_iter().filter_map(Result::err) {
         testbed.event_log.record(&Event::Failure(testbed.clock.now(), format!("{error:#}")));
     }

@@ -43,8 +43,7 @@ pub(crate) struct Notice {
     pub(crate) wards: u32,
     /// The run is over.
     pub(crate) over: bool,
-    /// The same two for stores, once one has been written to. They come last, since the workers of
-    /// earlier builds read only as far as here.
+    /// The same two for stores, once one has been written to.
     pub(crate) store_acknowledged: Option<(Ward, Triple)>,
     pub(crate) store_pending: Option<(Ward, Triple)>,
 }

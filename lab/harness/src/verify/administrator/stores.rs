@@ -9,7 +9,6 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use inforce_api::{ProblemKind, StoresQuery};
 use inforce_checker::{
     history::Request,
     ward::{Op, Ward},
@@ -32,13 +31,6 @@ const MODEL_PAUSE: Duration = Duration::from_millis(300);
 static NEXT_ID: AtomicU64 = AtomicU64::new(1 << 40);
 
 impl Administrator {
-    /// Whether the cluster is of a build from before stores.
-    pub(crate) async fn predates_stores(&self) -> bool {
-        let client = self.client.lock().clone();
-        let listed = client.stores(&StoresQuery::default()).await;
-        listed.is_err_and(|error| error.kind() == Some(ProblemKind::NotFound))
-    }
-
     /// Sends tuples by the clock until the run closes, and sees them through.
     pub(super) async fn keep_tuples(self: Arc<Self>, load: Load, seed: u64) {
         let (mut tuples, mut tasks) = (Tuples::new(seed, load.stores), JoinSet::new());
