@@ -8,7 +8,7 @@
 set -euo pipefail
 binary=$(realpath "$1") fixture=$(realpath "$2") here=$(realpath "$(dirname "$0")")
 work=$(mktemp -d) && cd "$work"
-trap 'kill $(jobs -p) 2>/dev/null; wait; rm -r "$work"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$work"' EXIT
 
 cc -shared -fPIC "$here"/../expiry/clock.c -o clock.so
 export AHEAD=$work/ahead INFORCE_CLUSTER=$work/cluster
