@@ -43,6 +43,9 @@ pub trait Policy {
     /// The node has begun to apply the log up to `position`.
     fn on_entries(&mut self, _now: Moment, _position: Position) {}
 
+    /// The node has finished applying the log up to `position`.
+    fn on_applied(&mut self, _now: Moment, _position: Position) {}
+
     /// `report` has arrived. The cache's record does not reflect it yet.
     fn on_report(&mut self, _now: Moment, _report: Report, _cache: Cache<'_, Self::Account>) {}
 

@@ -48,6 +48,10 @@ impl Policy for SimPolicy {
         self.usual.on_entries(now, position);
     }
 
+    fn on_applied(&mut self, now: Moment, position: Position) {
+        self.usual.on_applied(now, position);
+    }
+
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Self::Account>) {
         self.usual.on_report(now, report, cache);
     }

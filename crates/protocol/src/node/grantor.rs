@@ -78,6 +78,7 @@ impl<P: Policy> Grantor<P> {
     pub fn advance(&mut self, now: Moment, history: History) {
         self.expect(now, history.position());
         self.applied.raise(now, now, history.position());
+        self.policy.on_applied(now, history.position());
         self.history = history;
     }
 

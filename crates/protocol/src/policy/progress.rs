@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::tuning::{Scale, TOLERATED_LAG};
 use crate::timeline::Timeline;
-use crate::{Moment, Position};
+use crate::{MAX_LEASE, Moment, Position};
 
 /// A cache may take this many times as long again as its peers did. The allowance grows with a
 /// burst, or a busy network, just as the spread between healthy caches does.
@@ -19,6 +19,8 @@ pub(super) struct FleetProgress {
     /// When this node *began* on each position. Nodes differ by as much as a heavy batch takes, and
     /// their caches with them, so that time has to count towards the slack.
     offered: Timeline,
+    /// When this node finished each position, and so could first send it to a cache.
+    applied: Timeline,
     /// When all but the stragglers had applied each position.
     reached: Timeline,
     due: Timeline,
@@ -27,6 +29,17 @@ pub(super) struct FleetProgress {
 impl FleetProgress {
     pub(super) fn offer(&mut self, now: Moment, position: Position) {
         self.offered.raise(now, now, position);
+    }
+
+    pub(super) fn apply(&mut self, now: Moment, position: Position) {
+        self.applied.raise(now, now, position);
+    }
+
+    /// For how much longer N2 lets a cache answer from `applied`. The time that this node took over
+    /// a heavy batch does not count, since the cache could not begin until it had finished.
+    pub(super) fn until_overdue(&self, now: Moment, applied: Position) -> Duration {
+        let behind = self.applied.passed(applied).map_or(Duration::ZERO, |since| now.since(since));
+        MAX_LEASE.saturating_sub(behind)
     }
 
     /// For how long this node has been ahead of a cache that is still at `applied`.

@@ -112,6 +112,10 @@ impl Policy for Suppression {
         self.progress.offer(now, position);
     }
 
+    fn on_applied(&mut self, now: Moment, position: Position) {
+        self.progress.apply(now, position);
+    }
+
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
         let Some(watched) = &mut cache.account.watched else { return };
         match report {
@@ -230,7 +234,7 @@ impl Suppression {
         length = length.saturating_sub(deaf_for);
         if request.condition.renewal != Renewal::Fixed {
             // N2 would lift a longer lease's floor above the cache, which could then not use it.
-            let usable = MAX_LEASE.saturating_sub(self.progress.behind_log(now, record.applied()));
+            let usable = self.progress.until_overdue(now, record.applied());
             length = length.min(usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE));
         }
         LeaseLength::clamped(length)

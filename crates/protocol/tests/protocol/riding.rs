@@ -257,6 +257,29 @@ fn a_distant_fleets_usual_lag_lengthens_no_rescue() {
 }
 
 #[test]
+fn the_time_that_a_node_takes_over_a_heavy_batch_shortens_no_lease() {
+    let mut stage = Stage::new();
+    let mut asked = request(1, stage.log[1].history.mark(), LeaseLength::clamped(ms(500)));
+    asked.condition.renewal = Renewal::Relayed;
+    let mut renew_after = |stage: &mut Stage, span| {
+        stage.wait(span);
+        asked.id.0 += 1;
+        stage.nodes[0].request(stage.now, server("ward"), asked)
+    };
+    renew_after(&mut stage, ms(0));
+    stage.nodes[0].expect(stage.now, stage.log[2].history.position());
+    (0..4).for_each(|_| assert!(renew_after(&mut stage, ms(250)).floor.is_ok()));
+    stage.commit();
+
+    // Each lease is as long as N2 allows with a floor that the cache has applied.
+    for expected in [500, 500, 500, 500, 500, 490, 240] {
+        let reply = renew_after(&mut stage, ms(250));
+        assert_eq!(reply.length.get(), ms(expected));
+        assert_eq!(reply.floor, Ok(stage.log[1].history.mark()));
+    }
+}
+
+#[test]
 fn a_keepalive_does_not_pass_for_a_rescue() {
     let mut ride = Ride::settled();
     ride.run(ms(10_000));
