@@ -71,11 +71,13 @@ pub enum Relation {
     Shares,
     /// From a record among the actions to the pieces of its [`text`](crate::relate::text).
     Text,
+    /// Beside a tuple at its home, which then grants nothing and still blocks whom it blocked.
+    Tombstones,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -93,6 +95,7 @@ impl Relation {
         Self::Users,
         Self::Shares,
         Self::Text,
+        Self::Tombstones,
     ];
 
     /// The space that its edges leave from.
@@ -100,7 +103,7 @@ impl Relation {
         match self {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
             Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
-            Self::Users | Self::Shares => Space::Subject,
+            Self::Users | Self::Shares | Self::Tombstones => Space::Subject,
             Self::Roles | Self::Actions | Self::Plan | Self::Text => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
@@ -130,6 +133,7 @@ impl Relation {
     const fn reversed(self) -> Option<Self> {
         match self {
             Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
+            Self::Tombstones => None,
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
             Self::Users => Some(Self::Objects),
@@ -211,6 +215,12 @@ impl Edge {
             Relation::Nestings => Self::tuple(Relation::Usersets, self.action, self.to, self.from),
             _ => self,
         }
+    }
+
+    /// The edge that makes a tombstone of a tuple that is at its home. The tuple's own edges stay.
+    #[must_use]
+    pub const fn tombstone(self) -> Self {
+        Self { relation: Relation::Tombstones, ..self }
     }
 
     pub(crate) const fn key(self) -> Key {

@@ -87,7 +87,8 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         | Relation::Links
         | Relation::Nestings
         | Relation::Users
-        | Relation::Shares => &[Subject, Action, Subject],
+        | Relation::Shares
+        | Relation::Tombstones => &[Subject, Action, Subject],
         Relation::Plan => &[Action],
         Relation::Text => &[Action, Action],
     };

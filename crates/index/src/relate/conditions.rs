@@ -57,7 +57,8 @@ impl<'a> Conditions<'a> {
     /// Whether a tuple that exists counts. It is given at its home.
     #[inline]
     pub fn holds(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
-        if self.model.has_conditions { self.judge(source, tuple) } else { Ok(Truth::Yes) }
+        let truth = if self.model.has_conditions { self.judge(source, tuple)? } else { Truth::Yes };
+        Ok(if source.is_tombstone(tuple)? { truth.and(Truth::Undecided) } else { truth })
     }
 
     /// Why a condition was last [`Truth::Failed`].

@@ -107,6 +107,9 @@ impl<S: Source, R: Recorder> Collector<'_, S, R> {
     fn add_all(&mut self, record: S::Record, mut from: Edge) -> Result<bool, Damaged> {
         while let Some(edge) = self.source.seek(record, from)?.filter(|it| it.to == from.to) {
             from.action = Id(edge.action.0 + 1);
+            if self.source.is_tombstone(edge.at_home())? {
+                return Ok(false);
+            }
             let fits =
                 if self.groups.skips_conditional && self.source.terms(edge.at_home())?.is_some() {
                     self.groups.reads += 1;

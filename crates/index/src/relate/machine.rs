@@ -37,6 +37,8 @@ struct Frame {
     /// The number of the next operand or, for a step that follows tuples, the least id of the next.
     next: u32,
     so_far: Truth,
+    /// What the tuple that leads to the current operand counts as.
+    via: Truth,
     operands: u16,
     depth: u8,
     /// Whether this is the goal's first step, and so settles it.
@@ -46,11 +48,12 @@ struct Frame {
 impl Frame {
     fn new(goal: Goal, step: Step, next: u32, depth: u8) -> Self {
         let so_far = Truth::of(matches!(step, Step::All { .. } | Step::But { .. }));
-        Self { goal, step, next, so_far, operands: 0, depth, is_root: false }
+        Self { goal, step, next, so_far, via: Truth::Yes, operands: 0, depth, is_root: false }
     }
 
     /// Takes an operand's value, and says whether the others no longer matter.
     fn absorb(&mut self, truth: Truth) -> bool {
+        let truth = truth.and(self.via);
         self.operands = self.operands.saturating_add(1);
         let (so_far, decisive) = match self.step {
             Step::But { .. } if self.operands > 1 => (self.so_far.and(truth.not()), Truth::No),
@@ -192,10 +195,14 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         let Some(tuple) = self.tuple_from(first)? else { return Ok(Some(self.close())) };
         self.frames[top].next = tuple.action.0 + 1;
         match self.judge(tuple.at_home())? {
-            Truth::Yes => {
+            via @ (Truth::Yes | Truth::Undecided) => {
+                self.frames[top].via = via;
                 self.visit(Goal { object: tuple.action, definition: Id(target) }, depth + 1)
             }
-            unmet => self.count_visit().map(|()| Some(unmet)),
+            unmet => {
+                self.frames[top].via = Truth::Yes;
+                self.count_visit().map(|()| Some(unmet))
+            }
         }
     }
 

@@ -31,6 +31,12 @@ pub trait Source {
         Terms::read(self, tuple)
     }
 
+    /// Whether a tuple that is given at its home is a [tombstone](Edge::tombstone).
+    fn is_tombstone(&self, tuple: Edge) -> Result<bool, Damaged> {
+        let tombstone = tuple.tombstone();
+        Ok(self.seek(self.record(Space::Subject, tuple.from)?, tombstone)? == Some(tombstone))
+    }
+
     /// The terms of the stored tuple that a contextual one takes the place of, if there is one.
     fn displaced(&self, _tuple: Edge) -> Result<Option<Option<Terms>>, Damaged> {
         Ok(None)
