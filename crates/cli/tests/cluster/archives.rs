@@ -378,6 +378,8 @@ async fn a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_i
         cluster.write([reader("nobody").revoke()]).await;
     }
     archiver.start().unwrap();
+    eventually("the archive goes on after the gap", async || cluster.archive_files().len() > 1)
+        .await;
     cluster.write([reader("fired").revoke()]).await;
     cluster.wait_for_archive().await;
     archiver.kill();
