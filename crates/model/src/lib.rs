@@ -23,5 +23,5 @@ pub use given::{
     Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition,
 };
 pub use step::Step;
-pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
+pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD, spellings};
 pub use unanswerable::{MAX_DEPTH, MAX_VISITS, Unanswerable};

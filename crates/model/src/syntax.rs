@@ -1,5 +1,6 @@
 //! How the parts of a tuple are spelled, and which subject each object is.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::Deref;
 
@@ -121,6 +122,18 @@ impl<'a> Object<'a> {
     }
 }
 
+/// The spellings that a name covers in a lock-out, a list or a search: itself, and then its other
+/// one, if it has one. So `user:ana` and `ana` cover each other, as do `patient:17` and `patient/17`.
+pub fn spellings(name: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let as_subject = Object::parse(name).map(|object| object.subject().to_string());
+    let as_object = || {
+        let (kind, id) = name.split_once('/').unwrap_or((USER, name));
+        let object = Object { kind, id }.to_string();
+        Object::parse(&object).is_some_and(|it| *it.subject() == *name).then_some(object)
+    };
+    std::iter::once(Cow::Borrowed(name)).chain(as_subject.or_else(as_object).map(Cow::Owned))
+}
+
 impl<'a> User<'a> {
     /// Checks the spelling.
     #[inline]
@@ -224,6 +237,18 @@ mod tests {
                 (tuple.label(), [tuple.user.object, tuple.object].map(Object::subject));
             assert_eq!(Tuple::of_label(&label, &names[0], &names[1]), Some(tuple));
             assert_eq!(tuple.user.to_string(), user);
+        }
+    }
+
+    #[test]
+    fn spellings_cover_each_other() {
+        let pairs = [["user:ana", "ana"], ["patient:17", "patient/17"], ["user:a/b", "user/a/b"]];
+        for [object, subject] in pairs {
+            assert_eq!(Vec::from_iter(spellings(object)), [object, subject]);
+            assert_eq!(Vec::from_iter(spellings(subject)), [subject, object]);
+        }
+        for alone in ["Ana Patel", "user/ana", "team:x#member", "a:b:c", "/", &"a".repeat(1024)] {
+            assert_eq!(Vec::from_iter(spellings(alone)), [alone]);
         }
     }
 
