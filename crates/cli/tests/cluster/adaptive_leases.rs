@@ -1,4 +1,6 @@
 //! The default, with no `--lease`: leases ride on the feed, and are short while all is well (N5).
+//!
+//! Other topics use adaptive leases too. These tests first wait until the leases are short.
 
 use std::time::Duration;
 
@@ -51,12 +53,8 @@ async fn a_frozen_server_is_fenced_after_the_short_lease_that_status_shows() {
         cluster.server(0).thaw();
         until_leases_are_short(&cluster).await;
         cluster.server(0).freeze();
-        let mut longest = 0;
-        for node in 0..3 {
-            let cache = &cluster.client.only(node).status().await.unwrap().caches[0];
-            longest = longest.max(cache.lease_ms).max(cache.lease_left_ms);
-        }
-        (1..SHORT_MS).contains(&longest)
+        let longest = cluster.longest_lease("server-1").await;
+        (1..SHORT_MS.into()).contains(&longest.as_millis())
     })
     .await;
     assert_ne!(cluster.write([ana.clone().revoke()]).await.fenced, 0);

@@ -112,6 +112,17 @@ impl Cluster {
         }
     }
 
+    /// The longest lease that any node has lately granted to this server.
+    pub(crate) async fn longest_lease(&self, server: &str) -> Duration {
+        let mut longest_ms = 0;
+        for node in 0..self.nodes().len() {
+            let caches = self.client.only(node).status().await.unwrap().caches;
+            let cache = caches.iter().find(|it| it.name.as_str() == server).unwrap();
+            longest_ms = longest_ms.max(cache.lease_ms).max(cache.lease_left_ms);
+        }
+        Duration::from_millis(longest_ms)
+    }
+
     /// A request to the node at this index in `nodes()`, with the token.
     pub(crate) fn http(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
         http(method, format!("{}{path}", self.nodes()[node].url)).bearer_auth(self.token())

@@ -9,7 +9,7 @@ use inforce_protocol::{LeaseLength, MAX_LEASE};
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, LEASE, Worker, eventually, reader};
+use crate::harness::{Cluster, LEASE, Worker, eventually, leases_are_fixed, reader};
 
 /// For the commit, the vouches and the scheduler, on top of a lease.
 const SLACK: Duration = Duration::from_millis(500);
@@ -41,9 +41,10 @@ async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses(
     assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Allow, Allow));
 
     cluster.server(0).freeze();
+    let lease = if leases_are_fixed() { LEASE } else { cluster.longest_lease("server-1").await };
     let sent = Instant::now();
     let reply = cluster.write([ana.clone().revoke()]).await;
-    assert!(sent.elapsed() < LEASE + SLACK, "waited {:?}", sent.elapsed());
+    assert!(sent.elapsed() < lease + SLACK, "waited {:?}", sent.elapsed());
     assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Refused, Deny));
     assert_eq!((reply.caches, reply.fenced), (2, 1));
 
