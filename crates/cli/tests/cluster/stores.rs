@@ -197,6 +197,8 @@ async fn a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_
             "audit explain user:{user} member group:{parent} --store h --at {}",
             Timestamp::now()
         );
+        // Entries are timed to the millisecond, and the deletion must fall into a later one.
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
         assert_eq!(provider.send(Method::DELETE, &team, Value::Null).await.0, 204);
         cluster
             .inforce(&past)
