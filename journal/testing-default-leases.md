@@ -34,3 +34,12 @@ which is more than N2 allows. So that test needs a machine that is not overloade
 The traces also showed a defect that only adaptive leases have. The policy cuts a lease to what N2 leaves of the 2 s, but it counted from when the node *began* the batch. N2 counts from when the node finished.
 Leases so fell to 100 ms about 0.6 s too early, while the caches were at their busiest. In another of the 3 runs a server was fenced at that point, and a check waited 260 ms. The policy now counts as N2 does.
 We do not know which of the two causes failed the test.
+
+## What the first fixed pass found
+
+Of 256 tests, 254 passed. Neither failure has to do with leases.
+
+| test | cause |
+| --- | --- |
+| `a_leader_is_elected_however_slow_the_syncs_are` | **Open.** This test has no servers. With slow syncs, a node won the election after 5.7 s and gave up its term 4.4 s later. The next leader came 16 s after that, and the client's 30 s ran out before its write was in force. |
+| `a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_it` | The test asked about the moment just before a deletion, and the deletion was stamped with the same millisecond. It now lets that millisecond end. |
