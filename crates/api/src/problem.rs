@@ -154,6 +154,7 @@ impl From<Unanswerable> for Problem {
     fn from(why: Unanswerable) -> Self {
         let kind = match why {
             Unanswerable::NoStore | Unanswerable::NoModel => ProblemKind::NotFound,
+            Unanswerable::AmbiguousStore => ProblemKind::Conflict,
             Unanswerable::TooComplex => ProblemKind::TooComplex,
             _ => ProblemKind::BadRequest,
         };

@@ -144,7 +144,8 @@ pub struct StoreInfo {
     pub id: Ulid,
     /// Its name.
     pub name: StoreName,
-    /// Whether the name stands for this store. It does not if another had the name already.
+    /// Whether the name stands for this store. It does not while another has the name too, and
+    /// never if another had it first.
     pub answers_to_name: bool,
     /// When it was created, by the leader's clock.
     #[schema(value_type = String, format = DateTime)]
@@ -163,6 +164,9 @@ pub struct BoundGroups {
     pub relation: String,
     /// Whether the memberships from before the binding are still being copied.
     pub is_copying: bool,
+    /// Whether the store has been unbound, and the tuples are still being removed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_ending: bool,
 }
 
 /// `GET /v1/export`.

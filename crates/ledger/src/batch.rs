@@ -99,6 +99,7 @@ impl<'a> Batch<'a> {
             let reverse = self.reverse_pin.insert(self.reverse.pin());
             self.harmless = Harmless::of(self.stores, [self.view, reverse.view()], ops);
         }
+        self.copy_ahead(self.view, ops);
         for ops in ops.chunks(STRIDE) {
             Op::prefetch(self.view, ops);
             ops.iter().for_each(|op| self.push(op, unix_ms));

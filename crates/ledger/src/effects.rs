@@ -192,7 +192,7 @@ impl Pin {
             home.and_then(|(_, relation, space)| Some(view.edges(relation, view.id(space, from)?)));
         let of_stores = home
             .is_none()
-            .then(|| self.stores.facts(from))
+            .then(|| self.stores.called(from).flat_map(|it| self.stores.facts(&it.id)))
             .into_iter()
             .flatten()
             .filter(|it| it.kind == kind && it.from == from);

@@ -76,6 +76,12 @@ pub enum Hazard {
     LiftsBlock,
     /// The change would suspend an object whose members are only tuples, and so nobody.
     MereObject,
+    /// Several stores have that name.
+    AmbiguousStore,
+    /// The relation to bind has tuples already.
+    HasTuples,
+    /// The tuple's relation follows the directory.
+    Bound,
 }
 
 /// Why a request is refused.
@@ -140,6 +146,11 @@ impl Ledger {
 
     /// The first `leave` that deletes a bound tuple on which a block depends.
     fn first_unblocking(&self, ops: &[Op<'_>]) -> Option<usize> {
+        if let [Op::BindGroups { store, relation: None }] = *ops {
+            let labels = self.stores.bindings.get(&self.stores.find(store)?.id)?.labels;
+            let blocks = |id| self.stores.labels[&id].can_deny && self.names.has_tuples(Id(id));
+            return labels.into_iter().any(blocks).then_some(0);
+        }
         let leaves = || ops.iter().any(|op| matches!(op, Op::Leave { .. }));
         let reverse = (self.has_bound_stores() && leaves()).then(|| self.reverse.pin())?;
         let view = self.index.view();

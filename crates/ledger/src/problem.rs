@@ -55,7 +55,7 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
                  members; to prevent that, suspend {name:?} first"
             ),
         ),
-        Hazard::LiftsBlock => (
+        Hazard::LiftsBlock if !name.is_empty() => (
             ProblemKind::LiftsLockout,
             format!("a store's block reaches {name:?} through that group, and would be lifted"),
         ),
@@ -90,6 +90,22 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
             "a request may write 4 MiB of context, with about 100 bytes more for each condition and 32 for each value; split it",
         ),
         (Hazard::NoStore, _) => (NotFound, "there is no such store"),
+        (Hazard::AmbiguousStore, _) => {
+            (Conflict, "several stores have that name; use an id, or delete the others")
+        }
+        (Hazard::HasTuples, _) => {
+            (Conflict, "that relation has tuples of its own; delete them, or bind another")
+        }
+        (Hazard::Bound, _) => {
+            (Conflict, "that relation follows the directory; use `join` or `leave` instead")
+        }
+        (Hazard::Copying, Some(Op::BindGroups { .. })) => {
+            (Unavailable, "the store's memberships are being copied or removed; send it again")
+        }
+        (Hazard::LiftsBlock, _) => (
+            ProblemKind::LiftsLockout,
+            "unbinding removes the memberships from the store, and blocks may depend on them",
+        ),
         (Hazard::NoModel, _) => (NotFound, "the store has no model, or none with that id"),
         (Hazard::NewestModel, _) => {
             (Conflict, "the newest model cannot be retired; write another first")
@@ -104,8 +120,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
             (Unavailable, "the tuples that this model follows are being indexed; send it again")
         }
         (Hazard::CannotBind, _) => {
-            let needs =
-                "the newest model's type `group` must have that relation, and admit `user` in it";
+            let needs = "the newest model's type `group` must have that relation, and admit `user` in it; the store must be bound to no other";
             return (
                 Conflict,
                 format!("{needs}; and at most {MAX_BOUND_STORES} stores may be bound"),

@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{FactKind, StoreInfo, Ulid, time};
-use inforce_index::relate::plan;
+use inforce_index::relate::{Unanswerable, plan};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{Plan, SubjectName};
 use inforce_protocol::Position;
@@ -54,6 +54,9 @@ pub fn condition_bytes(context: &str) -> usize {
 /// The most labels of a store, those of retired models included while they have tuples.
 pub const MAX_LABELS: usize = 20_000;
 
+/// The `action` of a [`FactKind::Store`] for a name that the store has, and does not answer to.
+const NAMESAKE: &str = "namesake";
+
 /// The relations in which tuples are at home.
 const HOMES: [Relation; 2] = [Relation::Objects, Relation::Usersets];
 
@@ -61,8 +64,8 @@ const HOMES: [Relation; 2] = [Relation::Objects, Relation::Usersets];
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Stores {
     pub(crate) by_id: OrdMap<String, Store>,
-    /// The id of the store that answers to each name.
-    pub(crate) by_name: OrdMap<String, String>,
+    /// The ids of the stores that have each name, unless that is spelled like an id.
+    pub(crate) by_name: OrdMap<String, OrdSet<String>>,
     /// By the id of their records.
     pub(crate) labels: OrdMap<u32, Label>,
     pub(crate) sweep: Sweep,
@@ -76,7 +79,8 @@ pub(crate) struct Stores {
 pub struct Store {
     pub(crate) id: String,
     pub(crate) name: String,
-    pub(crate) answers_to_name: bool,
+    /// No other store had its name when it was created.
+    pub(crate) owns_name: bool,
     pub(crate) created_ms: u64,
     /// Those that answer, the newest first.
     pub(crate) models: Vec<Arc<Model>>,
@@ -139,21 +143,44 @@ pub(crate) struct Home {
 }
 
 impl Stores {
-    /// The store that answers to this id or name.
-    pub(crate) fn find(&self, store: &str) -> Option<&Store> {
-        self.by_id.get(self.by_name.get(store).map_or(store, String::as_str))
+    /// The store that answers to this id or name. A name never passes from one store to another
+    /// that had it at the same time, since the applications and scopes that use it mean the first.
+    pub(crate) fn resolve(&self, store: &str) -> Result<&Store, Unanswerable> {
+        let found = match self.by_name.get(store) {
+            None => self.by_id.get(store),
+            Some(ids) if ids.len() > 1 => return Err(Unanswerable::AmbiguousStore),
+            Some(ids) => ids.get_min().map(|id| &self.by_id[id]).filter(|it| it.owns_name),
+        };
+        found.ok_or(Unanswerable::NoStore)
     }
 
-    /// What the audit trail says of that store: what it answers to, by which models, and which
-    /// of its tuples may have conditions.
-    pub(crate) fn facts(&self, store: &str) -> BTreeSet<Fact<String>> {
-        let Some(Store { id, name, answers_to_name, models, labels, .. }) = self.find(store) else {
+    /// The same, for a caller that need not know why there is none.
+    pub(crate) fn find(&self, store: &str) -> Option<&Store> {
+        self.resolve(store).ok()
+    }
+
+    /// The stores that have this id or name.
+    pub(crate) fn called(&self, store: &str) -> impl Iterator<Item = &Store> + use<'_> {
+        let named = self.by_name.get(store).into_iter().flatten().map(|id| &self.by_id[id]);
+        named.chain(self.by_id.get(store))
+    }
+
+    /// Whether the name of `store` stands for it.
+    pub(crate) fn answers_to_name(&self, store: &Store) -> bool {
+        self.find(&store.name).is_some_and(|it| store.owns_name && it.id == store.id)
+    }
+
+    /// What the audit trail says of the store with this id: what it is called, by which models it
+    /// answers, and which of its tuples may have conditions.
+    pub(crate) fn facts(&self, id: &str) -> BTreeSet<Fact<String>> {
+        let Some(Store { id, name, owns_name, models, labels, .. }) = self.by_id.get(id) else {
             return BTreeSet::new();
         };
-        let names = [id].into_iter().chain(answers_to_name.then_some(name));
-        let names = names.map(|from| {
-            Fact { kind: FactKind::Store, from: from.as_str(), action: "", to: id.as_str() }.owned()
-        });
+        let called =
+            |from, action| Fact { kind: FactKind::Store, from, action, to: id.as_str() }.owned();
+        let claim = if *owns_name { "" } else { NAMESAKE };
+        let by_name = self.by_name.contains_key(name).then(|| called(name.as_str(), claim));
+        let names = [called(id.as_str(), "")].into_iter().chain(by_name);
         let models = models.iter().map(|model| {
             let (action, to) = (model.nth.to_string(), model.id.clone());
             Fact { kind: FactKind::Model, from: id.clone(), action, to }
@@ -224,12 +251,12 @@ impl Home {
 }
 
 impl Store {
-    /// What the API says of it.
+    /// What the API says of it, but for what depends on other stores and on the directory.
     pub fn info(&self) -> StoreInfo {
         StoreInfo {
             id: ulid(&self.id),
             name: self.name.parse().expect("names are validated before the log"),
-            answers_to_name: self.answers_to_name,
+            answers_to_name: self.owns_name,
             created_at: time(self.created_ms),
             models: self.models.iter().map(|model| model.id()).collect(),
             groups: None,

@@ -15,6 +15,8 @@ pub enum Unanswerable {
     Malformed(#[from] Malformed),
     #[error("there is no such store")]
     NoStore,
+    #[error("several stores have that name; use an id, or delete the others")]
+    AmbiguousStore,
     #[error("the store has no such model, or it has been retired")]
     NoModel,
     #[error("the model does not define this relation for the object's type")]
@@ -47,6 +49,7 @@ impl Unanswerable {
             Self::Malformed(Malformed::Relation) => "malformed_relation",
             Self::Malformed(Malformed::Object) => "malformed_object",
             Self::NoStore => "no_store",
+            Self::AmbiguousStore => "ambiguous_store",
             Self::NoModel => "no_model",
             Self::UnknownRelation => "unknown_relation",
             Self::UnknownUser => "unknown_user",
@@ -77,6 +80,7 @@ impl Unanswerable {
             Self::Malformed(Malformed::Relation),
             Self::Malformed(Malformed::Object),
             Self::NoStore,
+            Self::AmbiguousStore,
             Self::NoModel,
             Self::UnknownRelation,
             Self::UnknownUser,

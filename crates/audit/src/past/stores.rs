@@ -80,15 +80,19 @@ impl Reader {
     ) -> Result<PastModel, ReadError> {
         let facts =
             |kind, from: &str| self.facts_at(position, [(kind, from.to_owned())].into(), present);
-        let store =
-            facts(FactKind::Store, scope.store)?.pop_first().ok_or(Unanswerable::NoStore)?.to;
+        let mut called = facts(FactKind::Store, scope.store)?;
+        if called.len() > 1 {
+            return Err(Unanswerable::AmbiguousStore.into());
+        }
+        let owner = called.pop_first().filter(|it| it.action.is_empty());
+        let store = owner.ok_or(Unanswerable::NoStore)?.to;
         let models = facts(FactKind::Model, &store)?.into_iter();
         let models = models.filter(|it| scope.model.is_none_or(|id| it.to == id));
         let model =
             models.max_by_key(|it| it.action.parse::<u64>().ok()).ok_or(Unanswerable::NoModel)?;
         // By the whole fact, since an id can be used again once its model is retired.
         let still_answers = present.facts(FactKind::Model, &store).any(|it| it == model);
-        let json = match present.store(&store).and_then(|it| it.model(Some(&model.to))) {
+        let json = match present.store(&store).ok().and_then(|it| it.model(Some(&model.to))) {
             Some(answering) if still_answers => answering.json().to_owned(),
             _ => self.definition(&model, position)?,
         };

@@ -4,13 +4,13 @@ mod bookmark;
 mod source;
 
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use inforce_api::client::Client;
-use inforce_api::{Reason, WriteRequest};
+use inforce_api::{Change, Reason, StoreName, StoresQuery, WriteRequest};
 use inforce_protocol::{Position, Token};
 use serde::Serialize;
 
@@ -92,7 +92,11 @@ pub(super) async fn send(
             let id = format!("import-{run}-{}", batch.end).parse()?;
             let request = WriteRequest::new(batch.changes);
             let request = WriteRequest { id, reason: reason.clone(), ..request };
-            anyhow::Ok((batch.end, client.write(&request).await?))
+            let reply = client.write(&request).await?;
+            if let [Change::BindGroups { store, .. }] = &request.changes[..] {
+                wait_for_copy(client, store).await?;
+            }
+            anyhow::Ok((batch.end, reply))
         })
         .buffered(in_flight);
     while let Some(reply) = replies.next().await {
@@ -109,6 +113,18 @@ pub(super) async fn send(
     anyhow::ensure!(bookmark.grants_done() == grants, "the file changed during the import");
     bookmark.finish();
     Ok(Imported { grants, position: last.position, token: last.token })
+}
+
+/// A block may reach people through a bound group, so no tuple may grant before they are all in it.
+async fn wait_for_copy(client: &Client, store: &StoreName) -> Result<()> {
+    let query = StoresQuery { store: Some(store.clone()), ..StoresQuery::default() };
+    loop {
+        let page = client.stores(&query).await?;
+        if !page.stores.iter().flat_map(|it| &it.groups).any(|it| it.is_copying) {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Drawn only on a terminal.

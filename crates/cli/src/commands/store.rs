@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Change, ModelQuery, Name, StoreInfo, StoreName, StoresQuery, Ulid, WriteRequest,
+    BoundGroups, Change, ModelQuery, Name, StoreInfo, StoreName, StoresQuery, Ulid, WriteRequest,
 };
 
 use super::change::{Guarded, Previewable};
@@ -37,6 +37,7 @@ pub(crate) enum StoreCommand {
     },
     /// Keep a tuple for each membership of a group/NAME, such as those that come through SCIM
     ///
+    /// The relation must have no tuples, and only the directory changes it from then on.
     /// The memberships so far are copied in the background. `inforce store list` shows when that is over.
     #[command(after_help = "Example:\n  inforce store bind hospital member --cluster demo")]
     Bind {
@@ -47,13 +48,15 @@ pub(crate) enum StoreCommand {
         #[command(flatten)]
         write: Previewable,
     },
-    /// Stop following the memberships. Their tuples stay
+    /// Stop following the memberships, and remove their tuples
+    ///
+    /// They are removed in the background. `inforce store list` shows when that is over.
     #[command(after_help = "Example:\n  inforce store unbind hospital --cluster demo")]
     Unbind {
         /// Its id or name.
         store: StoreName,
         #[command(flatten)]
-        write: Previewable,
+        write: Guarded,
     },
     /// List the stores, and the models that answer in each
     #[command(after_help = "Example:\n  inforce store list --cluster demo")]
@@ -120,7 +123,8 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
             send(Change::BindGroups { store, relation: Some(relation) }, write, output).await
         }
         StoreCommand::Unbind { store, write } => {
-            send(Change::BindGroups { store, relation: None }, write, output).await
+            let change = Change::BindGroups { store, relation: None };
+            write.send(WriteRequest::new(vec![change]), output).await
         }
         StoreCommand::Ask(list) => lists::run(list, output).await.map(|()| ExitCode::SUCCESS),
         StoreCommand::Migrate(args) => migrate::run(args, output).await.map(|()| ExitCode::SUCCESS),
@@ -166,7 +170,11 @@ fn describe(StoreInfo { id, name, models, groups, .. }: &StoreInfo) -> String {
         format!("\n  model {model}{}", if nth == 0 { " (newest)" } else { "" })
     });
     let groups = groups.iter().map(|it| {
-        let verb = if it.is_copying { "is still copying" } else { "follows" };
+        let verb = match it {
+            BoundGroups { is_copying: true, .. } => "is still copying",
+            BoundGroups { is_ending: true, .. } => "is still removing",
+            _ => "follows",
+        };
         format!("\n  group#{} {verb} the memberships", harmless(&it.relation))
     });
     format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups)))

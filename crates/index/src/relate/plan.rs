@@ -65,6 +65,10 @@ pub(super) struct Chosen {
 /// The entry of a label.
 pub const ANCHOR: Entry = (0, [0, 0]);
 
+/// The entry of a name that several stores have.
+pub const AMBIGUOUS_STORE: Entry = (0, [NO_STORE, NO_MODEL]);
+const NO_STORE: u32 = NO_MODEL;
+
 /// The entry of a model.
 pub fn model_entry(model: ModelNumber) -> Entry {
     (0, [model.0, 0])
@@ -154,6 +158,9 @@ pub(super) fn choose(
 ) -> Result<Chosen, Stop> {
     let record = find(source, &[STORE, store])?.ok_or(Unanswerable::NoStore)?;
     let (flags, [store, newest]) = entry(source, record, 0)?;
+    if store == NO_STORE {
+        return Err(Unanswerable::AmbiguousStore.into());
+    }
     let number = match model {
         Some(id) => match source.find(Space::Action, &model_name(Id(store), id))? {
             Some(record) => entry(source, record, 0)?.1[0],

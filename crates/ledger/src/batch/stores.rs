@@ -3,6 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
+use imbl::OrdSet;
+use inforce_api::Ulid;
+use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, Entry, ModelNumber};
 use inforce_index::{Id, Relation, Space};
 use inforce_model::Plan;
@@ -14,7 +17,7 @@ use crate::stores::{Binding, Label, MAX_MODELS, Mirror, Model, Store};
 impl Batch<'_> {
     /// Makes a change that [stands alone](Op::stands_alone). `created` is the id of what it creates.
     pub(crate) fn restructure(&mut self, op: &Op<'_>, created: &str, unix_ms: u64) {
-        let store = op.store().unwrap_or(created);
+        let store = &op.store().map_or_else(|| created.to_owned(), |it| self.judged(it).id);
         let before = self.stores.facts(store);
         match *op {
             Op::CreateStore { name, .. } => self.create_store(created, name, unix_ms),
@@ -47,26 +50,38 @@ impl Batch<'_> {
     }
 
     fn create_store(&mut self, id: &str, name: &str, created_ms: u64) {
-        let answers_to_name = self.stores.is_free(name);
-        if answers_to_name {
-            self.stores.by_name.insert(name.to_owned(), id.to_owned());
+        let owns_name = self.stores.is_free(name);
+        let store = Store {
+            id: id.into(),
+            name: name.into(),
+            owns_name,
+            created_ms,
+            models: Vec::new(),
+            labels: OrdSet::new(),
+        };
+        // An id must never be mistaken for a name.
+        if name.parse::<Ulid>().is_err() {
+            self.stores.by_name.entry(name.into()).or_default().insert(id.into());
         }
-        let (id, name, models, labels) = (id.into(), name.into(), Vec::new(), Default::default());
-        self.save(Store { id, name, answers_to_name, created_ms, models, labels });
+        self.save(store);
     }
 
     fn bind(&mut self, store: &mut Store, relation: Option<&str>) {
-        self.stores.bindings.remove(&store.id);
-        if let Some(relation) = relation {
-            let labels = Binding::label_names(relation).map(|name| self.label_id(store, &name));
-            self.stores.bindings.insert(store.id.clone(), Binding::new(relation, labels));
+        match (self.stores.bindings.get_mut(&store.id), relation) {
+            (Some(binding), Some(relation)) if binding.follows(relation) => {}
+            (_, Some(relation)) => {
+                let labels = Binding::label_names(relation).map(|name| self.label_id(store, &name));
+                self.stores.bindings.insert(store.id.clone(), Binding::new(relation, labels));
+            }
+            (Some(binding), None) => binding.end(),
+            (None, None) => {}
         }
     }
 
     /// The store stops answering at once. Its tuples are left to the sweep.
     fn delete_store(&mut self, store: &str) {
         let store = self.judged(store);
-        self.records_of(&store).into_iter().for_each(|record| _ = self.erase(record));
+        self.point(&store.id, None);
         store.models.iter().for_each(|model| self.erase_model(model));
         for &id in &store.labels {
             if self.is_idle(id) {
@@ -79,8 +94,12 @@ impl Batch<'_> {
         }
         self.stores.by_id.remove(&store.id);
         self.stores.bindings.remove(&store.id);
-        if store.answers_to_name {
-            self.stores.by_name.remove(&store.name);
+        if let Some(namesakes) = self.stores.by_name.get_mut(&store.name) {
+            namesakes.remove(&store.id);
+            if namesakes.is_empty() {
+                self.stores.by_name.remove(&store.name);
+            }
+            self.point_name(&store.name);
         }
     }
 
@@ -101,7 +120,7 @@ impl Batch<'_> {
 
     fn write_model(&mut self, store: &mut Store, id: &str, json: &str) -> Model {
         let plan = Plan::compile(json).expect("the model has been judged");
-        let owner = self.records_of(store)[0];
+        let owner = self.store_record(&store.id);
         let record = self.built_id(Space::Action, &plan::model_name(owner, id));
         let nth = self.stores.models_written;
         self.stores.models_written += 1;
@@ -151,21 +170,40 @@ impl Batch<'_> {
     }
 
     fn save(&mut self, store: Store) {
-        let records = self.records_of(&store);
-        let newest = store.models.first().map(|it| ModelNumber::of(it.nth));
-        let has_conditions = store.labels.iter().any(|id| self.stores.labels[id].has_conditions);
-        let entry = plan::store_entry(records[0], newest, has_conditions);
-        for record in records {
-            self.erase(record);
-            self.fill(record, [entry]);
-        }
+        let entry = self.entry_of(&store);
+        self.point(&store.id, Some(entry));
+        let name = store.name.clone();
         self.stores.by_id.insert(store.id.clone(), store);
+        if self.stores.by_name.contains_key(&name) {
+            self.point_name(&name);
+        }
     }
 
-    /// The record by the store's id, and then any by its name.
-    fn records_of(&mut self, store: &Store) -> Vec<Id> {
-        let names = [&store.id].into_iter().chain(store.answers_to_name.then_some(&store.name));
-        names.map(|name| self.built_id(Space::Action, &plan::store_name(name))).collect()
+    /// Has checks resolve `name` as the ledger does.
+    fn point_name(&mut self, name: &str) {
+        let entry = match self.stores.resolve(name).cloned() {
+            Ok(store) => Some(self.entry_of(&store)),
+            Err(Unanswerable::AmbiguousStore) => Some(plan::AMBIGUOUS_STORE),
+            Err(_) => None,
+        };
+        self.point(name, entry);
+    }
+
+    /// Says what a check finds under a store's id or name.
+    fn point(&mut self, key: &str, entry: Option<Entry>) {
+        let record = self.store_record(key);
+        self.erase(record);
+        self.fill(record, entry);
+    }
+
+    fn entry_of(&mut self, store: &Store) -> Entry {
+        let newest = store.models.first().map(|it| ModelNumber::of(it.nth));
+        let has_conditions = store.labels.iter().any(|id| self.stores.labels[id].has_conditions);
+        plan::store_entry(self.store_record(&store.id), newest, has_conditions)
+    }
+
+    fn store_record(&mut self, key: &str) -> Id {
+        self.built_id(Space::Action, &plan::store_name(key))
     }
 
     fn judged(&self, store: &str) -> Store {

@@ -1,8 +1,14 @@
-//! A relation that follows the directory: each membership of a `group/…` is also a tuple.
+//! A relation that is a view of the directory: it has a tuple for each membership of a `group/…`,
+//! and no other but tombstones.
 //!
 //! The tuples are real, and change at the membership's own position. So checks, lists, receipts and
-//! the audit trail need know nothing of bindings.
+//! the audit trail need know nothing of bindings. The view stays true because it starts empty, only
+//! the directory changes it, and it ends empty.
+//!
+//! Filling and emptying it take many entries. Meanwhile a person has all their groups in the store
+//! or none, so nobody has one group's access without another group's block.
 
+use foldhash::HashSet;
 use inforce_api::{BoundGroups, TypedId};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use serde::{Deserialize, Serialize};
@@ -10,34 +16,68 @@ use serde::{Deserialize, Serialize};
 use super::Stores;
 use crate::batch::Batch;
 use crate::pin::name_of;
+use crate::{Op, TupleKey};
 
 /// The most stores that follow the directory. Each adds to the cost of every `join` and `leave`.
 pub const MAX_BOUND_STORES: usize = 2;
 
-/// The records and memberships that one entry copies. It may take as many again to finish a member.
+/// The records and edges that one entry reads. It may take as many again to finish a subject.
 const READS: usize = 10_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Binding {
-    relation: String,
+    pub(super) relation: String,
     /// The labels for a member that is a user, and for one that is a group.
     pub(crate) labels: [u32; 2],
-    /// Where the copy of the earlier memberships goes on, unless it is over.
-    cursor: Option<Cursor>,
+    phase: Phase,
+    /// Where the phase goes on.
+    cursor: Cursor,
 }
 
-/// Groups within groups come first, and then each user's memberships together. So the copy never
-/// gives somebody one group's access before another group's block.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// A binding goes through these in order. Groups within groups come first and go last, since they
+/// give nobody anything by themselves.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Phase {
+    CopyingGroups,
+    CopyingUsers,
+    Following,
+    RemovingUsers,
+    RemovingGroups,
+    Over,
+}
+
+/// An edge, by the subject whose record holds it and by its other end.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Cursor {
-    is_at_users: bool,
-    member: u32,
-    group: u32,
+    subject: u32,
+    end: u32,
+}
+
+impl Phase {
+    fn next(self) -> Self {
+        match self {
+            Self::CopyingGroups => Self::CopyingUsers,
+            Self::CopyingUsers => Self::Following,
+            Self::Following => Self::RemovingUsers,
+            Self::RemovingUsers => Self::RemovingGroups,
+            Self::RemovingGroups | Self::Over => Self::Over,
+        }
+    }
+
+    /// The home of the tuples that it copies or removes, if it does either.
+    fn home(self) -> Option<Relation> {
+        match self {
+            Self::CopyingUsers | Self::RemovingUsers => Some(Relation::Objects),
+            Self::CopyingGroups | Self::RemovingGroups => Some(Relation::Usersets),
+            Self::Following | Self::Over => None,
+        }
+    }
 }
 
 impl Binding {
     pub(crate) fn new(relation: &str, labels: [u32; 2]) -> Self {
-        Self { relation: relation.to_owned(), labels, cursor: Some(Cursor::default()) }
+        let relation = relation.to_owned();
+        Self { relation, labels, phase: Phase::CopyingGroups, cursor: Cursor::default() }
     }
 
     /// The names of its labels.
@@ -46,81 +86,168 @@ impl Binding {
     }
 
     pub(crate) fn info(&self) -> BoundGroups {
-        BoundGroups { relation: self.relation.clone(), is_copying: self.is_copying() }
+        BoundGroups {
+            relation: self.relation.clone(),
+            is_copying: self.is_copying(),
+            is_ending: self.is_ending(),
+        }
     }
 
-    pub(crate) fn is_copying(&self) -> bool {
-        self.cursor.is_some()
+    pub(crate) fn needs_sweep(&self) -> bool {
+        self.phase != Phase::Following
+    }
+
+    pub(super) fn is_copying(&self) -> bool {
+        self.phase < Phase::Following
+    }
+
+    pub(super) fn is_ending(&self) -> bool {
+        self.phase > Phase::Following
+    }
+
+    /// Whether it is bound to `relation`, and is to stay so.
+    pub(crate) fn follows(&self, relation: &str) -> bool {
+        self.relation == relation && !self.is_ending()
+    }
+
+    /// Starts to remove the tuples, unless that is under way.
+    pub(crate) fn end(&mut self) {
+        if !self.is_ending() {
+            self.enter(Phase::RemovingUsers);
+        }
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        self.phase = phase;
+        self.cursor = Cursor::default();
+    }
+
+    /// The edge of a tuple that is at home in `home`.
+    fn edge(&self, home: Relation, from: Id, end: Id) -> Edge {
+        Edge::tuple(home, from, Id(self.labels[usize::from(home == Relation::Usersets)]), end)
     }
 
     /// The tuple for a `membership` whose member and group have these names.
-    fn tuple(&self, membership: Edge, names: [&str; 2]) -> Option<Edge> {
+    fn tuple(&self, Edge { from: member, to: group, .. }: Edge, names: [&str; 2]) -> Option<Edge> {
         let typed = |name| TypedId::of_subject(name).filter(|it| it.id != "*");
         match names.map(|name| typed(name).map(|it| it.kind)) {
-            [Some("user"), Some("group")] => Some(Edge::tuple(
-                Relation::Objects,
-                membership.from,
-                Id(self.labels[0]),
-                membership.to,
-            )),
-            [Some("group"), Some("group")] if names[0] != names[1] => Some(Edge::tuple(
-                Relation::Usersets,
-                membership.to,
-                Id(self.labels[1]),
-                membership.from,
-            )),
+            [Some("user"), Some("group")] => Some(self.edge(Relation::Objects, member, group)),
+            [Some("group"), Some("group")] if names[0] != names[1] => {
+                Some(self.edge(Relation::Usersets, group, member))
+            }
             _ => None,
         }
     }
 
-    /// The tuples for the next memberships.
+    /// The same for a membership that `view` has.
+    fn tuple_in(&self, view: View<'_>, membership: Edge) -> Option<Edge> {
+        let names = [membership.from, membership.to].map(|id| name_of(view, Space::Subject, id));
+        self.tuple(membership, [&names[0], &names[1]])
+    }
+
+    /// Whether the removal has gone past `tuple`, which must then not come back.
+    fn has_removed(&self, tuple: Edge) -> bool {
+        let is_users = tuple.relation == Relation::Objects;
+        let phase = if is_users { Phase::RemovingUsers } else { Phase::RemovingGroups };
+        let place = Cursor { subject: tuple.from.0, end: tuple.action.0 };
+        (phase, place) < (self.phase, self.cursor)
+    }
+
+    /// The next tuples to copy or, if it is ending, to remove.
     fn advance(&mut self, view: View<'_>) -> Vec<Edge> {
-        let (mut tuples, mut reads) = (Vec::new(), 0);
-        while let Some(cursor @ Cursor { is_at_users, member, group }) =
-            self.cursor.filter(|_| reads < READS)
-        {
-            if member >= view.id_limit(Space::Subject) {
-                self.cursor =
-                    (!is_at_users).then_some(Cursor { is_at_users: true, member: 0, group: 0 });
+        let mut tuples = Vec::new();
+        let mut reads = 0;
+        while let Some(home) = self.phase.home().filter(|_| reads < READS) {
+            let Cursor { subject, end } = self.cursor;
+            if subject >= view.id_limit(Space::Subject) {
+                self.enter(self.phase.next());
                 continue;
             }
-            let mut memberships =
-                view.edges_from(Edge::link(Relation::Groups, Id(member), Id(group)));
-            for membership in memberships.by_ref().take(READS) {
-                let names =
-                    [membership.from, membership.to].map(|id| name_of(view, Space::Subject, id));
-                let tuple = self.tuple(membership, [&names[0], &names[1]]);
-                tuples.extend(tuple.filter(|it| is_at_users == (it.relation == Relation::Objects)));
-                reads += 1;
-            }
-            self.cursor = Some(match memberships.next() {
-                Some(next) => Cursor { group: next.to.0, ..cursor },
-                None => Cursor { member: member + 1, group: 0, ..cursor },
-            });
+            let rest = if self.is_ending() {
+                let first = self.edge(home, Id(subject), Id(end));
+                let mut edges = view.edges_from(first).take_while(|it| it.to == first.to);
+                tuples.extend(edges.by_ref().take(READS).inspect(|_| reads += 1));
+                edges.next().map(|tuple| tuple.action)
+            } else {
+                let mut edges = view.edges_from(Edge::link(Relation::Groups, Id(subject), Id(end)));
+                let memberships = edges.by_ref().take(READS).inspect(|_| reads += 1);
+                let copies = memberships.filter_map(|it| self.tuple_in(view, it));
+                tuples.extend(copies.filter(|it| it.relation == home));
+                edges.next().map(|membership| membership.to)
+            };
+            self.cursor = match rest {
+                Some(Id(end)) => Cursor { subject, end },
+                None => Cursor { subject: subject + 1, end: 0 },
+            };
             reads += 1;
         }
         tuples
+    }
+
+    /// The tuples that the copy still owes to the memberships above both ends of each `join`.
+    fn owed_to(&self, view: View<'_>, ops: &[Op<'_>]) -> Vec<Edge> {
+        let ends = ops.iter().filter_map(|op| match *op {
+            Op::Join { subject, group } if group.starts_with("group/") => Some([subject, group]),
+            _ => None,
+        });
+        let ids = ends.flatten().filter_map(|name| view.id(Space::Subject, name));
+        let mut unvisited = Vec::from_iter(ids);
+        let mut seen = HashSet::default();
+        let mut owed = Vec::new();
+        while let Some(member) = unvisited.pop() {
+            if !seen.insert(member) {
+                continue;
+            }
+            for membership in view.edges(Relation::Groups, member) {
+                let Some(tuple) = self.tuple_in(view, membership) else { continue };
+                owed.extend((!view.contains(tuple)).then_some(tuple));
+                unvisited.push(membership.to);
+            }
+        }
+        owed
     }
 }
 
 impl Stores {
     /// The tuples for a `membership` whose member and group have these names.
     pub(crate) fn bound_tuples(&self, membership: Edge, names: [&str; 2]) -> Vec<Edge> {
-        self.bindings.values().filter_map(|it| it.tuple(membership, names)).collect()
+        let of = |it: &Binding| it.tuple(membership, names).filter(|&tuple| !it.has_removed(tuple));
+        self.bindings.values().filter_map(of).collect()
     }
 
     /// Whether a binding has this label.
     pub(crate) fn is_bound(&self, label: Id) -> bool {
         self.bindings.values().any(|it| it.labels.contains(&label.0))
     }
+
+    /// Whether a tuple is of a bound relation, whatever its kind of user.
+    pub(super) fn is_in_view(&self, tuple: TupleKey<'_>) -> bool {
+        let binding = || self.bindings.get(&self.find(tuple.store)?.id);
+        tuple.object.starts_with("group:")
+            && binding().is_some_and(|it| it.relation == tuple.relation)
+    }
 }
 
 impl Batch<'_> {
-    /// Copies the next memberships for a new binding, and says whether there is one.
-    pub(super) fn copy_memberships(&mut self, view: View<'_>) -> bool {
-        let copying = self.stores.bindings.iter().find(|it| it.1.is_copying());
-        let Some(store) = copying.map(|it| it.0.clone()) else { return false };
-        self.stores.bindings[&store].advance(view).into_iter().for_each(|tuple| self.add(tuple));
+    /// Copies or removes the next tuples of a binding, and says whether one needed that.
+    pub(super) fn sweep_binding(&mut self, view: View<'_>) -> bool {
+        let unsettled = self.stores.bindings.iter().find(|it| it.1.needs_sweep());
+        let Some(store) = unsettled.map(|it| it.0.clone()) else { return false };
+        let binding = &mut self.stores.bindings[&store];
+        let step = if binding.is_ending() { Self::remove } else { Self::add };
+        let tuples = binding.advance(view);
+        if binding.phase == Phase::Over {
+            self.stores.bindings.remove(&store);
+        }
+        tuples.into_iter().for_each(|tuple| step(self, tuple));
         true
+    }
+
+    /// Copies ahead for those whom `ops` make members, since a `join` is in force at once. This comes
+    /// before the first of `ops`, any of which may undo it.
+    pub(crate) fn copy_ahead(&mut self, view: View<'_>, ops: &[Op<'_>]) {
+        let copying = self.stores.bindings.values().filter(|it| it.is_copying());
+        let owed = Vec::from_iter(copying.flat_map(|it| it.owed_to(view, ops)));
+        owed.into_iter().for_each(|tuple| self.add(tuple));
     }
 }

@@ -9,7 +9,8 @@ use crate::Pin;
 use crate::pin::prefetched;
 
 impl Pin {
-    /// Creates `store`, writes the models that answer, and then the tuples that any of those admits.
+    /// Creates `store`, writes the models that answer and any binding, and then the tuples that any
+    /// of those models admits. The memberships of a bound relation are the directory's to give.
     ///
     /// The tuples that can deny come first, so that half an import lifts no block. A block that
     /// no model admits is there too: an import must stop at it, since an old model may come back.
@@ -23,11 +24,13 @@ impl Pin {
             let definition = model.json.parse().expect("it has been compiled");
             Change::WriteModel { store: id(), definition, id: Some(model.id()) }
         }));
-        let relation = self.stores.bindings.get(&store.id).map(|it| it.info().relation);
-        let binding =
-            relation.map(|it| Change::BindGroups { store: id(), relation: it.parse().ok() });
+        let binding = self.stores.bindings.get(&store.id).filter(|it| !it.is_ending());
+        heading.extend(
+            binding
+                .map(|it| Change::BindGroups { store: id(), relation: it.relation.parse().ok() }),
+        );
         let tuples = [true, false].into_iter().flat_map(|denying| self.writes(store, denying));
-        heading.into_iter().chain(tuples).chain(binding)
+        heading.into_iter().chain(tuples)
     }
 
     fn writes<'a>(
@@ -47,7 +50,8 @@ impl Pin {
 
     /// A tuple names its model only if the newest does not admit it.
     fn write(&self, store: &Store, edge: Edge) -> Option<Change> {
-        let (tuple, view) = (self.tuple(edge)?, self.index.view());
+        let view = self.index.view();
+        let tuple = self.tuple(edge).filter(|it| !it.is_bound)?;
         let condition = tuple.condition.as_ref().map(|it| (&*it.name, &*it.context));
         match store.models.iter().position(|it| it.admits(view, edge.to, condition) == Ok(true)) {
             Some(nth) => tuple.write((nth > 0).then(|| store.models[nth].id())),

@@ -5,6 +5,7 @@
 
 use inforce_api::{Change, Problem, ProblemKind, Ulid};
 use inforce_condition::ContextError;
+use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::{Id, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
@@ -30,17 +31,20 @@ pub fn type_check(changes: &[Change]) -> Result<(), Problem> {
 impl Ledger {
     /// The first of `changes` that its store cannot take, and why.
     pub(crate) fn first_unfit(&self, changes: &[Op<'_>]) -> Option<(Hazard, usize)> {
+        let has_joins = changes.iter().any(|op| matches!(op, Op::Join { .. }));
         let mut bytes = 0;
         let mut judge = |op: &Op<'_>| match *op {
             Op::WriteTuple { tuple, model, strict, condition, .. } => {
                 bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
+                self.may_touch(op, has_joins)?;
                 self.admits(tuple, model, condition)?;
                 unless(strict && self.has(tuple), Hazard::TupleExists)
             }
             Op::DeleteTuple { tuple, strict } => {
                 self.store(tuple.store)?;
                 tuple.parse().map_err(|_| Hazard::MalformedTuple)?;
+                self.may_touch(op, has_joins)?;
                 unless(strict && !self.has(tuple), Hazard::NoTuple)
             }
             _ if op.stands_alone() && changes.len() > 1 => Err(Hazard::NotAlone),
@@ -76,7 +80,10 @@ impl Ledger {
     }
 
     fn store(&self, store: &str) -> Result<&Store, Hazard> {
-        self.stores.find(store).ok_or(Hazard::NoStore)
+        self.stores.resolve(store).map_err(|why| match why {
+            Unanswerable::AmbiguousStore => Hazard::AmbiguousStore,
+            _ => Hazard::NoStore,
+        })
     }
 
     fn has(&self, tuple: TupleKey<'_>) -> bool {
@@ -124,14 +131,37 @@ impl Ledger {
         }
     }
 
+    /// A view starts empty, since no index could tell its strays from its members in one entry.
     fn may_bind(&self, store: &Store, relation: Option<&str>) -> Result<(), Hazard> {
-        let Some(relation) = relation else { return Ok(()) };
+        let binding = self.stores.bindings.get(&store.id);
+        let Some(relation) = relation else {
+            return unless(binding.is_some_and(Binding::is_copying), Hazard::Copying);
+        };
+        if let Some(binding) = binding {
+            unless(binding.is_ending(), Hazard::Copying)?;
+            return unless(!binding.follows(relation), Hazard::CannotBind);
+        }
         let model = store.model(None).ok_or(Hazard::NoModel)?;
         Tuple::parse("user:any", relation, "group:any").map_err(|_| Hazard::CannotBind)?;
         let label = store.label(self.index.view(), &Binding::label_names(relation)[0]);
         let admits_users = label.is_some_and(|Id(id)| model.admitted.binary_search(&id).is_ok());
-        let others = self.stores.bindings.keys().filter(|&id| *id != store.id).count();
-        unless(!admits_users || others >= MAX_BOUND_STORES, Hazard::CannotBind)
+        let is_full = self.stores.bindings.len() >= MAX_BOUND_STORES;
+        unless(!admits_users || is_full, Hazard::CannotBind)?;
+        let prefix = format!("group#{relation}@");
+        let is_own = |id: &&u32| self.stores.labels[*id].name.starts_with(&prefix);
+        let mut labels = store.labels.iter().filter(is_own);
+        unless(labels.any(|&id| self.names.has_tuples(Id(id))), Hazard::HasTuples)
+    }
+
+    /// Only the directory changes a bound relation. But a tombstone is no part of the view, so one
+    /// may be buried or cleared where there is no membership, and the request cannot make one.
+    fn may_touch(&self, op: &Op<'_>, has_joins: bool) -> Result<(), Hazard> {
+        if !op.tuple().is_some_and(|it| self.stores.is_in_view(it)) {
+            return Ok(());
+        }
+        let is_live = matches!(op, Op::WriteTuple { .. });
+        let is_member = op.ends().is_some_and(|[member, group]| self.is_member(&member, &group));
+        unless(is_live || is_member || has_joins, Hazard::Bound)
     }
 
     fn may_write(&self, store: &Store, json: &str) -> Result<(), Hazard> {

@@ -236,8 +236,11 @@ impl Pin {
     ) -> Result<Explanation, Unanswerable> {
         let mut prover = Prover::default();
         let allowed = self.relates(scope, question, &mut prover)?;
-        let model =
-            self.store(scope.store).and_then(|it| it.model(scope.model)).expect("it answered");
+        let model = self
+            .stores
+            .find(scope.store)
+            .and_then(|it| it.model(scope.model))
+            .expect("it answered");
         let because = match self
             .lock_out(&question.user.object.subject())
             .filter(|_| prover.suspended.is_some())

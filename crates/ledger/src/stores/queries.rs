@@ -15,8 +15,8 @@ use crate::{Pin, TupleKey};
 
 impl Pin {
     /// The store that answers to this id or name.
-    pub fn store(&self, store: &str) -> Option<&Store> {
-        self.stores.find(store)
+    pub fn store(&self, store: &str) -> Result<&Store, Unanswerable> {
+        self.stores.resolve(store)
     }
 
     /// The stores whose ids come after this one, in that order.
@@ -28,9 +28,16 @@ impl Pin {
     /// One page of the stores.
     pub fn stores(&self, StoresQuery { store, after, limit }: &StoresQuery) -> StoresPage {
         let groups = |store: &Store| self.stores.bindings.get(&store.id).map(Binding::info);
-        let info = |store: &Store| StoreInfo { groups: groups(store), ..store.info() };
+        let info = |store: &Store| StoreInfo {
+            answers_to_name: self.stores.answers_to_name(store),
+            groups: groups(store),
+            ..store.info()
+        };
         let mut stores: Vec<_> = match store {
-            Some(store) => self.store(store).into_iter().map(info).collect(),
+            Some(store) => {
+                let is_next = |it: &&Store| after.as_ref().is_none_or(|after| *it.id > **after);
+                self.stores.called(store).filter(is_next).take(limit.get() + 1).map(info).collect()
+            }
             None => self.stores_after(after.as_deref()).take(limit.get() + 1).map(info).collect(),
         };
         let next = (stores.len() > limit.get()).then(|| stores[limit.get() - 1].id.clone());
@@ -57,7 +64,8 @@ impl Pin {
     fn try_counts(&self, scope: Scope<'_>, tuple: Tuple<'_>) -> Result<bool, Stop> {
         let view = self.index.view();
         let source = Overlay::new(&view, scope)?;
-        let label = self.store(scope.store).and_then(|store| store.label(view, &tuple.label()));
+        let label =
+            self.stores.find(scope.store).and_then(|store| store.label(view, &tuple.label()));
         let (relation, ends) = Relation::home_of(tuple);
         let [from, to] = ends.map(|end| source.find(Space::Subject, &end.subject()));
         let (Some(label), Some(from), Some(to)) = (label, from?, to?) else { return Ok(false) };
@@ -130,7 +138,7 @@ impl Pin {
         let StoredTuple {
             user, relation, object, condition, can_deny, can_grant, is_bound, ..
         } = stored;
-        let named = self.store(&stored.store).filter(|store| store.answers_to_name);
+        let named = self.stores.find(&stored.store).filter(|it| self.stores.answers_to_name(it));
         let store = named.map_or(stored.store, |store| store.name.clone());
         let expires_at = stored.expires_unix_ms.map(time);
         let tuple = HeldTuple { user, relation, object, expires_at, condition };

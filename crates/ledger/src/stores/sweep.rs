@@ -1,7 +1,7 @@
 //! Work on every tuple of a label, a bounded piece to each log entry: removing those of a deleted
 //! store, and copying to their objects those that a new model starts to follow.
 //!
-//! It also erases the plans of retired models, and copies memberships for a new binding.
+//! It also erases the plans of retired models, and fills and empties bound relations.
 //!
 //! No index lists tuples by label, so a pass reads all tuples, for many labels at once.
 
@@ -83,10 +83,10 @@ impl Ledger {
         let Stores { sweep, bindings, .. } = &self.stores;
         sweep.has_labels()
             || !sweep.retired.is_empty()
-            || bindings.values().any(Binding::is_copying)
+            || bindings.values().any(Binding::needs_sweep)
     }
 
-    /// Does the next piece of that work. Only the copy for a new binding changes an answer.
+    /// Does the next piece of that work. Only that for a binding changes an answer.
     pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
         self.pass(position);
         let view = self.index.view();
@@ -94,7 +94,7 @@ impl Ledger {
         // Tuples first, since a model may be waiting for them.
         if batch.stores.sweep.has_labels() {
             batch.sweep_tuples(view);
-        } else if !batch.copy_memberships(view) {
+        } else if !batch.sweep_binding(view) {
             batch.erase_retired();
         }
         let finished = batch.finish(&mut self.expiries);

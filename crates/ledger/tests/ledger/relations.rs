@@ -1,9 +1,11 @@
 //! Stores, models and tuples: against a naive evaluator on random models, and case by case.
 
+mod bindings;
 mod cases;
 mod conditions;
 mod lists;
 mod naive;
+mod names;
 mod random;
 mod reasons;
 

@@ -38,7 +38,7 @@ pub(super) fn fuzz(runner: &mut Runner, seed: u64, requests: usize, scale: usize
 
 fn create(runner: &mut Runner, store: &str) {
     let kinds = json!({"directly_related_user_types": [{"type": "user"}, {"type": "group", "relation": "member"}]});
-    let group = json!({"type": "group", "relations": {"member": {"this": {}}}, "metadata": {"relations": {"member": kinds}}});
+    let group = json!({"type": "group", "relations": {"member": {"this": {}}, "lead": {"this": {}}}, "metadata": {"relations": {"member": kinds, "lead": kinds}}});
     let definition =
         json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, group]});
     send(runner, "a store", [json!({"op": "create_store", "name": store})]);
@@ -72,7 +72,7 @@ fn change_memberships(runner: &mut Runner, random: &mut StdRng, scale: usize) {
 fn offboard(runner: &mut Runner, store: &str, nth: usize, tuples: usize) {
     assert!(runner.provision("a new user", &USERS.create(nth)));
     let user = format!("user:{}", USERS.name(nth));
-    let write = |n| json!({"op": "write_tuple", "store": store, "user": user, "relation": "member", "object": format!("group:{n}")});
+    let write = |n| json!({"op": "write_tuple", "store": store, "user": user, "relation": "lead", "object": format!("group:{n}")});
     send(runner, "one user's tuples", (0..tuples).map(write));
     let rename = json!({"op": "replace", "path": "userName", "value": USERS.scim_name(nth + 1)});
     assert!(runner.rename("a rename with tuples", &patch(USERS.id(nth), &[rename]).unwrap()));

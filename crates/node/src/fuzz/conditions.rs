@@ -14,7 +14,7 @@ use super::stores::send;
 pub(super) fn fuzz(runner: &mut Runner, seed: u64, requests: usize, scale: usize) {
     let mut random = StdRng::seed_from_u64(seed);
     for _ in 0..requests {
-        if runner.state.ledger.pin().store("s").is_none() {
+        if runner.state.ledger.pin().store("s").is_err() {
             assert!(send(runner, "a store", [json!({"op": "create_store", "name": "s"})]));
             write_model(runner, 1);
         }

@@ -17,7 +17,7 @@ pub(super) fn fuzz(runner: &mut Runner, seed: u64, requests: usize, scale: usize
     let mut random = StdRng::seed_from_u64(seed);
     let padding = "n".repeat(*[0, 0, 80, 990].choose(&mut random).unwrap());
     for _ in 0..requests {
-        if runner.state.ledger.pin().store("s").is_none() {
+        if runner.state.ledger.pin().store("s").is_err() {
             assert!(send(runner, "a store", [json!({"op": "create_store", "name": "s"})]));
             assert!(write_model(runner, "plain"));
         }

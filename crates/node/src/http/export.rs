@@ -7,7 +7,6 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_api::{ExportQuery, GrantsWriter, POSITION_HEADER, Problem};
 use inforce_http::{Failures, Query};
-use inforce_index::relate::Unanswerable;
 
 use super::Shared;
 use super::auth::Caller;
@@ -41,7 +40,7 @@ pub(super) async fn export(
     let pin = api.read(&caller).await?;
     let position = [(POSITION_HEADER, pin.position().0)];
     if let Some(store) = store {
-        let store = pin.store(&store).cloned().ok_or(Unanswerable::NoStore)?;
+        let store = pin.store(&store)?.clone();
         let file = api.exports.start(move |pipe| {
             let mut file = BufWriter::with_capacity(BUFFER_BYTES, pipe);
             for change in pin.export(&store) {

@@ -72,7 +72,7 @@ struct InStore {
 
 impl InStore {
     fn find<'a>(&self, pin: &'a Pin) -> Result<&'a Store, Unanswerable> {
-        pin.store(&self.store).ok_or(Unanswerable::NoStore)
+        pin.store(&self.store)
     }
 }
 

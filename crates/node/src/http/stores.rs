@@ -42,7 +42,7 @@ pub(super) async fn model(
     Query(query): Query<ModelQuery>,
 ) -> Result<Json<ModelInfo>, Problem> {
     let Json(found) = answer(&api, &caller, move |pin| {
-        let store = pin.store(&query.store).ok_or(Unanswerable::NoStore)?;
+        let store = pin.store(&query.store)?;
         let model = store.model(query.model.as_deref()).ok_or(Unanswerable::NoModel)?;
         let definition = model.json().parse().expect("it has been compiled");
         Ok::<_, Unanswerable>(ModelInfo { id: model.id(), definition })
@@ -66,7 +66,7 @@ pub(super) async fn tuples(
     let start = query.after.as_deref().map(str::parse).transpose();
     let start = start.map_err(Problem::bad_request)?;
     let list = move |pin: &Pin| {
-        let store = pin.store(&query.store).ok_or(Unanswerable::NoStore)?;
+        let store = pin.store(&query.store)?;
         let object = query.object.as_deref().map(|it| Object::parse(it).ok_or(Malformed::Object));
         let on = |object| Selection::On { object, relation: None, user: None };
         let selection = object.transpose()?.map_or(Selection::All, on);

@@ -23,7 +23,12 @@ const COLUMNS = {
   Models: (it) => number(it.models.length),
   "The directory's groups": ({ groups }) =>
     groups
-      ? ["Followed as ", action(groups.relation), groups.is_copying && h("small", "Still copying")]
+      ? [
+          "Followed as ",
+          action(groups.relation),
+          groups.is_copying && h("small", "Still copying"),
+          groups.is_ending && h("small", "Being removed"),
+        ]
       : h("span.muted", "Not followed"),
   Created: (it) => time(it.created_at),
 };

@@ -29,7 +29,7 @@ pub(super) struct Graph<'a> {
 
 impl<'a> Graph<'a> {
     pub(super) fn new(pin: &'a Pin, scope: Scope<'_>) -> Result<Self, Unanswerable> {
-        let store = pin.store(scope.store).ok_or(Unanswerable::NoStore)?;
+        let store = pin.store(scope.store)?;
         let model = store.model(scope.model).ok_or(Unanswerable::NoModel)?;
         Overlay::new(&pin.index.view(), scope).map_err(unanswerable)?;
         let plan = model.plan();

@@ -207,9 +207,6 @@ fn a_bound_relation_follows_old_and_new_memberships() {
     assert!(node.sweeps > 2 && treats(&node, "new") && !treats(&node, "cy"));
     node.send(json!([membership("leave", "group/Ward 4", "group/all")])).unwrap();
     assert!(!treats(&node, "u1"));
-    node.send(json!([{"op": "bind_groups", "store": "s"}])).unwrap();
-    node.send(json!([membership("leave", "new", "group/all")])).unwrap();
-    assert!(treats(&node, "new"));
 }
 
 #[test]
@@ -304,15 +301,16 @@ fn a_receipt_tells_of_a_membership_that_a_leave_had_to_spare() {
 #[test]
 fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_object() {
     let mut node = bound_hospital();
-    node.model(&Model::parse(&[&HOSPITAL[..], &["chart#owner: [group]"]].concat()).json()).unwrap();
-    node.write(["user:bo member group:firm", "group:firm owner chart:1"]).unwrap();
+    let firms = ["firm#member: [user]", "chart#owner: [firm]"];
+    node.model(&Model::parse(&[&HOSPITAL[..], &firms].concat()).json()).unwrap();
+    node.write(["user:bo member firm:x", "firm:x owner chart:1"]).unwrap();
     let suspend = |subject| json!({"op": "suspend", "subject": subject});
     let cases = [
         (membership("leave", "ana", "group/nights"), Some(Hazard::LiftsBlock)),
         (membership("leave", "group/nights", "group/agency"), Some(Hazard::LiftsBlock)),
         (membership("leave", "bo", "group/nights"), None),
         (membership("leave", "ana", "group/ward"), None),
-        (suspend("group/firm"), Some(Hazard::MereObject)),
+        (suspend("firm/x"), Some(Hazard::MereObject)),
         (suspend("group/ward"), None),
         (suspend("bo"), None),
     ];
@@ -322,8 +320,8 @@ fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_obj
         let objection = node.ledger.objection(&ops, &both, |_| false, |_| false);
         assert_eq!(objection.map(|it| it.hazard), hazard, "{change}");
     }
-    let receipt = node.receipt(json!([suspend("group/firm")]));
-    assert_eq!(node.check("user:bo member group:firm"), Ok(true));
+    let receipt = node.receipt(json!([suspend("firm/x")]));
+    assert_eq!(node.check("user:bo member firm:x"), Ok(true));
     assert_eq!((receipt.people_reached, receipt.reached_nobody), (Some(0), vec![0]));
 }
 

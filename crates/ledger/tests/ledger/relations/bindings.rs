@@ -1,0 +1,155 @@
+//! A bound relation is a view of the directory, even while it is being filled or emptied.
+
+use inforce_api::Safeguard::LiftsLockout;
+use inforce_ledger::{Hazard, Op};
+use serde_json::{Value, json};
+
+use super::naive::Model;
+use super::{Node, change};
+
+const MODEL: [&str; 5] = [
+    "group#member: [user,user:*,group#member]",
+    "group#lead: [user]",
+    "patient#treats: [user,group#member]",
+    "patient#blocked: [group#member]",
+    "patient#reader: treats but blocked",
+];
+
+/// More people than one entry of a sweep gets through.
+const CROWD: usize = 12_000;
+
+/// The ward treats a patient, who has blocked the agency.
+fn ward() -> Node {
+    let mut node = Node::new();
+    node.model(&Model::parse(&MODEL).json()).unwrap();
+    node.write(["group:ward#member treats patient:1", "group:agency#member blocked patient:1"])
+        .unwrap();
+    node
+}
+
+fn join(subject: &str, group: &str) -> Value {
+    json!({"op": "join", "subject": subject, "group": group})
+}
+
+fn leave(subject: &str, group: &str) -> Value {
+    json!({"op": "leave", "subject": subject, "group": group})
+}
+
+impl Node {
+    fn bind_to(&mut self, relation: Option<&str>) -> Result<(), Hazard> {
+        self.send(json!([{"op": "bind_groups", "store": "s", "relation": relation}])).map(drop)
+    }
+
+    fn settle(&mut self) {
+        while self.ledger.needs_sweep() {
+            self.sweep();
+        }
+    }
+
+    fn reads(&self, user: &str) -> bool {
+        self.check(&format!("user:{user} reader patient:1")).unwrap()
+    }
+
+    fn exported(&self) -> Vec<Value> {
+        let pin = self.ledger.pin();
+        pin.export(pin.store("s").unwrap()).map(|it| json!(it)).collect()
+    }
+}
+
+#[test]
+fn only_the_directory_changes_a_bound_relation() {
+    let mut node = ward();
+    node.bind_to(Some("member")).unwrap();
+    node.send(json!([join("ana", "group/ward"), join("group/night", "group/ward")])).unwrap();
+    let refused = [
+        json!([change("delete_tuple", "user:ana member group:ward")]),
+        json!([change("delete_tuple", "group:night#member member group:ward")]),
+        json!([change("write_tuple", "user:ana member group:ward")]),
+        json!([change("write_tuple", "user:bo member group:ward")]),
+        json!([change("write_tuple", "user:* member group:ward")]),
+        json!([join("bo", "group/ward"), change("delete_tuple", "user:bo member group:ward")]),
+    ];
+    for changes in refused {
+        assert_eq!(node.send(changes.clone()), Err(Hazard::Bound), "{changes}");
+    }
+    node.write(["user:bo lead group:ward"]).unwrap();
+    assert!(node.reads("ana") && !node.reads("bo"));
+}
+
+#[test]
+fn a_relation_that_has_tuples_cannot_be_bound() {
+    for stray in ["user:ana member group:ward", "user:* member group:ward"] {
+        let mut node = ward();
+        node.write([stray]).unwrap();
+        assert_eq!(node.bind_to(Some("member")), Err(Hazard::HasTuples));
+        node.send(json!([change("delete_tuple", stray)])).unwrap();
+        assert_eq!(node.bind_to(Some("member")), Ok(()));
+        assert_eq!(node.bind_to(Some("member")), Ok(()));
+        assert_eq!(node.bind_to(Some("lead")), Err(Hazard::CannotBind));
+    }
+}
+
+#[test]
+fn whoever_left_while_a_store_was_unbound_is_not_in_it_once_it_is_bound_again() {
+    let mut node = ward();
+    let joins = [("ana", "group/Ward 4"), ("bo", "group/Ward 4"), ("group/Ward 4", "group/ward")];
+    node.send(joins.map(|(member, group)| join(member, group)).into()).unwrap();
+    node.bind_to(Some("member")).unwrap();
+    assert_eq!(node.bind_to(None), Err(Hazard::Copying));
+    node.settle();
+    assert!(node.reads("ana"));
+
+    let unbind = [Op::BindGroups { store: "s", relation: None }];
+    let objection = node.ledger.objection(&unbind, &[LiftsLockout], |_| false, |_| false);
+    assert_eq!(objection.map(|it| it.hazard), Some(Hazard::LiftsBlock));
+    node.bind_to(None).unwrap();
+    assert_eq!(node.bind_to(Some("member")), Err(Hazard::Copying));
+    node.settle();
+    assert!(!node.reads("ana") && !node.reads("bo"));
+
+    node.send(json!([leave("ana", "group/Ward 4")])).unwrap();
+    node.bind_to(Some("member")).unwrap();
+    node.settle();
+    assert!(!node.reads("ana") && node.reads("bo"));
+}
+
+#[test]
+fn nobody_has_one_groups_access_without_anothers_block_while_a_view_fills_or_empties() {
+    let mut node = ward();
+    let person = |n: usize| format!("u{n}");
+    let temps = (0..CROWD).map(|n| join(&person(n), "group/temps"));
+    node.send(temps.chain([join("group/temps", "group/agency")]).collect()).unwrap();
+    let mut joiners = (0..CROWD).rev().step_by(500).flat_map(|n| [n, CROWD - 1 - n]).map(person);
+    for relation in [Some("member"), None] {
+        node.bind_to(relation).unwrap();
+        node.sweeps = 0;
+        while node.ledger.needs_sweep() {
+            for joiner in joiners.by_ref().take(2) {
+                node.send(json!([join(&joiner, "group/ward")])).unwrap();
+                let treats = node.check(&format!("user:{joiner} treats patient:1"));
+                assert!(relation.is_none() || treats == Ok(true), "{joiner} joined in vain");
+                assert!(!node.reads(&joiner), "{joiner}");
+            }
+            node.sweep();
+            node.restart();
+            assert_eq!((0..CROWD).find(|&n| node.reads(&person(n))), None);
+        }
+        assert!(node.sweeps > 3 && joiners.clone().next().is_some());
+    }
+    assert_eq!(node.bind_to(Some("member")), Ok(()), "a tuple outlived the binding");
+}
+
+#[test]
+fn an_imported_store_takes_its_memberships_from_its_new_directory() {
+    let mut old = ward();
+    old.bind_to(Some("member")).unwrap();
+    old.send(json!([join("ana", "group/ward")])).unwrap();
+    let mut new = Node::new();
+    new.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
+    new.send(json!([join("bo", "group/ward")])).unwrap();
+    for change in old.exported() {
+        new.send(json!([change])).unwrap();
+        new.settle();
+    }
+    assert!(!new.reads("ana") && new.reads("bo"));
+}
