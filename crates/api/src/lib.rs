@@ -58,7 +58,7 @@ pub use profile::{
 pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
 };
-pub use receipt::{ChangesReply, Finding, Receipt};
+pub use receipt::{ChangesReply, Finding, Receipt, WriteVerdict};
 pub use rights::{
     Administrator, Administrators, MAX_SCOPES, RevokeCertificateRequest, RightsRequest, TokenReply,
     TokenRequest,

@@ -52,6 +52,9 @@ pub struct Receipt {
     /// or came to a tuple with a condition, or because they leave a block that may also grant.
     /// They may belong in the lists above. If a `suspend` is here, `people_reached` is a minimum.
     pub unchecked: Vec<u32>,
+    /// The removals and lock-outs that are in `unchecked` or in `reached_nobody`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unverified: Vec<u32>,
     /// The caller lacks the right `read`, so paths and all that concerns suspensions are left out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub redacted: bool,
@@ -78,7 +81,30 @@ impl Finding {
     }
 }
 
+/// Whether a request's removals and lock-outs did what they say. It is in force in every case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteVerdict {
+    /// Each was followed to its end, and left no access. So it is if the request has none.
+    Verified,
+    /// One of them left access that it was meant to take: see `still_allowed`.
+    AccessRemains,
+    /// One of them was not followed to its end, or reached nobody, or there is no receipt.
+    Unverified,
+}
+
 impl Receipt {
+    /// The one answer that a script needs.
+    pub fn verdict(&self) -> WriteVerdict {
+        if !self.still_allowed.is_empty() {
+            WriteVerdict::AccessRemains
+        } else if !self.unverified.is_empty() {
+            WriteVerdict::Unverified
+        } else {
+            WriteVerdict::Verified
+        }
+    }
+
     /// What a caller without the right `read` is told: whether their own changes took effect. It
     /// names nothing, and says nothing of who is locked out.
     #[must_use]

@@ -1,31 +1,32 @@
 //! Turns the changes of one position, in order, into the delta that they add up to.
 //!
 //! Each change becomes steps that assign to single edges. The last step on an edge wins, and only
-//! those that differ from the state reach the delta.
+//! those that differ from the state reach the delta. A receipt runs the same batch on a pin, and ends
+//! it with [`Batch::preview`] instead of [`Batch::finish`].
 
 mod conditions;
+mod preview;
 mod stores;
 
 use std::borrow::Cow;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
 use inforce_index::{Delta, Edge, Id, Pinned, Relation, Space, View};
 
+pub(crate) use self::preview::Preview;
 use crate::effects::is_fact;
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple, TupleKey};
-use crate::reverse::Reverse;
 use crate::stores::{Harmless, Stores};
 use crate::{Effects, Fact, STRIDE};
 
 pub(crate) struct Batch<'a> {
     /// The state before the batch.
     view: View<'a>,
-    reverse: &'a Reverse,
-    /// Taken only if a change needs it, since that waits for the reverse index to catch up.
+    /// Its reverse. Taken only if a change needs it, since that waits for it to catch up.
     reverse_pin: Option<Pinned>,
     names: &'a mut Names,
     pub(crate) stores: &'a mut Stores,
@@ -39,22 +40,31 @@ pub(crate) struct Batch<'a> {
     steps: Vec<Step>,
     /// The condition and the context of each tuple that was last written with them.
     terms: HashMap<Edge, (&'a str, &'a str)>,
-    /// For each owner of edges, how many steps came before it was last emptied.
-    emptied: HashMap<Owner, usize>,
+    /// The owners that have lost what they had before the batch.
+    emptied: HashSet<Owner>,
+    /// What the first `steps_filed` steps have given each owner since it was last emptied.
+    given: HashMap<Owner, Vec<Edge>>,
+    steps_filed: usize,
+    /// Each subject that a `revoke_all` emptied, after that change's index.
+    offboarded: Vec<(u32, Id)>,
+    /// The tuples that a change asked to remove, and that stay for the sake of a block.
+    spared: Vec<(u32, Edge)>,
     /// How many changes have been pushed.
     changes: u32,
 }
 
 #[derive(Clone, Copy)]
-struct Step {
-    edge: Edge,
-    outcome: Presence,
-    /// The change that asks for just this, if one does.
-    spelled_by: Option<u32>,
+pub(crate) struct Step {
+    pub(crate) edge: Edge,
+    pub(crate) outcome: Presence,
+    /// The index of the change that took this step.
+    pub(crate) change: u32,
+    /// Whether that change asks for just this.
+    is_spelled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Presence {
+pub(crate) enum Presence {
     Absent,
     Present,
     Until(u64),
@@ -68,35 +78,37 @@ enum Owner {
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn new(
-        view: View<'a>,
-        reverse: &'a Reverse,
-        names: &'a mut Names,
-        stores: &'a mut Stores,
-    ) -> Self {
-        let (reverse_pin, harmless, dropped_labels, restructured) = Default::default();
-        let (fresh, steps, terms, emptied, changes) = Default::default();
+    pub(crate) fn new(view: View<'a>, names: &'a mut Names, stores: &'a mut Stores) -> Self {
         Self {
             view,
-            reverse,
-            reverse_pin,
+            reverse_pin: None,
             names,
             stores,
-            harmless,
-            dropped_labels,
-            restructured,
-            fresh,
-            steps,
-            terms,
-            emptied,
-            changes,
+            harmless: Harmless::default(),
+            dropped_labels: Vec::new(),
+            restructured: None,
+            fresh: HashMap::default(),
+            steps: Vec::new(),
+            terms: HashMap::default(),
+            emptied: HashSet::default(),
+            given: HashMap::default(),
+            steps_filed: 0,
+            offboarded: Vec::new(),
+            spared: Vec::new(),
+            changes: 0,
         }
     }
 
-    /// Adds changes that the leader appended at `unix_ms`.
-    pub(crate) fn extend(&mut self, ops: &[Op<'a>], unix_ms: u64) {
+    /// Adds changes that the leader appended at `unix_ms`. It calls `reverse` only if they
+    /// [offboard](Stores::are_offboarded_by).
+    pub(crate) fn extend(
+        &mut self,
+        ops: &[Op<'a>],
+        unix_ms: u64,
+        reverse: impl FnOnce() -> Pinned,
+    ) {
         if self.stores.are_offboarded_by(ops) {
-            let reverse = self.reverse_pin.insert(self.reverse.pin());
+            let reverse = self.reverse_pin.insert(reverse());
             self.harmless = Harmless::of(self.stores, [self.view, reverse.view()], ops);
         }
         self.copy_ahead(self.view, ops);
@@ -173,28 +185,18 @@ impl<'a> Batch<'a> {
             }
         }
         if let (Some((_, adds)), Some(step)) = (op.fact(), self.steps.last_mut()) {
-            step.spelled_by = (adds == (step.outcome != Absent)).then_some(self.changes);
+            step.is_spelled = adds == (step.outcome != Absent);
         }
         self.changes += 1;
     }
 
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
-        for (place, step) in steps.iter_mut().enumerate() {
-            let emptied = Owner::of(step.edge).and_then(|owner| self.emptied.get(&owner));
-            if emptied.is_some_and(|&emptied| place < emptied)
-                && (step.edge.relation != Relation::Usersets || self.stores.is_share(step.edge))
-                && self.lock_of(step.edge.from) != Some(step.edge)
-                && !self.stores.can_deny(step.edge)
-            {
-                (step.outcome, step.spelled_by) = (Presence::Absent, None);
-            }
-        }
         keep_the_last(&mut steps);
         let mirrors = steps.iter().filter_map(|step| {
             let outcome =
                 if step.outcome == Presence::Absent { step.outcome } else { Presence::Present };
-            Some(Step { edge: self.stores.mirror(step.edge)?, outcome, spelled_by: None })
+            Some(Step { edge: self.stores.mirror(step.edge)?, outcome, is_spelled: false, ..*step })
         });
         steps.append(&mut mirrors.collect());
         let mut of_terms = self.steps_of_terms(&steps);
@@ -242,9 +244,11 @@ impl<'a> Batch<'a> {
         let membership = Edge::link(Relation::Groups, subject, group);
         for tuple in self.stores.bound_tuples(membership, names) {
             // Leaving a group that this request has emptied is that group's offboarding.
-            let is_disbanded = self.emptied.contains_key(&Owner::Subject(group));
+            let is_disbanded = self.emptied.contains(&Owner::Subject(group));
             let is_spared = || is_disbanded && self.harmless.spares(self.stores, tuple);
-            if !(outcome == Presence::Absent && is_spared()) {
+            if outcome == Presence::Absent && is_spared() {
+                self.spared.push((self.changes, tuple));
+            } else {
                 self.step(tuple, outcome);
             }
         }
@@ -263,8 +267,20 @@ impl<'a> Batch<'a> {
         let (lock, stores) = (self.lock_of(subject), self.stores.clone());
         let (reverse, harmless) = (self.reverse_pin.clone(), std::mem::take(&mut self.harmless));
         let held = held.chain(reverse.iter().flat_map(|it| stores.shares(it.view(), subject)));
-        let is_spared = |edge| Some(edge) == lock || harmless.spares(&stores, edge);
-        self.empty(Owner::Subject(subject), held.filter(|&edge| !is_spared(edge)));
+        let (spared, removed): (Vec<_>, Vec<_>) = (self.first_emptying(Owner::Subject(subject)))
+            .then_some(held)
+            .into_iter()
+            .flatten()
+            .partition(|&edge| harmless.spares(&stores, edge));
+        let (kept, taken_back): (Vec<_>, Vec<_>) = (self.take_given(Owner::Subject(subject)))
+            .into_iter()
+            .filter(|&edge| edge.relation != Relation::Usersets || stores.is_share(edge))
+            .partition(|&edge| stores.can_deny(edge));
+        for edge in removed.into_iter().chain(taken_back).filter(|&edge| Some(edge) != lock) {
+            self.remove(edge);
+        }
+        self.spared.extend(spared.into_iter().chain(kept).map(|edge| (self.changes, edge)));
+        self.offboarded.push((self.changes, subject));
         self.harmless = harmless;
     }
 
@@ -278,10 +294,12 @@ impl<'a> Batch<'a> {
 
     fn define_role(&mut self, role: &'a str, actions: &[&'a str]) {
         let role = self.id(Space::Action, role);
-        let reverse = self.reverse_pin.get_or_insert_with(|| self.reverse.pin()).clone();
         let includes = |action| Edge::link(Relation::Roles, action, role);
-        let included = reverse.view().edges(Relation::Actions, role).map(|edge| includes(edge.to));
-        self.empty(Owner::Role(role), included);
+        let mut included = self.take_given(Owner::Role(role));
+        if self.first_emptying(Owner::Role(role)) {
+            included.extend(self.view.edges(Relation::Actions, role).map(|it| includes(it.to)));
+        }
+        included.into_iter().for_each(|edge| self.remove(edge));
         for action in actions {
             let edge = includes(self.id(Space::Action, action));
             self.step(edge, Presence::Present);
@@ -289,15 +307,25 @@ impl<'a> Batch<'a> {
     }
 
     fn step(&mut self, edge: Edge, outcome: Presence) {
-        self.steps.push(Step { edge, outcome, spelled_by: None });
+        self.steps.push(Step { edge, outcome, change: self.changes, is_spelled: false });
     }
 
-    /// Removes what `owner` had before the batch, and cancels what the batch has given it so far.
-    /// The former is listed only once, however often a request empties a large owner.
-    fn empty(&mut self, owner: Owner, before: impl Iterator<Item = Edge>) {
-        if self.emptied.insert(owner, self.steps.len()).is_none() {
-            before.for_each(|edge| self.remove(edge));
+    /// Whether `owner` is emptied for the first time. What it had before the batch is listed only
+    /// then, however often a request empties a large owner.
+    fn first_emptying(&mut self, owner: Owner) -> bool {
+        self.emptied.insert(owner)
+    }
+
+    /// What the batch has given `owner` since the last call. Steps are filed by owner only here,
+    /// so a request that empties nothing pays nothing.
+    fn take_given(&mut self, owner: Owner) -> Vec<Edge> {
+        for step in &self.steps[self.steps_filed..] {
+            if let Some(owner) = Owner::of(step.edge).filter(|_| step.outcome != Presence::Absent) {
+                self.given.entry(owner).or_default().push(step.edge);
+            }
         }
+        self.steps_filed = self.steps.len();
+        self.given.remove(&owner).unwrap_or_default()
     }
 
     /// A name that ends up in no edge, as in a revocation of nothing, gives its id back.
@@ -316,7 +344,7 @@ impl<'a> Batch<'a> {
 }
 
 impl Presence {
-    fn expiry(self) -> Option<u64> {
+    pub(crate) fn expiry(self) -> Option<u64> {
         if let Self::Until(unix_ms) = self { Some(unix_ms) } else { None }
     }
 }
@@ -334,8 +362,8 @@ fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
     let mut effects = Effects { effective: vec![false; changes as usize], ..Effects::default() };
     let mut steps = steps.iter();
     for &(edge, present) in changed {
-        match steps.find(|step| step.edge == edge).and_then(|step| step.spelled_by) {
-            Some(change) => effects.effective[change as usize] = true,
+        match steps.find(|step| step.edge == edge).filter(|step| step.is_spelled) {
+            Some(step) => effects.effective[step.change as usize] = true,
             None if is_fact(edge) => effects.implied.push((edge, present)),
             None => {}
         }

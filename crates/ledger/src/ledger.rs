@@ -173,13 +173,12 @@ impl Ledger {
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
-        let mut batch =
-            Batch::new(self.index.view(), &self.reverse, &mut self.names, &mut self.stores);
+        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
         match &request.changes[..] {
             [op] if op.stands_alone() => {
                 batch.restructure(op, created.as_deref().unwrap_or_default(), unix_ms);
             }
-            changes => batch.extend(changes, unix_ms),
+            changes => batch.extend(changes, unix_ms, || self.reverse.pin()),
         }
         let finished = batch.finish(&mut self.expiries);
         Ok((outcome, self.publish(finished)?))
@@ -201,8 +200,8 @@ impl Ledger {
             return Ok(Default::default());
         }
         let changes = vec![Op::Grant { grant, expires_unix_ms: Some(until_ms) }];
-        let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
-        batch.extend(&changes, unix_ms);
+        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
+        batch.extend(&changes, unix_ms, || self.reverse.pin());
         let finished = batch.finish(&mut self.expiries);
         Ok((changes, self.publish(finished)?))
     }
@@ -258,7 +257,7 @@ impl Ledger {
     pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
         self.pass(position);
         let (view, mut weight) = (self.index.view(), 0);
-        let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
+        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
         let fits = |&grant: &Edge| {
             weight += removal_weight(view, grant);
             weight <= MAX_EXPIRIES

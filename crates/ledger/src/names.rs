@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Edge, Id, Relation, Space, View};
 
 /// For each space, how many times edges mention each id.
 pub(crate) type Mentions = [Vec<u32>; Space::ALL.len()];
@@ -16,6 +16,8 @@ pub(crate) struct Names([Ids; Space::ALL.len()]);
 
 #[derive(Default)]
 struct Ids {
+    /// How many ids come before those in `mentions`. It is 0 for the ledger's own names.
+    skipped: u32,
     /// How many times edges mention each id.
     mentions: Vec<u32>,
     free: BinaryHeap<Reverse<Id>>,
@@ -25,8 +27,14 @@ impl Names {
     pub(crate) fn of(mentions: Mentions) -> Self {
         Self(mentions.map(|mentions| {
             let unused = (0..).zip(&mentions).filter(|&(_, &count)| count == 0);
-            Ids { free: unused.map(|(id, _)| Reverse(Id(id))).collect(), mentions }
+            Ids { skipped: 0, free: unused.map(|(id, _)| Reverse(Id(id))).collect(), mentions }
         }))
+    }
+
+    /// Names that can only [`take`](Self::take) ids which `view` has never used, for a batch that
+    /// is merely previewed.
+    pub(crate) fn beyond(view: View<'_>) -> Self {
+        Self(Space::ALL.map(|space| Ids { skipped: view.id_limit(space), ..Ids::default() }))
     }
 
     /// A copy, up to the last id in use, so that it is the same on every node.
@@ -39,13 +47,13 @@ impl Names {
 
     /// Takes the lowest unused id. The taker holds one mention of it, and must release that.
     pub(crate) fn take(&mut self, space: Space) -> Id {
-        let Ids { mentions, free } = self.ids(space);
+        let Ids { skipped, mentions, free } = self.ids(space);
         let Reverse(id) = free.pop().unwrap_or_else(|| {
             mentions.push(0);
             Reverse(Id(mentions.len() as u32 - 1))
         });
         mentions[id.0 as usize] = 1;
-        id
+        Id(*skipped + id.0)
     }
 
     pub(crate) fn mention_all(&mut self, edge: Edge) {
@@ -58,7 +66,7 @@ impl Names {
 
     /// Drops one mention, and says whether it was the last, which frees the id.
     pub(crate) fn release(&mut self, space: Space, id: Id) -> bool {
-        let Ids { mentions, free } = self.ids(space);
+        let Ids { mentions, free, .. } = self.ids(space);
         let count = &mut mentions[id.0 as usize];
         *count -= 1;
         if *count == 0 {

@@ -66,12 +66,16 @@ impl Reverse {
     }
 
     /// The same pin, from a thread if the log would otherwise wait for a long backlog.
-    pub(crate) fn pin_later(&self) -> io::Result<mpsc::Receiver<Pinned>> {
+    pub(crate) fn pin_later(&self) -> mpsc::Receiver<Pinned> {
         let (pinned, pin) = mpsc::sync_channel(1);
-        if self.0.lock().is_nearly_current() {
+        let is_nearly_current = self.0.lock().is_nearly_current();
+        if is_nearly_current || self.pin_on_a_thread(pinned.clone()).is_err() {
             _ = pinned.send(self.pin());
-            return Ok(pin);
         }
+        pin
+    }
+
+    fn pin_on_a_thread(&self, pinned: mpsc::SyncSender<Pinned>) -> io::Result<()> {
         let mut this = self.0.lock();
         // Shared, so that the state comes back if no thread can be started.
         let earlier = Arc::new(Mutex::new(std::mem::take(&mut *this)));
@@ -83,7 +87,7 @@ impl Reverse {
             Ok(writer)
         });
         this.working = Some(thread.inspect_err(|_| *this = std::mem::take(&mut earlier.lock()))?);
-        Ok(pin)
+        Ok(())
     }
 }
 
@@ -132,7 +136,7 @@ mod tests {
                 delta.set_edge(Edge::link(Relation::Groups, Id(member), Id(0)), true);
             }
             reverse.follow(&delta).unwrap();
-            let pinned = reverse.pin_later().unwrap().recv().unwrap();
+            let pinned = reverse.pin_later().recv().unwrap();
             assert_eq!(pinned.view().edges(Relation::Members, Id(0)).count(), edges);
             assert_eq!(reverse.0.get_mut().working.is_some(), edges > SHORT_BACKLOG);
         }

@@ -243,6 +243,13 @@ impl Stores {
     }
 }
 
+impl Label {
+    /// Whether writing one of its tuples is a lock-out. Joining a team that could be blocked is not.
+    pub(crate) fn is_block(&self) -> bool {
+        self.can_deny && (self.denies_at_home || !self.can_grant)
+    }
+}
+
 impl Home {
     /// Its edge, if `id` has one for both of its ends.
     pub(crate) fn edge(&self, mut id: impl FnMut(&str) -> Option<Id>) -> Option<Edge> {

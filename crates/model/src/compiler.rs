@@ -15,7 +15,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use self::readers::Readers;
+pub use self::readers::{Reader, Readers};
 use crate::Step;
 
 /// The longest JSON of a model. It is OpenFGA's default too.

@@ -14,7 +14,7 @@ mod unanswerable;
 
 #[cfg(feature = "compiler")]
 pub use compiler::{
-    BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Readers,
+    BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Reader, Readers,
 };
 pub use condition::{Condition, Failure, Kind, Parameter, Type};
 #[cfg(feature = "json")]

@@ -1,183 +1,138 @@
-//! A pinned state with a request's changes laid over it, and a budget for reading the result.
-
-mod changes;
+//! A pinned state with a batch's steps laid over it, and a budget for reading the result.
 
 use std::borrow::Cow;
 use std::cell::Cell;
-use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
-use inforce_index::relate::Terms;
-use inforce_index::{Edge, Id, Relation, Space, View};
+use inforce_index::relate::{Source, Terms, plan};
+use inforce_index::{Damaged, Edge, Id, Relation, Space, View};
 
-use super::start_of;
+use crate::batch::{Presence, Preview, Step};
 use crate::expiries::ExpiryByGrant;
-use crate::pin::{name_of, prefetched};
-use crate::stores::{Harmless, Stores};
-
-/// What a change is meant to achieve, in ids.
-#[derive(Clone, Copy)]
-pub(super) enum Intent {
-    Revoke(Edge),
-    Leave {
-        subject: Id,
-        group: Id,
-    },
-    Empty(Id),
-    /// Gives the subject access, which a suspension would override.
-    Admit(Id),
-    Suspend(Id),
-    Other,
-}
-
-/// A tuple that a change asked for or asked to remove, at its home.
-#[derive(Clone, Copy)]
-pub(super) struct Touched {
-    pub(super) change: u32,
-    pub(super) tuple: Edge,
-    pub(super) is_written: bool,
-}
-
-/// When an edge expires, if it does.
-type Expiry = Option<u64>;
+use crate::pin::name_of;
+use crate::stores::Stores;
+use crate::stores::proof::Speller;
 
 pub(super) struct Overlay<'a> {
     pub(super) before: View<'a>,
+    /// The reverse of `before`, if the receipt needs it.
+    reverse: Option<View<'a>>,
     expiries: &'a ExpiryByGrant,
     pub(super) stores: &'a Stores,
-    /// The reverse of `before`, if the request offboards where there are stores.
-    reverse: Option<View<'a>>,
-    pub(super) harmless: Harmless,
-    /// In the order of their changes.
-    pub(super) touched: Vec<Touched>,
-    /// What the request has left of the terms of each tuple that can have any.
-    terms: HashMap<Edge, Option<Terms>>,
-    changes: u32,
     /// Names that the state does not have. Their ids follow those that it has used.
-    fresh_ids: HashMap<(Space, Cow<'a, str>), Id>,
-    fresh_names: [Vec<Cow<'a, str>>; Space::ALL.len()],
-    deactivated: Id,
-    /// By relation, so that an import's grants do not slow the walks. Memberships, roles and
-    /// parents are here in both directions.
-    added: [BTreeMap<Edge, Expiry>; Relation::ALL.len()],
-    /// Edges of `before` that are gone, or that `added` replaces.
-    removed: HashSet<Edge>,
-    /// Subjects and roles that have lost all that they had in `before`.
-    emptied: HashSet<(Space, Id)>,
-    /// The tuples that the request has given each user since it was last emptied, if it offboards.
-    revocable: HashMap<Id, Vec<Edge>>,
+    fresh_ids: HashMap<(Space, &'a str), Id>,
+    fresh_names: HashMap<(Space, Id), &'a str>,
+    /// The last step on each edge, sorted. By relation, so that an import's grants slow no walk.
+    assigned: [&'a [Step]; Relation::ALL.len()],
+    /// The edges that those steps leave present, and their reverses, sorted likewise.
+    added: [Vec<Edge>; Relation::ALL.len()],
+    /// Subjects whose old grants need not be read, since all of them are gone.
+    offboarded: HashSet<Id>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
 }
 
 impl<'a> Overlay<'a> {
-    pub(super) fn new(before: View<'a>, expiries: &'a ExpiryByGrant, stores: &'a Stores) -> Self {
-        let (fresh_ids, fresh_names, added, removed, emptied) = Default::default();
-        let (deactivated, steps) = (Id(0), Cell::new(usize::MAX));
-        let mut overlay = Self {
+    /// The state `before`, as it is.
+    pub(super) fn new(
+        before: View<'a>,
+        reverse: Option<View<'a>>,
+        expiries: &'a ExpiryByGrant,
+        stores: &'a Stores,
+    ) -> Self {
+        Self {
             before,
+            reverse,
             expiries,
             stores,
-            reverse: None,
-            harmless: Harmless::default(),
-            fresh_ids,
-            fresh_names,
-            deactivated,
-            added,
-            removed,
-            emptied,
-            revocable: HashMap::default(),
-            touched: Vec::new(),
-            terms: HashMap::default(),
-            changes: 0,
-            steps,
-        };
-        overlay.deactivated = overlay.id(Space::Subject, DEACTIVATED);
-        overlay
+            fresh_ids: HashMap::default(),
+            fresh_names: HashMap::default(),
+            assigned: Default::default(),
+            added: Default::default(),
+            offboarded: HashSet::default(),
+            steps: Cell::new(usize::MAX),
+        }
     }
 
-    /// The condition and the context of a tuple that is given at its home.
-    pub(super) fn terms_of(&self, tuple: Edge) -> Option<Terms> {
-        let old = || Terms::read(&self.before, tuple).expect("the index is intact");
-        self.stores
-            .may_have_terms(tuple)
-            .then(|| self.terms.get(&tuple).cloned().unwrap_or_else(old))?
+    /// The same state after a batch.
+    pub(super) fn after(&self, batch: &'a Preview<'a>) -> Self {
+        let mut after = Self::new(self.before, self.reverse, self.expiries, self.stores);
+        let fresh =
+            || batch.fresh.iter().map(|((space, name), &id)| (*space, Cow::as_ref(name), id));
+        after.fresh_ids.extend(fresh().map(|(space, name, id)| ((space, name), id)));
+        after.fresh_names.extend(fresh().map(|(space, name, id)| ((space, id), name)));
+        after.offboarded.extend(batch.offboarded.iter().map(|&(_, subject)| subject));
+        for steps in batch.last.chunk_by(|one, other| one.edge.relation == other.edge.relation) {
+            after.assigned[steps[0].edge.relation as usize] = steps;
+        }
+        for step in batch.last.iter().filter(|step| step.outcome != Presence::Absent) {
+            // No search reads new grants from their resource.
+            let reversed = step.edge.reversed().filter(|it| it.relation != Relation::Holders);
+            for edge in [step.edge].into_iter().chain(reversed) {
+                after.added[edge.relation as usize].push(edge);
+            }
+        }
+        after.added.iter_mut().for_each(|edges| edges.sort_unstable());
+        after
     }
 
-    pub(super) fn presence(&self, edge: Edge) -> Option<Expiry> {
-        let old = || self.before.contains(edge) && self.survives(edge);
-        self.added[edge.relation as usize]
-            .get(&edge)
-            .copied()
-            .or_else(|| old().then(|| self.expiries.get(&edge).copied()))
+    /// The reverse of the state before the request.
+    pub(super) fn reverse(&self) -> View<'a> {
+        self.reverse.expect("the baseline pins it for every change that needs it")
+    }
+
+    pub(super) fn presence(&self, edge: Edge) -> Presence {
+        let old = || Presence::of(self.before.contains(edge), || self.expiries.get(&edge).copied());
+        self.assignment(edge).unwrap_or_else(old)
     }
 
     pub(super) fn contains(&self, edge: Edge) -> bool {
-        self.presence(edge).is_some()
+        let assigned = self.assignment(edge).map(|it| it != Presence::Absent);
+        assigned.unwrap_or_else(|| self.before.contains(edge))
+    }
+
+    pub(super) fn is_suspended(&self, subject: Id) -> bool {
+        self.first_from(Edge::suspension(subject)).is_some()
     }
 
     /// Whether `subject` has a grant, a tuple, or a group other than the deactivated.
     pub(super) fn holds_anything(&self, subject: Id) -> bool {
-        self.holds_more_than_tuples(subject)
-            || self.edges(Relation::Objects, subject).next().is_some()
-    }
-
-    fn holds_more_than_tuples(&self, subject: Id) -> bool {
-        self.edges(Relation::Groups, subject).any(|edge| edge.to != self.deactivated)
-            || self.edges(Relation::Grants, subject).next().is_some()
+        let is_lock = |group| self.known(Space::Subject, DEACTIVATED) == Some(group);
+        self.edges(Relation::Grants, subject).next().is_some()
+            || self.edges(Relation::Groups, subject).any(|edge| !is_lock(edge.to))
+            || self.edges(Relation::Objects, subject).any(|it| !self.contains(it.tombstone()))
     }
 
     pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
-        self.edges_while(self.before, start_of(relation, from), |_| true)
+        self.edges_while(Edge::link(relation, from, Id(0)), |_| true)
     }
 
-    pub(super) fn members(&self, reverse: View<'_>, group: Id) -> impl Iterator<Item = Id> {
-        self.edges_while(reverse, start_of(Relation::Members, group), |_| true).map(|edge| edge.to)
-    }
-
-    /// A receipt goes without `reverse` only if no resource that it asks about has children.
-    pub(super) fn children(&self, reverse: Option<View<'_>>, of: Id) -> impl Iterator<Item = Id> {
-        let first = start_of(Relation::Children, of);
-        let links = reverse.into_iter().flat_map(move |old| self.edges_while(old, first, |_| true));
-        links.map(|edge| edge.to)
+    /// A receipt goes without the reverse index only if no resource that it asks about has children.
+    pub(super) fn children(&self, of: Id) -> impl Iterator<Item = Id> {
+        let links = self.reverse.map(|_| self.edges(Relation::Children, of));
+        links.into_iter().flatten().map(|edge| edge.to)
     }
 
     /// The edges of one set from `first` on, for as long as they are `wanted`: the old, then the new.
     pub(super) fn edges_while(
         &self,
-        old: View<'_>,
         first: Edge,
         wanted: impl Fn(&Edge) -> bool + Copy,
     ) -> impl Iterator<Item = Edge> {
         let is_emptied =
-            matches!(first.relation, Relation::Grants | Relation::Groups | Relation::Actions)
-                && self.emptied.contains(&(first.relation.space(), first.from));
-        let old = (self.step() && !is_emptied).then(|| old.edges_from(first)).into_iter().flatten();
+            first.relation == Relation::Grants && self.offboarded.contains(&first.from);
+        let old = (self.step() && !is_emptied).then(|| self.old_from(first)).into_iter().flatten();
         let old = old.take_while(move |edge| wanted(edge) && self.step());
         let new = self.added_from(first).take_while(move |edge| wanted(edge) && self.step());
-        old.filter(|&edge| self.survives(edge)).chain(new)
+        old.filter(|&edge| self.is_untouched(edge)).chain(new)
     }
 
-    fn added_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
-        let onward = self.added[first.relation as usize].range(first..).map(|(&edge, _)| edge);
-        onward.take_while(move |edge| edge.from == first.from)
-    }
-
-    /// Whether an edge of the old state, in either direction, is still there.
-    fn survives(&self, edge: Edge) -> bool {
-        let edge = match edge.relation {
-            Relation::Members => Edge::link(Relation::Groups, edge.to, edge.from),
-            Relation::Actions => Edge::link(Relation::Roles, edge.to, edge.from),
-            Relation::Children => Edge::link(Relation::Parents, edge.to, edge.from),
-            _ => edge.at_home(),
-        };
-        let owner = match edge.relation {
-            Relation::Grants | Relation::Groups => Some((Space::Subject, edge.from)),
-            Relation::Roles => Some((Space::Action, edge.to)),
-            _ => None,
-        };
-        !self.removed.contains(&edge) && owner.is_none_or(|owner| !self.emptied.contains(&owner))
+    /// `first`, or else the next edge of its set.
+    pub(super) fn first_from(&self, first: Edge) -> Option<Edge> {
+        let old =
+            self.old_from(first).take_while(|_| self.step()).find(|&it| self.is_untouched(it));
+        old.into_iter().chain(self.added_from(first).next()).min()
     }
 
     pub(super) fn allow_steps(&self, steps: usize) {
@@ -195,55 +150,83 @@ impl<'a> Overlay<'a> {
         self.steps.get() == 0
     }
 
-    /// The `wanted` intents with their indices. Their records are fetched a stride at a time.
-    pub(super) fn prefetched(
-        &self,
-        intents: &[Intent],
-        wanted: impl Fn(Intent) -> bool,
-    ) -> impl Iterator<Item = (u32, Intent)> {
-        let intents = (0..).zip(intents.iter().copied()).filter(move |&(_, it)| wanted(it));
-        let intents = prefetched(self.before, intents, |(_, intent)| match *intent {
-            Intent::Revoke(Edge { from: subject, .. })
-            | Intent::Leave { subject, .. }
-            | Intent::Empty(subject)
-            | Intent::Admit(subject)
-            | Intent::Suspend(subject) => (Space::Subject, subject),
-            Intent::Other => (Space::Subject, Id(0)),
-        });
-        prefetched(self.before, intents, |(_, intent)| match *intent {
-            Intent::Revoke(grant) => (Space::Resource, grant.to),
-            _ => (Space::Resource, Id(0)),
-        })
-    }
-
     /// The id that has this name, if anything does.
     pub(super) fn known(&self, space: Space, name: &str) -> Option<Id> {
-        let fresh = || self.fresh_ids.get(&(space, Cow::Owned(name.to_owned()))).copied();
-        self.before.id(space, name).or_else(fresh)
-    }
-
-    /// `first`, or else the next edge of its set.
-    pub(super) fn first_from(&self, first: Edge) -> Option<Edge> {
-        let mut old = self.before.edges_from(first).take_while(|_| self.step());
-        old.find(|&edge| self.survives(edge)).into_iter().chain(self.added_from(first).next()).min()
+        self.before.id(space, name).or_else(|| self.fresh_ids.get(&(space, name)).copied())
     }
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {
-        match id.0.checked_sub(self.before.id_limit(space)) {
-            Some(fresh) => self.fresh_names[space as usize][fresh as usize].to_string(),
-            None => name_of(self.before, space, id),
-        }
+        let fresh = self.fresh_names.get(&(space, id));
+        fresh.map_or_else(|| name_of(self.before, space, id), |&name| name.to_owned())
     }
 
-    fn id(&mut self, space: Space, name: &'a str) -> Id {
-        self.before.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.into()))
+    fn old_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
+        let view = if is_in_index(first.relation) { self.before } else { self.reverse() };
+        view.edges_from(first)
     }
 
-    fn fresh_id(&mut self, space: Space, name: Cow<'a, str>) -> Id {
-        *self.fresh_ids.entry((space, name)).or_insert_with_key(|(_, name)| {
-            let names = &mut self.fresh_names[space as usize];
-            names.push(name.clone());
-            Id(self.before.id_limit(space) + names.len() as u32 - 1)
-        })
+    fn added_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
+        let added = &self.added[first.relation as usize];
+        let onward = &added[added.partition_point(|&edge| edge < first)..];
+        onward.iter().copied().take_while(move |edge| edge.from == first.from)
+    }
+
+    /// What the batch says of a forward edge, if anything.
+    fn assignment(&self, edge: Edge) -> Option<Presence> {
+        let steps = self.assigned[edge.relation as usize];
+        steps.binary_search_by_key(&edge, |step| step.edge).ok().map(|place| steps[place].outcome)
+    }
+
+    /// Whether the batch says nothing of an edge, in either direction.
+    fn is_untouched(&self, edge: Edge) -> bool {
+        let forward = if edge.relation.is_forward() { Some(edge) } else { edge.reversed() };
+        forward.is_none_or(|edge| self.assignment(edge).is_none())
+    }
+}
+
+/// Checks walk roles both ways, so the index itself has that one reverse relation.
+fn is_in_index(relation: Relation) -> bool {
+    relation.is_forward() || relation == Relation::Actions
+}
+
+/// It reads as damaged once the steps are used up, which ends the check. So it does at a tuple with
+/// a condition, since a receipt has no context.
+impl Source for Overlay<'_> {
+    type Record = (Space, Id);
+
+    fn find(&self, space: Space, name: &str) -> Result<Option<(Id, (Space, Id))>, Damaged> {
+        Ok(self.known(space, name).map(|id| (id, (space, id))))
+    }
+
+    fn record(&self, space: Space, id: Id) -> Result<(Space, Id), Damaged> {
+        Ok((space, id))
+    }
+
+    fn seek(&self, _: (Space, Id), first: Edge) -> Result<Option<Edge>, Damaged> {
+        let found = self.first_from(first);
+        if self.step() { Ok(found) } else { Err(Damaged) }
+    }
+
+    fn copy_name(&self, (space, id): (Space, Id), to: &mut Vec<u8>) {
+        *to = self.name(space, id).into_bytes();
+    }
+
+    fn terms(&self, tuple: Edge) -> Result<Option<Terms>, Damaged> {
+        let record = || self.known(Space::Action, &plan::terms_name(tuple));
+        let Some(record) = self.stores.may_have_terms(tuple).then(record).flatten() else {
+            return Ok(None);
+        };
+        let has_text = self.edges(Relation::Text, record).next().is_some();
+        if has_text || self.is_exhausted() { Err(Damaged) } else { Ok(None) }
+    }
+}
+
+impl Speller for Overlay<'_> {
+    fn name(&self, space: Space, id: Id) -> String {
+        Overlay::name(self, space, id)
+    }
+
+    fn expiry(&self, tuple: Edge) -> Option<u64> {
+        self.presence(tuple).expiry()
     }
 }

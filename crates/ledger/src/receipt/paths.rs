@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::{Because, Finding, Grant, HeldGrant, Name, time};
-use inforce_index::{Edge, Id, Relation, Space, View};
+use inforce_index::{Edge, Id, Relation, Space};
 
+use super::Unchecked;
 use super::above::Above;
 use super::overlay::Overlay;
 use crate::queries::upward;
@@ -38,8 +39,13 @@ pub(super) struct Paths<'a> {
 impl<'a> Paths<'a> {
     /// What it remembers may be incomplete once the steps are used up, so each search needs its own.
     pub(super) fn new(state: &'a Overlay<'a>) -> Self {
-        let (walks, shared, overlaps) = Default::default();
-        Self { state, walks, shared, overlaps, bytes_left: PATH_BYTES }
+        Self {
+            state,
+            walks: Default::default(),
+            shared: HashMap::default(),
+            overlaps: HashMap::default(),
+            bytes_left: PATH_BYTES,
+        }
     }
 
     /// A grant of the nearest holder that allows `asked`, unless its subject is locked out.
@@ -66,11 +72,7 @@ impl<'a> Paths<'a> {
     }
 
     /// A grant that allows a part of `revoked`: an action of its role, on its resource or under that.
-    pub(super) fn allowing_part(
-        &mut self,
-        revoked: Edge,
-        reverse: Option<View<'_>>,
-    ) -> Option<Path> {
+    pub(super) fn allowing_part(&mut self, revoked: Edge) -> Option<Path> {
         let (state, subject) = (self.state, revoked.from);
         let has_grants = |&holder: &Id| state.edges(Relation::Grants, holder).next().is_some();
         let holders = Vec::from_iter(self.walk(Space::Subject, subject).ids().filter(has_grants));
@@ -89,7 +91,7 @@ impl<'a> Paths<'a> {
             if let Some(action) = grants.find_map(|it| self.overlap(revoked.action, it.action)) {
                 return self.allowing(Edge::grant(subject, action, resource));
             }
-            unvisited.extend(state.children(reverse, resource).filter(|&it| below.insert(it)));
+            unvisited.extend(state.children(resource).filter(|&it| below.insert(it)));
         }
         None
     }
@@ -112,7 +114,7 @@ impl<'a> Paths<'a> {
     pub(super) fn locking_out(&mut self, subject: Id) -> Option<Path> {
         let state = self.state;
         let mut groups = self.walk(Space::Subject, subject).ids().take_while(|_| state.step());
-        let suspended = groups.find(|&group| state.contains(Edge::suspension(group)))?;
+        let suspended = groups.find(|&group| state.is_suspended(group))?;
         Some(Path::Suspended { subject, suspended })
     }
 
@@ -125,31 +127,46 @@ impl<'a> Paths<'a> {
         if !state.holds_anything(subject) || self.locking_out(subject).is_some() {
             return None;
         }
-        let old = |relation, id| state.before.edges(relation, id).take_while(|_| state.step());
-        let mut lost = Above::default();
-        lost.walk(source, |lost, id, place| {
-            old(Relation::Groups, id).for_each(|it| lost.add(it.to, place))
-        });
-        let now = self.walk(Space::Subject, subject);
-        let counts = |&holder: &Id| source == subject || holder == source || !now.contains(holder);
-        let holders: Vec<_> = lost.ids().filter(counts).collect();
-        let mut grants = holders.into_iter().flat_map(|holder| old(Relation::Grants, holder));
+        let holders = self.left_behind(Space::Subject, subject, source);
+        let grants = |holder| state.before.edges(Relation::Grants, holder);
+        let mut grants = holders.into_iter().flat_map(grants).take_while(|_| state.step());
         grants.find_map(|grant| self.allowing(Edge::grant(subject, grant.action, grant.to)))
     }
 
-    /// Adds what was `found` for a change to `findings`, unless the search was cut short.
-    pub(super) fn report(
+    /// A grant that reached `resource` through `parent`, and whose holder can still use it there.
+    ///
+    /// As for groups, a larger resource that it is still under does not count.
+    pub(super) fn kept_under(&mut self, resource: Id, parent: Id) -> Option<Path> {
+        let state = self.state;
+        let above = self.left_behind(Space::Resource, resource, parent);
+        let holders = |on| state.reverse().edges(Relation::Holders, on);
+        let mut grants = above.into_iter().flat_map(holders).take_while(|_| state.step());
+        grants.find_map(|held| self.allowing(Edge::grant(held.to, held.action, resource)))
+    }
+
+    /// `source`, and what was above it before the request and is not above `id` now. If `source`
+    /// is `id` itself, all that was above it.
+    fn left_behind(&mut self, space: Space, id: Id, source: Id) -> Vec<Id> {
+        let state = self.state;
+        let mut lost = Above::default();
+        lost.walk(source, |lost, id, place| {
+            let links = state.before.edges(upward(space), id).take_while(|_| state.step());
+            links.for_each(|it| lost.add(it.to, place));
+        });
+        let now = self.walk(space, id);
+        lost.ids().filter(|&it| source == id || it == source || !now.contains(it)).collect()
+    }
+
+    /// The finding for what a search has `found`, unless it was cut short.
+    pub(super) fn conclude(
         &mut self,
         change: u32,
         found: Option<Path>,
-        findings: &mut Vec<Finding>,
-        unchecked: &mut Vec<u32>,
-    ) {
+    ) -> Result<Option<Finding>, Unchecked> {
         if self.state.is_exhausted() {
-            unchecked.push(change);
-        } else if let Some(path) = found {
-            findings.push(self.spell_out(change, path).unwrap_or(Finding::bare(change)));
+            return Err(Unchecked);
         }
+        Ok(found.map(|path| self.spell_out(change, path).unwrap_or(Finding::bare(change))))
     }
 
     /// Gives `path` its names, while the receipt has room for them.
@@ -157,7 +174,7 @@ impl<'a> Paths<'a> {
         let (check, because) = match path {
             Path::Granted { asked, grant } => {
                 let Grant { subject, action, resource } = self.grant(grant)?;
-                let expires_at = self.state.presence(grant).flatten().map(time);
+                let expires_at = self.state.presence(grant).expiry().map(time);
                 let because = Because::Granted {
                     grant: HeldGrant { subject, action, resource, expires_at },
                     groups: self.chain(Space::Subject, asked.from, grant.from)?,
@@ -234,5 +251,5 @@ impl<'a> Paths<'a> {
 
 fn grants_on(state: &Overlay<'_>, holder: Id, resource: Id) -> impl Iterator<Item = Edge> {
     let first = Edge::grant(holder, Id(0), resource);
-    state.edges_while(state.before, first, move |grant| grant.to == resource)
+    state.edges_while(first, move |grant| grant.to == resource)
 }

@@ -90,7 +90,7 @@ impl Ledger {
     pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
         self.pass(position);
         let view = self.index.view();
-        let mut batch = Batch::new(view, &self.reverse, &mut self.names, &mut self.stores);
+        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
         // Tuples first, since a model may be waiting for them.
         if batch.stores.sweep.has_labels() {
             batch.sweep_tuples(view);

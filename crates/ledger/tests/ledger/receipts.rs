@@ -10,14 +10,16 @@ use crate::reference::{Links, Model, above};
 
 /// Compares `receipt` with what `changes` do to the model `before`.
 pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, receipt: &Receipt) {
-    let (mut after, mut unchanged) = (before.facts(), Vec::new());
+    let mut after = before.facts();
+    let mut unchanged = Vec::new();
     for (index, change) in (0..).zip(changes) {
         let earlier = after.facts();
         after.change(change.clone(), now);
         unchanged.extend((after == earlier).then_some(index));
     }
     assert_eq!(receipt.changed as usize, changes.len() - unchanged.len(), "{changes:?}");
-    assert_eq!((&receipt.unchanged, &receipt.unchecked), (&unchanged, &Vec::new()), "{changes:?}");
+    assert_eq!(receipt.unchanged, unchanged, "{changes:?}");
+    assert_unchecked(before, &after, changes, receipt);
 
     let (mut allowed, mut denied) = (receipt.still_allowed.iter(), receipt.still_denied.iter());
     for (index, change) in (0..).zip(changes) {
@@ -39,6 +41,18 @@ pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, recei
     assert_people(&after, changes, receipt);
 }
 
+/// Only a role that loses an action is unchecked, since the world is too small for any bound.
+fn assert_unchecked(before: &Model, after: &Model, changes: &[Change], receipt: &Receipt) {
+    let narrowed = BTreeSet::from_iter(before.roles.difference(&after.roles).map(|it| &it.1));
+    let unchecked = receipt.unchecked.iter().map(|&index| match &changes[index as usize] {
+        Change::DefineRole { role, .. } => role,
+        other => panic!("{other:?} is unchecked"),
+    });
+    assert_eq!(BTreeSet::from_iter(unchecked), narrowed, "{changes:?}");
+    let unverified = BTreeSet::from_iter(receipt.unchecked.iter().chain(&receipt.reached_nobody));
+    assert!(receipt.unverified.iter().eq(unverified), "{changes:?}");
+}
+
 /// The checks that `change` is meant to deny.
 fn withdrawn(before: &Model, after: &Model, change: &Change, now: i64) -> Vec<Grant> {
     let (subject, holders) = match change {
@@ -50,6 +64,15 @@ fn withdrawn(before: &Model, after: &Model, change: &Change, now: i64) -> Vec<Gr
             let on =
                 |action| resources.iter().map(move |it| Grant::new(subject, action, it).unwrap());
             return actions.iter().flat_map(|action| on(action.as_str())).collect();
+        }
+        Change::UnsetParent { resource, parent } => {
+            let mut lost = above(&before.parents, parent);
+            if resource != parent {
+                lost = &lost - &above(&after.parents, resource);
+                lost.insert(parent.clone());
+            }
+            let grants = before.grants.keys().filter(|grant| lost.contains(&grant.resource));
+            return grants.map(|it| Grant { resource: resource.clone(), ..it.clone() }).collect();
         }
         Change::RevokeAll { subject } => (subject, above(&before.groups, subject)),
         Change::Leave { subject, group } => {
@@ -88,7 +111,7 @@ fn assert_people(after: &Model, changes: &[Change], receipt: &Receipt) {
         let Change::Suspend { subject } = change else { continue };
         suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
         nobody.extend(
-            (after.suspended.contains(subject) && !known.contains(subject)).then_some(index),
+            (!after.suspended.contains(subject) || !known.contains(subject)).then_some(index),
         );
     }
     let people = known.iter().filter(|&&name| after.groups.iter().all(|(_, group)| group != name));

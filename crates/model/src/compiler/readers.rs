@@ -8,36 +8,54 @@ use crate::Step;
 /// The relations that read a label's tuples on their own object, however indirectly.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Readers {
-    /// Their places among the definitions, and whether each subtracts the tuples.
-    pub relations: BTreeSet<(usize, bool)>,
-    /// Whether the tuples also count on other objects, through a userset or a link.
-    pub reach_further: bool,
+    /// The relations.
+    pub relations: BTreeSet<Reader>,
+    /// Whether the tuples are links, which decide the access of others than their own user.
+    pub are_links: bool,
+}
+
+/// One of those relations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reader {
+    /// Its place among the definitions.
+    pub definition: usize,
+    /// Whether it subtracts the tuples.
+    pub subtracts: bool,
+    /// Whether it also counts on other objects, through a userset or a link.
+    pub is_followed: bool,
 }
 
 impl Plan {
-    /// The readers of the label at this place. It takes time in proportion to the plan's steps.
-    pub fn readers(&self, label: usize) -> Readers {
-        let (mut readers, mut unvisited) = (Readers::default(), Vec::new());
+    /// The readers of the label at this place. With `via`, only those that follow its tuples to
+    /// the definition at that place. It takes time in proportion to the plan's steps.
+    pub fn readers(&self, label: usize, via: Option<usize>) -> Readers {
+        let mut readers = Readers::default();
+        let mut unvisited = Vec::new();
         let mut computed_by = vec![Vec::new(); self.definitions.len()];
         let mut is_followed = vec![false; self.definitions.len()];
         for (place, definition) in self.definitions.iter().enumerate() {
             for (step, negated) in signed(&definition.steps) {
-                match (step, references(step)) {
-                    (_, (None, Some(target))) => computed_by[target].push((place, negated)),
-                    (Step::From { .. }, (read, _)) => readers.reach_further |= read == Some(label),
-                    (_, (read, _)) => {
-                        unvisited.extend((read == Some(label)).then_some((place, negated)))
-                    }
+                let (read, target) = references(step);
+                match (read, target) {
+                    (None, Some(target)) => computed_by[target].push((place, negated)),
+                    (Some(_), Some(target)) => is_followed[target] = true,
+                    (_, None) => {}
                 }
-                if let (Some(_), Some(target)) = references(step) {
-                    is_followed[target] = true;
+                if read != Some(label) {
+                    continue;
+                }
+                if via.is_none() && matches!(step, Step::From { .. }) {
+                    readers.are_links = true;
+                } else if via.is_none() || via == target {
+                    unvisited.push((place, negated));
                 }
             }
         }
-        while let Some((place, negated)) = unvisited.pop() {
-            if readers.relations.insert((place, negated)) {
-                readers.reach_further |= is_followed[place] && !negated;
-                unvisited.extend(computed_by[place].iter().map(|&(by, too)| (by, negated != too)));
+        while let Some((definition, subtracts)) = unvisited.pop() {
+            let is_followed = is_followed[definition];
+            if readers.relations.insert(Reader { definition, subtracts, is_followed }) {
+                let computed = computed_by[definition].iter();
+                unvisited.extend(computed.map(|&(by, negated)| (by, subtracts != negated)));
             }
         }
         readers

@@ -153,7 +153,7 @@ fn a_receipt_says_what_a_tuple_left_as_it_was_and_what_its_removal_gave() {
         found.len() == 1 && found[0].starts_with("allowed user:ana member group:ward"),
         "{found:?}"
     );
-    assert_eq!(node.warnings(delete("user:ana member group:ward")), ["lifted ?"]);
+    assert_eq!(node.warnings(delete("user:ana member group:ward")), [""; 0]);
     node.send(json!([{"op": "suspend", "subject": "ana"}])).unwrap();
     assert_eq!(node.warnings(write(treats)), ["denied ana is suspended"]);
 }
@@ -348,7 +348,9 @@ fn the_receipt_of_a_model_that_ignores_a_block_says_so() {
         let mut node = Node::new();
         node.send(json!([model("user,user+low,user:*")])).unwrap();
         node.write([r#"user:ana blocked doc:1+low+{"x":0}"#, "user:* reader doc:1"]).unwrap();
-        assert_eq!(node.warnings(model(kinds)) == ["lifted ?"], lifts, "{kinds}");
+        let receipt = node.receipt(json!([model(kinds)]));
+        assert_eq!(receipt.now_allowed == [Finding::bare(0)], lifts, "{kinds}");
+        assert_eq!(receipt.unchecked, [0]);
         assert_eq!(node.check("user:ana reader doc:1"), Ok(lifts));
     }
 }

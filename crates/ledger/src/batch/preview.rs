@@ -1,0 +1,82 @@
+//! Ends a batch without committing it, so that a receipt reads the very steps that the ledger takes.
+
+use std::borrow::Cow;
+
+use foldhash::HashMap;
+use inforce_index::relate::Terms;
+use inforce_index::{Edge, Id, Relation, Space};
+
+use super::{Batch, Presence, Step};
+use crate::Op;
+use crate::expiries::ExpiryByGrant;
+use crate::stores::Stores;
+
+/// What a batch would do.
+pub(crate) struct Preview<'a> {
+    pub(crate) stores: &'a Stores,
+    /// The steps that the changes took, in order.
+    pub(crate) asked: Vec<Step>,
+    /// The last step on each edge, with mirrors and terms, sorted by edge.
+    pub(crate) last: Vec<Step>,
+    /// For each change, whether it altered anything when its turn came.
+    pub(crate) altered: Vec<bool>,
+    /// Names that the state does not have yet.
+    pub(crate) fresh: HashMap<(Space, Cow<'a, str>), Id>,
+    /// Each subject that a `revoke_all` emptied, after that change's index.
+    pub(crate) offboarded: Vec<(u32, Id)>,
+    /// The tuples that a change asked to remove, and that stay for the sake of a block.
+    pub(crate) spared: Vec<(u32, Edge)>,
+}
+
+impl<'a> Batch<'a> {
+    /// What the batch would do. `ops` are its changes, and `expiries` those of the state before.
+    pub(crate) fn preview(mut self, ops: &[Op<'_>], expiries: &ExpiryByGrant) -> Preview<'a> {
+        let asked = self.steps.clone();
+        let altered = self.altered(ops, expiries);
+        let mut last = self.last_steps();
+        last.sort_by_key(|step| step.edge);
+        let Self { stores, fresh, offboarded, spared, .. } = self;
+        Preview { stores, asked, last, altered, fresh, offboarded, spared }
+    }
+
+    /// Replays the steps on each edge. Of one change's steps on an edge, only the last counts.
+    fn altered(&mut self, ops: &[Op<'_>], expiries: &ExpiryByGrant) -> Vec<bool> {
+        self.steps.sort_by_key(|step| step.edge);
+        let mut altered = vec![false; ops.len()];
+        let mut exists = self.view.contains_each();
+        let by_edge = self.steps.chunk_by(|one, other| one.edge == other.edge);
+        let owner = |steps: &&[Step]| (steps[0].edge.relation.space(), steps[0].edge.from);
+        for steps in crate::pin::prefetched(self.view, by_edge, owner) {
+            let edge = steps[0].edge;
+            let mut presence = Presence::of(exists(edge), || expiries.get(&edge).copied());
+            let mut terms = self.terms_before(edge);
+            for of_one_change in steps.chunk_by(|one, other| one.change == other.change) {
+                let Step { outcome, change, .. } = of_one_change[of_one_change.len() - 1];
+                let written =
+                    terms_in(&ops[change as usize]).filter(|_| outcome != Presence::Absent);
+                let is_tuple = matches!(edge.relation, Relation::Objects | Relation::Usersets);
+                altered[change as usize] |= outcome != presence || (is_tuple && written != terms);
+                presence = outcome;
+                terms = written;
+            }
+        }
+        altered
+    }
+
+    fn terms_before(&self, edge: Edge) -> Option<Terms> {
+        let read = || Terms::read(&self.view, edge).expect("the index is intact");
+        self.stores.may_have_terms(edge).then(read)?
+    }
+}
+
+impl Presence {
+    /// The presence of an edge that `exists` or not.
+    pub(crate) fn of(exists: bool, expiry: impl FnOnce() -> Option<u64>) -> Self {
+        if exists { expiry().map_or(Self::Present, Self::Until) } else { Self::Absent }
+    }
+}
+
+fn terms_in(op: &Op<'_>) -> Option<Terms> {
+    let Op::WriteTuple { condition: Some((name, context)), .. } = *op else { return None };
+    Some(Terms::new(name, context))
+}

@@ -1,0 +1,128 @@
+//! What each change claims to achieve. A change is `unchecked` until all its claims are settled.
+
+use inforce_index::{Edge, Id, Relation, Space};
+
+use super::overlay::Overlay;
+use crate::Op;
+use crate::batch::{Presence, Preview, Step};
+use crate::pin::prefetched;
+
+pub(super) struct Claim {
+    pub(super) change: u32,
+    pub(super) intent: Intent,
+    /// Whether it is a removal or a lock-out, and so counts towards the verdict.
+    pub(super) restricts: bool,
+}
+
+/// What is left to find out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Intent {
+    /// Nothing: a search has followed the claim to its end, and reported what it found.
+    Settled,
+    /// No search can tell, so the claim stays open.
+    Unknowable,
+    /// The subject may no longer do this.
+    Revoke(Edge),
+    /// Nor any action that the role includes, nor on any resource under that one.
+    RevokeParts(Edge),
+    /// The subject can no longer use the grants that `source` gave: a group, or the subject itself.
+    Leave { subject: Id, source: Id },
+    /// The grants on `parent` no longer reach the resource.
+    Detach { resource: Id, parent: Id },
+    /// No suspension overrides the access that the subject was given.
+    Admit(Id),
+    /// Everybody under this subject is locked out.
+    Suspend(Id),
+    /// The relations that read this tuple, which is at its home, move as writing or removing it suggests.
+    Tuple { tuple: Edge, is_written: bool },
+    /// The user lacks the relation, although the store has no such kind of tuple to delete.
+    NoSuchTuple,
+    /// No wildcard gives the offboarded subject anything.
+    NoWildcard(Id),
+}
+
+/// The claims of `ops`, in order, from the steps that their batch took.
+pub(super) fn claims(state: &Overlay<'_>, batch: &Preview<'_>, ops: &[Op<'_>]) -> Vec<Claim> {
+    let mut claims = Vec::with_capacity(ops.len());
+    let mut asked = &batch.asked[..];
+    for (change, op) in (0..).zip(ops) {
+        let steps;
+        (steps, asked) = asked.split_at(asked.iter().take_while(|it| it.change == change).count());
+        let intents = steps.iter().filter_map(|step| intent(state, op, step));
+        claims.extend(intents.map(|intent| Claim::new(state, change, intent)));
+        if steps.is_empty() && matches!(op, Op::DeleteTuple { .. }) {
+            claims.push(Claim::new(state, change, Intent::NoSuchTuple));
+        }
+    }
+    for &(change, tuple) in batch.spared.iter().filter(|it| state.contains(it.1)) {
+        claims.push(Claim::new(state, change, Intent::Tuple { tuple, is_written: false }));
+    }
+    for &(change, subject) in &batch.offboarded {
+        claims.push(Claim::new(state, change, Intent::Leave { subject, source: subject }));
+        if !state.stores.by_id.is_empty() {
+            claims.push(Claim::new(state, change, Intent::NoWildcard(subject)));
+        }
+    }
+    claims.sort_by_key(|claim| claim.change);
+    claims
+}
+
+/// What one step of `op` claims, unless it names nobody and takes nothing away.
+fn intent(state: &Overlay<'_>, op: &Op<'_>, &Step { edge, outcome, .. }: &Step) -> Option<Intent> {
+    let adds = outcome != Presence::Absent;
+    Some(match (edge.relation, adds) {
+        // One claim stands for all that the subject held.
+        (Relation::Grants | Relation::Groups, _) if matches!(op, Op::RevokeAll { .. }) => {
+            return None;
+        }
+        (Relation::Grants | Relation::Groups, true) | (Relation::Suspended, false) => {
+            Intent::Admit(edge.from)
+        }
+        (Relation::Grants, false) => Intent::Revoke(edge),
+        (Relation::Groups, false) => Intent::Leave { subject: edge.from, source: edge.to },
+        (Relation::Suspended, true) => Intent::Suspend(edge.from),
+        (Relation::Parents, false) => Intent::Detach { resource: edge.from, parent: edge.to },
+        (Relation::Parents | Relation::Roles, true) => return None,
+        // A role is emptied before it is filled, so only an action that it had and lacks is dropped.
+        (Relation::Roles, false) if state.contains(edge) || !state.before.contains(edge) => {
+            return None;
+        }
+        (Relation::Objects | Relation::Usersets, _) => {
+            Intent::Tuple { tuple: edge, is_written: adds }
+        }
+        _ => Intent::Unknowable,
+    })
+}
+
+impl Claim {
+    fn new(state: &Overlay<'_>, change: u32, intent: Intent) -> Self {
+        let restricts = match intent {
+            Intent::Admit(_) => false,
+            Intent::Tuple { tuple, is_written: true } => {
+                state.stores.labels[&tuple.to.0].is_block()
+            }
+            _ => true,
+        };
+        Self { change, intent, restricts }
+    }
+}
+
+/// The claims that are `wanted`. Their records are fetched a stride at a time.
+pub(super) fn select<'c>(
+    state: &Overlay<'_>,
+    claims: &'c mut [Claim],
+    wanted: impl Fn(Intent) -> bool,
+) -> impl Iterator<Item = &'c mut Claim> {
+    let claims = claims.iter_mut().filter(move |claim| wanted(claim.intent));
+    let claims = prefetched(state.before, claims, |claim| match claim.intent {
+        Intent::Revoke(Edge { from: subject, .. })
+        | Intent::Leave { subject, .. }
+        | Intent::Admit(subject)
+        | Intent::Suspend(subject) => (Space::Subject, subject),
+        _ => (Space::Subject, Id(0)),
+    });
+    prefetched(state.before, claims, |claim| match claim.intent {
+        Intent::Revoke(grant) => (Space::Resource, grant.to),
+        _ => (Space::Resource, Id(0)),
+    })
+}

@@ -1,0 +1,91 @@
+//! Counts the people whom a request's suspensions lock out.
+
+use foldhash::HashSet;
+use inforce_api::{Receipt, TypedId};
+use inforce_index::{Edge, Id, Relation, Space};
+
+use super::STEPS;
+use super::claims::{Claim, Intent, select};
+use super::overlay::Overlay;
+
+/// What each change adds to the search's steps.
+const STEPS_PER_CHANGE: usize = 8;
+
+struct Census<'a> {
+    state: &'a Overlay<'a>,
+    seen: HashSet<Id>,
+    people: u32,
+    /// Whether any walk has met a [team](is_team).
+    has_met_team: bool,
+}
+
+/// Settles each suspension that was followed down to people, and to nothing but people.
+pub(super) fn count_people(state: &Overlay<'_>, claims: &mut [Claim], receipt: &mut Receipt) {
+    state.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len());
+    let mut census = Census { state, seen: HashSet::default(), people: 0, has_met_team: false };
+    let mut reached_somebody = HashSet::default();
+    for claim in select(state, claims, |it| matches!(it, Intent::Suspend(_))) {
+        let Intent::Suspend(subject) = claim.intent else { continue };
+        let is_suspended = state.is_suspended(subject);
+        let has_members = state.edges(Relation::Members, subject).next().is_some();
+        let is_somebody =
+            has_members || (state.holds_anything(subject) && !is_team(state, subject));
+        let is_complete = match is_suspended && is_somebody {
+            true => census.count_under(subject),
+            false => !is_team(state, subject),
+        };
+        if (is_suspended && is_somebody) || state.is_exhausted() {
+            reached_somebody.insert(claim.change);
+        } else {
+            receipt.reached_nobody.push(claim.change);
+        }
+        if is_complete && !state.is_exhausted() {
+            claim.intent = Intent::Settled;
+        }
+        receipt.people_reached = Some(census.people);
+    }
+    // One change can suspend several spellings of a name.
+    receipt.reached_nobody.retain(|change| !reached_somebody.contains(change));
+    receipt.reached_nobody.dedup();
+}
+
+impl Census<'_> {
+    /// Counts those under `top` who have no members, and says whether no team is among them.
+    fn count_under(&mut self, top: Id) -> bool {
+        let state = self.state;
+        let mut is_complete = true;
+        let mut unvisited = vec![top];
+        while let Some(subject) = unvisited.pop() {
+            if !self.seen.insert(subject) {
+                // The team may be under this one.
+                is_complete &= !self.has_met_team;
+                continue;
+            }
+            let waiting = unvisited.len();
+            unvisited.extend(state.edges(Relation::Members, subject).map(|edge| edge.to));
+            if is_team(state, subject) {
+                self.has_met_team = true;
+                is_complete = false;
+            } else if unvisited.len() == waiting && !state.is_exhausted() {
+                self.people += 1;
+            }
+        }
+        is_complete
+    }
+}
+
+/// Whether tuples give `subject` members that the directory lacks, whom no suspension reaches.
+fn is_team(state: &Overlay<'_>, subject: Id) -> bool {
+    let follows_directory = |label| {
+        state.stores.is_bound(label) && state.edges(Relation::Members, subject).next().is_some()
+    };
+    let has_own_tuples = |relation| {
+        let first_of = |label| state.first_from(Edge::link(relation, subject, Id(label)));
+        let mut labels = std::iter::successors(first_of(0), |tuple| first_of(tuple.to.0 + 1));
+        labels.any(|it| !follows_directory(it.to) && !state.stores.labels[&it.to.0].is_dead)
+    };
+    let is_no_user = |name: String| TypedId::of_subject(&name).is_some_and(|it| it.kind != "user");
+    !state.stores.by_id.is_empty()
+        && [Relation::Users, Relation::Usersets].into_iter().any(has_own_tuples)
+        && is_no_user(state.name(Space::Subject, subject))
+}
