@@ -119,3 +119,8 @@ The spines come from the API, at about 150 bytes each. The backup's file has the
   state pinned meanwhile. A filter for each day, over the volumes' own, would be the next step.
 - A node that gets a snapshot has the list before it has the files. Until it has fetched them, fewer
   disks hold those volumes than hold the log. A metric says so; nothing enforces waiting.
+
+## The cost benchmark
+
+The table of costs in [the audit page](../docs/audit.md) came from `cargo bench -p inforce-audit`. Nothing ran that benchmark, so it was deleted.
+It was last in `a6aca4c`, and the format of a segment has not changed since.
