@@ -76,12 +76,12 @@ pub struct Effect {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct AuditQuery {
-    /// A change or an effect names this subject or group, or the entry is about this administrator.
+    /// A change or an effect names this subject, group or tuple's user, or the entry is about this administrator.
     pub subject: Option<Name>,
     /// Also matches the grants, memberships and suspensions of the groups that `subject` is in now.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub with_groups: bool,
-    /// That same change or effect names this resource or parent.
+    /// That same change or effect names this resource, parent or tuple's object.
     pub resource: Option<Name>,
     /// This administrator asked for it.
     pub actor: Option<Name>,
@@ -108,6 +108,12 @@ pub struct AuditQuery {
 pub struct AuditPage {
     /// The entries.
     pub entries: Vec<AuditEntry>,
+    /// The names that the filter `subject` covered: `user:ana` and `ana` cover each other.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub subjects: Vec<Name>,
+    /// Likewise for `resource`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resources: Vec<Name>,
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]

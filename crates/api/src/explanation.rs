@@ -52,6 +52,9 @@ pub struct Explanation {
     pub decision: Verdict,
     /// Why.
     pub because: Because,
+    /// This is a check of grants in a cluster that has had a model, and a store may answer otherwise.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stores_not_asked: bool,
 }
 
 /// The reason for a decision. No list here repeats the name that it starts from.

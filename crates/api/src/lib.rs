@@ -48,7 +48,7 @@ pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId, StoreName};
-pub use page::{BadCursor, BadPageSize, Cursor, PageSize};
+pub use page::{BadCursor, BadPageSize, Cursor, PageSize, RowKey};
 pub use paths::{Link, MAX_PATHS, Paths, Provenance};
 pub use problem::{Outcome, Problem, ProblemKind};
 pub use profile::{
@@ -56,7 +56,8 @@ pub use profile::{
     SAMPLE_SIZE, Sample,
 };
 pub use query::{
-    Access, AccessPage, HeldGrant, HoldersQuery, NameKind, NamesPage, NamesQuery, PermissionsQuery,
+    Access, AccessPage, HeldGrant, HoldersQuery, LeftOut, NameKind, NamesPage, NamesQuery,
+    PermissionsQuery, TOO_LONG,
 };
 pub use receipt::{ChangesReply, Finding, Receipt, WriteVerdict};
 pub use rights::{

@@ -146,6 +146,13 @@ text! {
     StoreName, "a store's name", 1..=255
 }
 
+impl Name {
+    /// Its [`spellings`](inforce_model::spellings), itself first.
+    pub fn spellings(&self) -> Vec<Self> {
+        inforce_model::spellings(self).map(|name| Self(name.into())).collect()
+    }
+}
+
 impl RequestId {
     /// A random key, which nobody else will choose.
     pub fn random() -> Self {

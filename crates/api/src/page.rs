@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{Name, Ulid};
 
 /// How many rows a page may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,14 +41,25 @@ impl TryFrom<usize> for PageSize {
     }
 }
 
-/// The last row of a page. It is made of names, so it works on any node and never goes stale.
+/// Where a page ended. It is made of names, so it works on any node and never goes stale.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Cursor {
-    /// The subject or resource that the list is sorted by.
-    pub name: Name,
-    /// The row's action.
+    /// The store that the list has come to. Grants come before any.
+    pub store: Option<Ulid>,
+    /// The last check that was looked at there, if any was.
+    pub row: Option<RowKey>,
+}
+
+/// The names of a row, in the order that a list is sorted by.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowKey {
+    /// The resource in a subject's list, and the subject in a resource's.
+    pub other: Name,
+    /// The action.
     pub action: Name,
+    /// The name that the list is about, as the row spells it.
+    pub own: Name,
 }
 
 /// A string that no page returned.
@@ -58,7 +69,9 @@ pub struct BadCursor;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}{}", self.name.len(), self.name, self.action)
+        write!(f, "{}.", self.store.as_deref().unwrap_or_default())?;
+        let Some(RowKey { other, action, own }) = &self.row else { return Ok(()) };
+        write!(f, "{}.{other}{}.{action}{own}", other.len(), action.len())
     }
 }
 
@@ -66,13 +79,26 @@ impl FromStr for Cursor {
     type Err = BadCursor;
 
     fn from_str(text: &str) -> Result<Self, BadCursor> {
-        let parse = || {
-            let (length, names) = text.split_once('.')?;
-            let (name, action) = names.split_at_checked(length.parse().ok()?)?;
-            Some(Self { name: name.parse().ok()?, action: action.parse().ok()? })
-        };
-        parse().ok_or(BadCursor)
+        let (store, row) = text.split_once('.').ok_or(BadCursor)?;
+        let store = (!store.is_empty()).then(|| store.parse().map_err(|_| BadCursor));
+        let row = (!row.is_empty()).then(|| RowKey::parse(row).ok_or(BadCursor));
+        Ok(Self { store: store.transpose()?, row: row.transpose()? })
     }
+}
+
+impl RowKey {
+    fn parse(text: &str) -> Option<Self> {
+        let (other, rest) = counted(text)?;
+        let (action, own) = counted(rest)?;
+        Some(Self { other, action, own: own.parse().ok()? })
+    }
+}
+
+/// The name that follows its length and a dot, and the rest of `text`.
+fn counted(text: &str) -> Option<(Name, &str)> {
+    let (length, names) = text.split_once('.')?;
+    let (name, rest) = names.split_at_checked(length.parse().ok()?)?;
+    Some((name.parse().ok()?, rest))
 }
 
 impl TryFrom<String> for Cursor {

@@ -52,6 +52,8 @@ pub enum ProfileKind {
 }
 
 /// The facts around one subject or resource, with no group, role or parent spelled out.
+///
+/// What follows from tuples is not here: `/v1/permissions` and `/v1/holders` list that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Profile {
     /// The position that this is as of.
@@ -60,6 +62,9 @@ pub struct Profile {
     /// The subject itself, or else the nearest group of it, that is suspended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspended: Option<Name>,
+    /// Its other spelling, if anything mentions that. It has a profile of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub also_spelled: Option<Name>,
     /// Its own groups, parents, or the roles that list it.
     pub above: Sample<Name>,
     /// Its own members, children, or actions.
@@ -114,6 +119,15 @@ pub struct Impact {
     pub grants: usize,
     /// What those grants are on.
     pub resources: Sample<Name>,
+    /// How many tuples, in all stores, have one of them or of their groups as the user.
+    #[serde(default)]
+    pub tuples: usize,
+    /// The objects of those tuples, by their names as subjects.
+    #[serde(default)]
+    pub objects: Sample<Name>,
+    /// Those of them that tuples give members, whom a suspension does not reach.
+    #[serde(default)]
+    pub teams: Sample<Name>,
     /// The subjects asked about that nothing mentions, as a misspelled one would be.
     pub unknown: Sample<Name>,
 }

@@ -8,7 +8,10 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Cursor, Name, PageSize};
+use crate::{Cursor, Name, PageSize, StoreName};
+
+/// The `why` of a part of a list that a bound kept the node from reading.
+pub const TOO_LONG: &str = "too_long";
 
 /// `GET /v1/permissions`: what can this subject do?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -19,6 +22,9 @@ pub struct PermissionsQuery {
     pub subject: Name,
     /// Lists only this action.
     pub action: Option<Name>,
+    /// Leaves out what grants allow.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_stores: bool,
     /// The `next` of the page before.
     #[param(value_type = Option<String>)]
     pub after: Option<Cursor>,
@@ -37,6 +43,9 @@ pub struct HoldersQuery {
     pub resource: Name,
     /// Lists only this action.
     pub action: Option<Name>,
+    /// Leaves out what grants allow.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_stores: bool,
     /// The `next` of the page before.
     #[param(value_type = Option<String>)]
     pub after: Option<Cursor>,
@@ -46,19 +55,27 @@ pub struct HoldersQuery {
     pub limit: PageSize,
 }
 
-/// Checks that are allowed, with groups, roles and parents spelled out.
+/// Checks that are allowed: by grants, with groups, roles and parents spelled out, and then in each
+/// store, by its newest model. A page can be short or empty and not be the last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccessPage {
     /// The position that this page is as of.
     #[schema(value_type = u64)]
     pub position: Position,
-    /// Sorted by resource for a subject and by subject for a resource, and then by action.
+    /// The name asked about, and its other spelling: `user:ana` and `ana` cover each other.
+    #[serde(default)]
+    pub covers: Vec<Name>,
+    /// Among the grants' rows and each store's, sorted by resource for a subject and by subject for
+    /// a resource, and then by action.
     pub access: Vec<Access>,
+    /// What may be allowed too. A list is complete only if this is empty on all its pages.
+    #[serde(default)]
+    pub left_out: Vec<LeftOut>,
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub next: Option<Cursor>,
-    /// Why a subject's list is empty, if it is because it or this group of it is suspended.
+    /// The subject itself, or else the nearest group of it, that is suspended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspended: Option<Name>,
 }
@@ -72,8 +89,30 @@ pub struct Access {
     pub action: Name,
     /// What they may do it to.
     pub resource: Name,
-    /// A grant that allows it. There may be others.
-    pub grant: HeldGrant,
+    /// A grant that allows it, unless a store does. There may be others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<HeldGrant>,
+    /// The store in which it is allowed. The names are then a user, a relation and an object.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
+}
+
+/// Checks in a store of which a list cannot say whether they are allowed. An absent name means any.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct LeftOut {
+    /// The store.
+    pub store: StoreName,
+    /// The user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<Name>,
+    /// The relation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub action: Option<Name>,
+    /// The object.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resource: Option<Name>,
+    /// `too_long`, or the error of that check with no context, such as `missing_parameter hour`.
+    pub why: String,
 }
 
 /// A grant as it was made.

@@ -8,6 +8,7 @@ use inforce_api::{
     AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, TupleCondition, Ulid, time,
 };
 use inforce_ledger::{Fact, Op, TupleKey};
+use inforce_model::User;
 
 use crate::bloom::administrator;
 use crate::segment::ChainedRecord;
@@ -23,26 +24,52 @@ const EFFECTS_BYTES: usize = 128 << 20;
 /// What a name takes in a reply besides its text.
 const NAME_OVERHEAD: usize = 32;
 
-/// The groups whose own facts match as the subject's do. Their other members' do not.
-pub(crate) type Groups<'a> = HashSet<&'a str>;
+/// A query, and the names that it covers.
+pub(crate) struct Filter<'a> {
+    pub(crate) query: &'a AuditQuery,
+    /// Empty if any subject will do.
+    pub(crate) subjects: Vec<Name>,
+    /// Empty if any resource will do.
+    pub(crate) resources: Vec<Name>,
+    /// The groups whose own facts match as the subject's do. Their other members' do not.
+    pub(crate) groups: HashSet<&'a str>,
+}
 
-/// The entry and its [`weight`], if it has the query's actor, subject and resource.
-pub(crate) fn matching(
-    linked: &ChainedRecord,
-    query: &AuditQuery,
-    groups: &Groups<'_>,
-) -> Option<(AuditEntry, usize)> {
+impl<'a> Filter<'a> {
+    pub(crate) fn new(query: &'a AuditQuery, groups: &'a [Name]) -> Self {
+        Self {
+            query,
+            subjects: query.subject.iter().flat_map(covered).collect(),
+            resources: query.resource.iter().flat_map(covered).collect(),
+            groups: groups.iter().map(Name::as_str).collect(),
+        }
+    }
+
+    fn has(&self, subjects: &[&str], resources: &[&str]) -> bool {
+        is_among(&self.subjects, subjects) && is_among(&self.resources, resources)
+    }
+}
+
+/// The trail files a userset's tuples under its object, so a userset covers that too.
+fn covered(wanted: &Name) -> Vec<Name> {
+    let userset = User::parse(wanted).ok().filter(|user| user.relation.is_some());
+    let object = userset.map(|user| name(&user.object.to_string()));
+    std::iter::once(wanted).chain(&object).flat_map(Name::spellings).collect()
+}
+
+/// The entry and its [`weight`], if it has the filter's actor, subject and resource.
+pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
-    let changes = || record.request.changes.iter().filter(|op| change_matches(op, query, groups));
-    let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, query, groups));
-    let matches = is_among(&query.actor, &[record.request.actor])
-        && (names_match(query, administrator(&record).as_slice(), &[])
+    let changes = || record.request.changes.iter().filter(|op| change_matches(op, filter));
+    let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, filter));
+    let matches = is_among(filter.query.actor.as_slice(), &[record.request.actor])
+        && (filter.has(administrator(&record).as_slice(), &[])
             || changes().next().is_some()
             || effects().next().is_some());
     if !matches {
         return None;
     }
-    let shown = query.changes_each.unwrap_or(usize::MAX);
+    let shown = filter.query.changes_each.unwrap_or(usize::MAX);
     let (mut bytes, mut listed, mut effects_omitted) = (0, Vec::new(), 0);
     for (fact, added) in effects().take(if record.did_as_asked() { 0 } else { shown }) {
         let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
@@ -95,39 +122,36 @@ fn weight_of_change(op: &Op<'_>) -> usize {
     }
 }
 
-fn change_matches(op: &Op<'_>, query: &AuditQuery, groups: &Groups<'_>) -> bool {
+fn change_matches(op: &Op<'_>, filter: &Filter<'_>) -> bool {
     match (op, op.fact()) {
-        (_, Some((fact, _))) => fact_matches(&fact, query, groups),
-        (Op::RevokeAll { subject }, None) => names_match(query, &[subject], &[]),
+        (_, Some((fact, _))) => fact_matches(&fact, filter),
+        (Op::RevokeAll { subject }, None) => filter.has(&[subject], &[]),
         (_, None) => match op.ends() {
             Some([user, object]) => {
                 let fact = Fact { kind: FactKind::Tuple, from: &*user, action: "", to: &*object };
-                fact_matches(&fact, query, groups)
+                fact_matches(&fact, filter)
             }
-            None => names_match(query, &[], &[]),
+            None => filter.has(&[], &[]),
         },
     }
 }
 
-fn fact_matches(fact: &Fact<&str>, query: &AuditQuery, groups: &Groups<'_>) -> bool {
+fn fact_matches(fact: &Fact<&str>, filter: &Filter<'_>) -> bool {
     let &Fact { kind, from, to, .. } = fact;
-    let holder = query.subject.as_deref().filter(|_| groups.contains(from)).unwrap_or(from);
+    let holder =
+        filter.query.subject.as_deref().filter(|_| filter.groups.contains(from)).unwrap_or(from);
     match kind {
-        FactKind::Grant | FactKind::Tuple => names_match(query, &[holder], &[to]),
-        FactKind::Membership | FactKind::Suspension => names_match(query, &[holder, to], &[]),
-        FactKind::Parent => names_match(query, &[], &[from, to]),
+        FactKind::Grant | FactKind::Tuple => filter.has(&[holder], &[to]),
+        FactKind::Membership | FactKind::Suspension => filter.has(&[holder, to], &[]),
+        FactKind::Parent => filter.has(&[], &[from, to]),
         FactKind::Role | FactKind::Store | FactKind::Model | FactKind::Conditional => {
-            names_match(query, &[], &[])
+            filter.has(&[], &[])
         }
     }
 }
 
-fn names_match(query: &AuditQuery, subjects: &[&str], resources: &[&str]) -> bool {
-    is_among(&query.subject, subjects) && is_among(&query.resource, resources)
-}
-
-fn is_among(wanted: &Option<Name>, names: &[&str]) -> bool {
-    wanted.as_deref().is_none_or(|wanted| names.contains(&wanted))
+fn is_among(wanted: &[Name], names: &[&str]) -> bool {
+    wanted.is_empty() || wanted.iter().any(|wanted| names.contains(&wanted.as_str()))
 }
 
 fn effect((fact, added): (Fact<&str>, bool)) -> Effect {

@@ -34,9 +34,8 @@ impl Reader {
         starts.push((FactKind::Role, check.action.to_string()));
         starts.push((FactKind::Parent, check.resource.to_string()));
         let (facts, _) = self.walk(position, starts, present, onward)?;
-        let mut explanation = ledger_of(&facts)?.pin().explain(check);
-        explanation.position = position;
-        Ok(explanation)
+        let explanation = ledger_of(&facts)?.pin().explain(check);
+        Ok(Explanation { position, stores_not_asked: present.has_had_models(), ..explanation })
     }
 
     /// The facts of `starts` at `position`, and of all that is `onward` from those. Also says

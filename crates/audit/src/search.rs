@@ -9,7 +9,7 @@ use inforce_api::{
 use inforce_protocol::Position;
 
 use crate::bloom::Probe;
-use crate::entry::Groups;
+use crate::entry::Filter;
 use crate::reader::TIME_PER_REPLY;
 use crate::segment::{Segment, SegmentMeta};
 use crate::{ReadError, Reader, entry};
@@ -36,10 +36,9 @@ impl Reader {
             None => (Position::ZERO, self.position()),
         };
         let started = Instant::now();
-        let groups = groups.iter().map(|group| &**group).collect();
-        let mut page = Page { query, groups, entries: Vec::new(), bytes: 0 };
+        let mut page = Page { filter: Filter::new(query, groups), entries: Vec::new(), bytes: 0 };
         for meta in in_order(self.metas(after, through), query) {
-            if !self.may_match(meta, &page) {
+            if !self.may_match(meta, &page.filter) {
                 continue;
             }
             let mut next = self.fill(&mut page, &self.segment(meta)?, after, through);
@@ -48,10 +47,10 @@ impl Reader {
                 next = Some(if query.oldest_first { meta.last.position } else { first });
             }
             if next.is_some() {
-                return Ok(AuditPage { entries: page.entries, next });
+                return Ok(page.end(next));
             }
         }
-        Ok(AuditPage { entries: page.entries, next: None })
+        Ok(page.end(None))
     }
 
     /// The next requests that applied after a position, and the position to go on from.
@@ -63,20 +62,22 @@ impl Reader {
         let limit = PageSize::MAX;
         let query =
             AuditQuery { after: Some(after), limit, oldest_first: true, ..AuditQuery::default() };
-        let AuditPage { mut entries, next } = self.search(&query)?;
+        let AuditPage { mut entries, next, .. } = self.search(&query)?;
         entries.retain(|it| it.outcome == AuditOutcome::Applied);
         Ok((entries, next.unwrap_or(self.position()).max(after)))
     }
 
-    fn may_match(&self, meta: &SegmentMeta, Page { query, groups, .. }: &Page<'_>) -> bool {
+    fn may_match(&self, meta: &SegmentMeta, wanted: &Filter<'_>) -> bool {
+        let Filter { query, subjects, resources, groups } = wanted;
         if !overlaps(query, meta.earliest_ms, meta.latest_ms) {
             return false;
         }
         let filter = LazyCell::new(|| self.filter(meta));
         let may_mention = |name: &str| filter(Probe::of(name));
-        (query.subject.as_deref().is_none_or(may_mention)
-            || groups.iter().any(|it| may_mention(it)))
-            && [&query.resource, &query.actor].into_iter().flatten().all(|it| may_mention(it))
+        let may_have = |names: &[Name]| names.is_empty() || names.iter().any(|it| may_mention(it));
+        (may_have(subjects) || groups.iter().any(|it| may_mention(it)))
+            && may_have(resources)
+            && may_have(query.actor.as_slice())
     }
 
     /// Adds a segment's matches. If the page fills, returns the position of its last entry.
@@ -87,13 +88,13 @@ impl Reader {
         after: Position,
         through: Position,
     ) -> Option<Position> {
-        let (query, records) = (page.query, segment.between(after, through));
+        let (query, records) = (page.filter.query, segment.between(after, through));
         for linked in in_order(records.iter(), query) {
             let (position, time) = (linked.link.position, linked.link.unix_ms);
             if !overlaps(query, time, time) {
                 continue;
             }
-            let Some((mut entry, bytes)) = entry::matching(linked, query, &page.groups) else {
+            let Some((mut entry, bytes)) = entry::matching(linked, &page.filter) else {
                 continue;
             };
             entry.in_force_by = segment.in_force_ms(position).map(inforce_api::time);
@@ -108,10 +109,16 @@ impl Reader {
 }
 
 struct Page<'a> {
-    query: &'a AuditQuery,
-    groups: Groups<'a>,
+    filter: Filter<'a>,
     entries: Vec<AuditEntry>,
     bytes: usize,
+}
+
+impl Page<'_> {
+    fn end(self, next: Option<Position>) -> AuditPage {
+        let Filter { subjects, resources, .. } = self.filter;
+        AuditPage { entries: self.entries, subjects, resources, next }
+    }
 }
 
 fn in_order<T>(

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use inforce_api::{Outcome, ProblemKind, client};
 use serde_json::json;
 
-use crate::output::Output;
+use crate::output::{Output, warn};
 
 /// Bad usage or bad input. Trying again will not help.
 pub(crate) const USAGE: u8 = 2;
@@ -30,13 +30,13 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let advice = call.and_then(advice);
     match output {
         Output::Text => {
-            eprintln!("error: {}", describe(error));
-            advice.inspect(|advice| eprintln!("{advice}"));
+            warn(format_args!("error: {}", describe(error)));
+            advice.inspect(|advice| warn(advice));
         }
         Output::Json => {
             let (kind, outcome) = (call.and_then(|e| e.kind()), call.map(|e| e.outcome()));
             let error = describe(error);
-            eprintln!("{}", json!({"error": error, "type": kind, "outcome": outcome}));
+            warn(json!({"error": error, "type": kind, "outcome": outcome}));
         }
     }
     let bad_request = |kind| matches!(kind, ProblemKind::BadRequest | ProblemKind::TooLarge);

@@ -3,6 +3,9 @@
 //! Thousands of these run on a test machine at once, so nothing here starts a thread or a runtime.
 //! Each command starts what it needs.
 
+// `output` prints, so that no name reaches a terminal unescaped.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod connection;
 mod download;

@@ -17,6 +17,7 @@ const PORT_POLL: Duration = Duration::from_millis(5);
 const DEFAULT_LOG_FILTER: &str = "warn,inforce=info,openraft=error";
 
 /// Prepares this process to be a node or an agent.
+#[expect(clippy::disallowed_methods, reason = "a log is no command's output")]
 pub(crate) fn become_member(output: Output) -> Result<()> {
     // A member that has lost a thread may go on making promises that nothing keeps any more. A
     // dead one is a fault that the protocol is built for.

@@ -5,7 +5,7 @@ use inforce_api::{
     Rights, RightsChange, RosterChange, Timestamp,
 };
 
-use crate::output::harmless;
+use crate::output::{harmless, warn};
 
 /// A change as the command that would make it.
 pub(crate) fn change(change: &Change) -> String {
@@ -120,14 +120,14 @@ pub(crate) fn issuers(token: &ApiToken) -> String {
 
 pub(crate) fn explanation(
     check: &Grant,
-    Explanation { position, because, .. }: &Explanation,
+    Explanation { position, because, stores_not_asked, .. }: &Explanation,
 ) -> String {
     let verdict = match because {
         Because::Granted { grant, .. } => {
             format!("allowed at position {position} by the grant {}", held_grant(grant))
         }
         Because::Suspended { suspended, .. } => {
-            format!("denied at position {position}: {suspended} is suspended")
+            format!("denied at position {position}: {} is suspended", harmless(suspended))
         }
         Because::NotGranted { .. } => format!("denied at position {position}: no grant reaches it"),
         Because::Related { model, .. } => {
@@ -143,7 +143,19 @@ pub(crate) fn explanation(
             format!("denied at position {position} under the model {model}: no tuples prove it")
         }
     };
-    verdict + &chains(check, because)
+    let is_partial = *stores_not_asked && matches!(because, Because::NotGranted { .. });
+    let caveat = "\nThis is a check of grants. A store may allow it: add --store to ask one.";
+    verdict + &chains(check, because) + if is_partial { caveat } else { "" }
+}
+
+/// Says that a name was looked for in other spellings too, if it is spelled as in a tuple.
+pub(crate) fn note_spellings(covered: &[Name]) {
+    if let [given, others @ ..] = covered
+        && given.contains(':')
+        && !others.is_empty()
+    {
+        warn(phrase(&format!("note: {} also covers", harmless(given)), others));
+    }
 }
 
 /// An indented line for each name of `check` that has anything above it, or for each tuple.
@@ -158,7 +170,7 @@ pub(crate) fn chains(check: &Grant, because: &Because) -> String {
         Because::NotRelated { lacks, .. } => {
             return lacks
                 .iter()
-                .map(|it| format!("\n  {} is not in {}", check.subject, harmless(it)))
+                .map(|it| format!("\n  {} is not in {}", harmless(&check.subject), harmless(it)))
                 .collect();
         }
     };
@@ -168,7 +180,8 @@ pub(crate) fn chains(check: &Grant, because: &Because) -> String {
     lines.fold(String::new(), |text, ((start, verb), names)| {
         let is_chain = !matches!(because, Because::NotGranted { .. });
         let joint = if is_chain { format!(", which {verb} ") } else { ", ".to_owned() };
-        format!("{text}\n  {start} {verb} {}", names.join(&joint))
+        let names = Vec::from_iter(names.iter().map(|name| harmless(name)));
+        format!("{text}\n  {} {verb} {}", harmless(start), names.join(&joint))
     })
 }
 
@@ -182,7 +195,7 @@ fn tuple_line(HeldTuple { user, relation, object, expires_at, condition }: &Held
 pub(crate) fn held_grant(
     HeldGrant { subject, action, resource, expires_at }: &HeldGrant,
 ) -> String {
-    format!("{subject} {action} {resource}{}", until(*expires_at))
+    phrase(&harmless(subject), [action, resource]) + &until(*expires_at)
 }
 
 fn until(expiry: Option<Timestamp>) -> String {

@@ -3,6 +3,7 @@
 //! The reverse index only proposes candidates. Whether one is allowed is always decided by the
 //! evaluator that workers use, so a list cannot show what a check would deny.
 
+mod access;
 mod explain;
 mod lists;
 mod names;
@@ -15,6 +16,7 @@ mod smallest;
 use inforce_api::{HeldGrant, Name, Timestamp};
 use inforce_index::{Edge, Id, Relation, Space, Verdict, View};
 
+pub(crate) use self::access::End;
 use crate::Pin;
 use crate::pin::name_of;
 

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::change::Write;
 use crate::connection::Connection;
-use crate::output::{Output, harmless, table};
+use crate::output::{Output, harmless, table, warn};
 use crate::times::future;
 use crate::wording::{self, issuers};
 
@@ -125,8 +125,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             match output {
                 _ if dry_run => return output.show(&ending, text),
                 _ if ending.administrators.is_empty() => {}
-                Output::Text => eprintln!("{text}"),
-                Output::Json => eprintln!("{}", json!({"ending": ending.administrators})),
+                Output::Text => warn(text),
+                Output::Json => warn(json!({"ending": ending.administrators})),
             }
             write.send_rights(RightsChange::Dismiss { name }, output).await
         }

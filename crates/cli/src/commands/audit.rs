@@ -3,8 +3,6 @@
 pub(super) mod show;
 mod verify;
 
-use std::io;
-
 use anyhow::Result;
 use inforce_api::client::Client;
 use inforce_api::{
@@ -14,7 +12,7 @@ use inforce_api::{
 use self::show::CHANGES_SHOWN;
 use super::query::Check;
 use crate::connection::Connection;
-use crate::output::Output;
+use crate::output::{self, Output};
 use crate::times::past;
 use crate::wording;
 
@@ -74,10 +72,10 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Search {
-    /// Only changes that name this subject or group, or are about this administrator.
+    /// Only changes that name this subject, group or tuple's user, or are about this administrator.
     #[arg(long, value_name = "NAME")]
     subject: Option<Name>,
-    /// Only changes that name this resource.
+    /// Only changes that name this resource or tuple's object.
     #[arg(long, value_name = "NAME")]
     resource: Option<Name>,
     /// Only what this administrator asked for.
@@ -128,7 +126,7 @@ async fn export(search: Search, output: Output) -> Result<()> {
     if output == Output::Json {
         return each_entry(&client, query, usize::MAX, |entry| output.show(entry, "")).await;
     }
-    let mut file = csv::Writer::from_writer(io::stdout());
+    let mut file = csv::Writer::from_writer(output::data());
     file.write_record(show::COLUMNS)?;
     each_entry(&client, query, usize::MAX, |entry| show::write_rows(&mut file, entry)).await?;
     Ok(file.flush()?)
@@ -142,6 +140,10 @@ async fn each_entry(
 ) -> Result<()> {
     loop {
         let page = client.audit(&query).await?;
+        if query.after.is_none() {
+            wording::note_spellings(&page.subjects);
+            wording::note_spellings(&page.resources);
+        }
         page.entries.iter().take(most).try_for_each(&mut visit)?;
         (query.after, most) = (page.next, most.saturating_sub(page.entries.len()));
         if query.after.is_none() || most == 0 {

@@ -12,7 +12,7 @@ use inforce_api::{
 
 use crate::connection::Connection;
 use crate::failure::STILL_ALLOWED;
-use crate::output::{Output, count};
+use crate::output::{Output, count, warn};
 use crate::times::future;
 
 /// The commands that make one change.
@@ -258,7 +258,7 @@ impl Previewable {
         output.show(&reply, lines.fold(heading, |text, it| format!("{text}\n{it}")))?;
         if output == Output::Text {
             for warning in receipt::warnings(&reply, &request.changes) {
-                eprintln!("warning: {warning}");
+                warn(format_args!("warning: {warning}"));
             }
         }
         let remains = reply.receipt.is_some_and(|receipt| !receipt.still_allowed.is_empty());

@@ -1,6 +1,6 @@
 //! `inforce completions`: a script that teaches a shell the commands and flags.
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use anyhow::Result;
 use clap::CommandFactory;
@@ -20,5 +20,5 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // The generator panics if it cannot write, as into a closed pipe.
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::Cli::command(), "inforce", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    Ok(crate::output::data().write_all(&script)?)
 }

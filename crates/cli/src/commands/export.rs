@@ -1,6 +1,5 @@
 //! `inforce export`: every grant, or one store, at one position.
 
-use std::io;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -34,7 +33,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Some(store) => client.export_store(store).await?,
         None => client.export().await?,
     };
-    let Some(path) = args.out else { return copy(&mut export, &mut io::stdout()).await };
+    let Some(path) = args.out else { return copy(&mut export, &mut crate::output::data()).await };
     let position = export.position;
     save(export, &path, |_| Ok(())).await?;
     let text = format!("wrote {} as of position {position}", path.display());

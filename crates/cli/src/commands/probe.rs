@@ -13,7 +13,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::connection::Connection;
 use crate::failure::BadInput;
-use crate::output::Output;
+use crate::output::{Output, warn};
 use crate::runtime::interrupted;
 
 /// The canary's resource, and the start of its subjects.
@@ -79,7 +79,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         }
         match probe.round().await {
             Err(error) if error.downcast_ref().is_some_and(client::Error::is_retryable) => {
-                eprintln!("warning: a round failed: {error:#}");
+                warn(format_args!("warning: a round failed: {error:#}"));
             }
             outcome => outcome?,
         }

@@ -1,20 +1,22 @@
 //! `inforce permissions`, `holders`, `explain` and `names`: read-only queries.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use inforce_api::{
-    Access, AccessPage, Cursor, ExplainQuery, HoldersQuery, Name, NameKind, NamesQuery, PageSize,
-    PermissionsQuery, StoreName, Ulid,
+    Access, AccessPage, Cursor, ExplainQuery, HoldersQuery, LeftOut, Name, NameKind, NamesQuery,
+    PageSize, PermissionsQuery, StoreName, Ulid,
 };
 
 use super::change::Names;
 use crate::connection::Connection;
-use crate::output::{Output, table};
+use crate::output::{Output, harmless, one_line, table, warn};
 use crate::wording;
 
 /// The commands that ask the nodes a question.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// List what a subject can do, through its groups and roles as well
+    /// List what a subject can do, by grants and in every store
     #[command(after_help = "Example:\n  inforce permissions ana --action read --cluster demo")]
     Permissions {
         /// A person, a service or a group.
@@ -22,7 +24,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         list: List,
     },
-    /// List who can reach a resource, through groups, roles and parents as well
+    /// List who can reach a resource, by grants and in every store
     #[command(after_help = "Example:\n  inforce holders chart/17 --cluster demo")]
     Holders {
         /// The thing acted on.
@@ -86,6 +88,9 @@ pub(crate) struct List {
     /// List only this action.
     #[arg(long)]
     action: Option<Name>,
+    /// Leave out what grants allow.
+    #[arg(long)]
+    only_stores: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -94,20 +99,20 @@ pub(crate) struct List {
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     let limit = PageSize::MAX;
     match command {
-        Command::Permissions { subject, list: List { action, connection } } => {
+        Command::Permissions { subject, list: List { action, only_stores, connection } } => {
             let client = connection.client()?;
-            let query = PermissionsQuery { subject, action, after: None, limit };
+            let query = PermissionsQuery { subject, action, only_stores, after: None, limit };
             let page = async |after| {
                 Ok(client.permissions(&PermissionsQuery { after, ..query.clone() }).await?)
             };
-            show_access(page, output).await
+            show_access(page, only_stores, output).await
         }
-        Command::Holders { resource, list: List { action, connection } } => {
+        Command::Holders { resource, list: List { action, only_stores, connection } } => {
             let client = connection.client()?;
-            let query = HoldersQuery { resource, action, after: None, limit };
+            let query = HoldersQuery { resource, action, only_stores, after: None, limit };
             let page =
                 async |after| Ok(client.holders(&HoldersQuery { after, ..query.clone() }).await?);
-            show_access(page, output).await
+            show_access(page, only_stores, output).await
         }
         Command::Explain { check, context, connection } => {
             let check = ExplainQuery { context, ..check.into() };
@@ -124,17 +129,56 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
 
 async fn show_access(
     page_after: impl AsyncFn(Option<Cursor>) -> Result<AccessPage>,
+    only_stores: bool,
     output: Output,
 ) -> Result<()> {
     let mut after = None;
-    loop {
+    let mut rows = 0;
+    let mut left_out = HashSet::new();
+    let last = loop {
         let page = page_after(after).await?;
-        output.show(&page, describe(&page))?;
-        after = page.next;
-        if after.is_none() {
-            return Ok(());
+        if output == Output::Json || !page.access.is_empty() {
+            let header = ["SUBJECT", "ACTION", "RESOURCE", "BY GRANT, OR IN STORE"];
+            output.show(&page, table(header, page.access.iter().map(row)))?;
         }
+        rows += page.access.len();
+        for part in &page.left_out {
+            if output == Output::Text && left_out.insert(part.clone()) {
+                warn(format_args!("warning: left out: {}", describe_left_out(part)));
+            }
+        }
+        match page.next {
+            Some(next) => after = Some(next),
+            None => break page,
+        }
+    };
+    if output == Output::Json {
+        return Ok(());
     }
+    wording::note_spellings(&last.covers);
+    let scope = if only_stores { " in any store" } else { "" };
+    let summary = match &last.suspended {
+        _ if !left_out.is_empty() => "this list is incomplete: more may be allowed".to_owned(),
+        _ if rows > 0 => return Ok(()),
+        Some(suspended) => format!("no access{scope}: {} is suspended", harmless(suspended)),
+        None => format!("no access{scope}"),
+    };
+    output.show(&last, summary)
+}
+
+fn row(Access { subject, action, resource, grant, store }: &Access) -> [String; 4] {
+    let in_store = store.as_ref().map(|store| format!("in store {}", harmless(store)));
+    let because = grant.as_ref().map(wording::held_grant).or(in_store).unwrap_or_default();
+    [harmless(subject), harmless(action), harmless(resource), because]
+}
+
+fn describe_left_out(LeftOut { store, subject, action, resource, why }: &LeftOut) -> String {
+    let what = match (subject, action, resource) {
+        (None, None, None) => "everything".to_owned(),
+        (None, Some(relation), None) => wording::phrase("the relation", [relation]),
+        _ => wording::phrase("the check", [subject, action, resource].into_iter().flatten()),
+    };
+    format!("{what} in store {} ({why})", harmless(store))
 }
 
 async fn show_names(mut query: NamesQuery, connection: &Connection, output: Output) -> Result<()> {
@@ -142,23 +186,13 @@ async fn show_names(mut query: NamesQuery, connection: &Connection, output: Outp
     loop {
         let page = client.names(&query).await?;
         if output == Output::Json || !page.names.is_empty() {
-            output.show(&page, page.names.join("\n"))?;
+            let lines = Vec::from_iter(page.names.iter().map(|name| one_line(name)));
+            output.show(&page, lines.join("\n"))?;
         }
         query.after = page.next;
         if query.after.is_none() {
             return Ok(());
         }
-    }
-}
-
-fn describe(page: &AccessPage) -> String {
-    let row = |Access { subject, action, resource, grant }: &Access| {
-        [subject.to_string(), action.to_string(), resource.to_string(), wording::held_grant(grant)]
-    };
-    match &page.suspended {
-        Some(suspended) => format!("no access: {suspended} is suspended"),
-        None if page.access.is_empty() => "no access".to_owned(),
-        None => table(["SUBJECT", "ACTION", "RESOURCE", "BY GRANT"], page.access.iter().map(row)),
     }
 }
 

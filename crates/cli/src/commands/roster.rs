@@ -8,7 +8,7 @@ use inforce_api::{Drain, Progress, RosterChange};
 use inforce_protocol::{NodeAddress, NodeName};
 
 use crate::connection::Connection;
-use crate::output::Output;
+use crate::output::{Output, warn};
 
 /// Add, remove or replace a node, with no check refused
 ///
@@ -131,7 +131,7 @@ async fn pursue(
             bail!("gave up waiting for {lack}; run the command again to go on");
         }
         if output == Output::Text && told != lack {
-            eprintln!("waiting for {lack}");
+            warn(format_args!("waiting for {lack}"));
         }
         told = lack;
     }

@@ -1,15 +1,13 @@
 //! `inforce status`: the nodes, the caches, and who is delaying writes.
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::builder::styling::{AnsiColor, Style};
 use inforce_api::{CacheState, CacheStatus, LeaseLengths, NodeState, Outage, Status};
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
-use crate::output::{Output, count, table, word};
+use crate::output::{Output, alarm, count, table, word};
 
 /// More caches than this are listed only when something is wrong with them.
 const SCREENFUL: usize = 20;
@@ -33,16 +31,14 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let status = args.connection.client()?.status().await?;
     let parts = [summary(&status), nodes(&status), caches(&status, args.all), delays(&status)];
-    let parts = status.outage.iter().map(alarm).chain(parts);
+    if let Some(Outage { summary, .. }) = status.outage.as_ref().filter(|_| output == Output::Text)
+    {
+        alarm(format_args!("OUTAGE: {summary}"))?;
+    }
+    let parts = status.outage.iter().map(|outage| outage.advice.clone()).chain(parts);
     output.show(&status, Vec::from_iter(parts).join("\n\n"))?;
     let well = status.outage.is_none() && status.reaches_majority;
     Ok(if well { ExitCode::SUCCESS } else { TRY_AGAIN.into() })
-}
-
-fn alarm(Outage { summary, advice }: &Outage) -> String {
-    let coloured = io::stdout().is_terminal() && std::env::var_os("NO_COLOR").is_none();
-    let red = if coloured { AnsiColor::Red.on_default().bold() } else { Style::new() };
-    format!("{red}OUTAGE: {summary}{red:#}\n{advice}")
 }
 
 fn summary(status: &Status) -> String {

@@ -5,7 +5,6 @@ mod hospital;
 mod welcome;
 
 use std::fs;
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -18,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::import::{self, Source};
 use crate::failure::BadInput;
-use crate::output::Output;
+use crate::output::{Output, warn};
 use crate::runtime::interrupted;
 use crate::times::lease_length;
 
@@ -145,8 +144,7 @@ async fn mourn(fleet: &Fleet) -> Result<()> {
     loop {
         living.retain(|(name, process)| {
             let Some(status) = process.exit_status() else { return true };
-            // Nobody may be listening any more, which is no reason to take the cluster down.
-            let _ = writeln!(io::stderr(), "{name} ended with {status}; its argv starts it again");
+            warn(format_args!("{name} ended with {status}; its argv starts it again"));
             false
         });
         deaths.recv().await;

@@ -109,7 +109,8 @@ async fn allowed_by_holders(cluster: &Cluster) -> Vec<Grant> {
     let mut rows = Vec::new();
     for resource in RESOURCES.map(|name| name.parse().unwrap()) {
         let limit = 3.try_into().unwrap();
-        let mut query = HoldersQuery { resource, action: None, after: None, limit };
+        let mut query =
+            HoldersQuery { resource, action: None, only_stores: false, after: None, limit };
         for node in 0.. {
             let page = cluster.client.only(node).holders(&query).await.unwrap();
             rows.extend(page.access);
@@ -142,6 +143,23 @@ async fn answers_are_put_in_words_for_people() {
     says("suspend agency", "in force").await;
     says("explain cy read canteen", "agency is suspended").await;
     says("permissions cy", "no access: agency is suspended").await;
+}
+
+#[tokio::test]
+async fn no_name_steers_the_terminal_or_forges_a_line() {
+    let cluster = Cluster::start(0).await;
+    let hostile = "x\x1b[2K\r\u{9b}\nforged";
+    cluster.write([Grant::new(hostile, hostile, hostile).unwrap().grant()]).await;
+    let names_taken =
+        [("permissions", 1), ("holders", 1), ("explain", 3), ("names action", 0), ("audit", 0)];
+    for (command, names) in names_taken {
+        for format in ["", " --json"] {
+            let command = cluster.inforce(&format!("{command}{format}"));
+            let text = (0..names).fold(command, |it, _| it.arg(hostile)).run().await.succeeded();
+            let is_inert = !text.contains(['\x1b', '\r', '\u{9b}']) && !text.contains("\nforged");
+            assert!(text.contains("forged") && is_inert, "{text:?}");
+        }
+    }
 }
 
 #[tokio::test]

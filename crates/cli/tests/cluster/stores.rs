@@ -438,3 +438,22 @@ async fn a_store_is_exported_and_imported_whole_and_watched() {
         while !lines.next_line().await.unwrap().expect(words).contains(words) {}
     }
 }
+
+#[tokio::test]
+async fn lists_explanations_and_the_trail_cover_stores_in_either_spelling() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&["group:night#member treats patient:1", "user:ana member group:night"]).await;
+    let says = async |line: &str, words| cluster.inforce(line).run().await.ended(0, words);
+    for question in ["permissions ana", "permissions user:ana", "holders patient/1"] {
+        says(&format!("{question} --action reader"), "reader  patient:1  in store h").await;
+    }
+    says("holders patient:1", "note: patient:1 also covers patient/1").await;
+    says("holders patient:2", "no access").await;
+    says("explain ana reader patient/1", "A store may allow it").await;
+    says("audit explain ana reader patient/1 --at 0s", "A store may allow it").await;
+    for filter in ["--resource patient:1", "--resource patient/1", "--subject group:night#member"] {
+        says(&format!("audit {filter}"), "grant group:night#member treats patient:1").await;
+    }
+    says("audit --subject user:ana", "grant user:ana member group:night").await;
+    says("audit --subject user:ana", "note: user:ana also covers ana").await;
+}

@@ -19,7 +19,12 @@ impl Pin {
         let because = granted
             .or_else(|| self.lock_out(&check.subject))
             .unwrap_or_else(|| self.not_granted(check));
-        Explanation { position: self.position, decision, because }
+        Explanation {
+            position: self.position,
+            decision,
+            because,
+            stores_not_asked: self.has_had_models(),
+        }
     }
 
     fn granted(&self, asked: Edge, grant: Edge) -> Because {

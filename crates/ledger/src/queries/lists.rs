@@ -1,62 +1,55 @@
-//! The paginated queries: what can this subject do, and who can reach this resource.
+//! The rows of a list of access that grants allow.
 //!
 //! Pages are in the order of names, which the index does not keep. So each page looks once at
 //! every name of the whole list, and keeps the first few after the cursor.
 
 use foldhash::HashSet;
-use inforce_api::{Access, AccessPage, Cursor, HoldersQuery, Name, PageSize, PermissionsQuery};
+use inforce_api::{Access, Name, PageSize, RowKey};
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+use super::access::{End, Window};
 use super::smallest::Smallest;
 use crate::Pin;
 use crate::pin::prefetched;
 
-/// The name that a list is about. Its rows are sorted by the other end of each.
-#[derive(Clone, Copy)]
-enum About {
-    Subject(Id),
-    Resource(Id),
-}
-
-/// Which part of a list a page shows.
-#[derive(Clone, Copy)]
-struct Window<'a> {
-    action: Option<&'a Name>,
-    after: Option<&'a Cursor>,
-    limit: PageSize,
-}
-
 impl Pin {
-    /// What a subject may do, and to what.
-    pub fn permissions(&self, query: &PermissionsQuery) -> AccessPage {
-        let PermissionsQuery { subject, action, after, limit } = query;
-        let window = Window { action: action.as_ref(), after: after.as_ref(), limit: *limit };
-        let Some(subject) = self.view().id(Space::Subject, subject) else {
-            return self.empty_page();
+    /// The rows in `window` of exactly its name, and at least one more if there are more.
+    pub(super) fn granted_rows(&self, window: Window<'_>) -> Vec<Access> {
+        let space = match window.about {
+            End::Subject => Space::Subject,
+            End::Resource => Space::Resource,
         };
-        if let Some(suspended) = self.suspension(subject) {
-            let suspended = Some(self.name(Space::Subject, suspended));
-            return AccessPage { suspended, ..self.empty_page() };
+        let Some(own) = self.view().id(space, window.name) else { return Vec::new() };
+        let mut access = Vec::new();
+        for other in self.other_ends(own, window) {
+            let rows = match window.about {
+                End::Subject => self.rows(own, other, window.action),
+                End::Resource => self.rows(other, own, window.action),
+            };
+            let is_new = |row: &Access| Some(&window.about.key_of(row)) > window.last_row();
+            access.extend(rows.into_iter().filter(is_new));
+            if access.len() > window.limit.get() {
+                break;
+            }
         }
-        let resources = self.reached_by(subject, window.action);
-        let first = self.first_names(Space::Resource, resources, window.candidates(), |_, name| {
-            window.includes(name)
-        });
-        self.page(About::Subject(subject), first, window)
+        access
     }
 
-    /// Who may do what to a resource. Groups are listed beside their members.
-    pub fn holders(&self, query: &HoldersQuery) -> AccessPage {
-        let HoldersQuery { resource, action, after, limit } = query;
-        let window = Window { action: action.as_ref(), after: after.as_ref(), limit: *limit };
-        let Some(resource) = self.view().id(Space::Resource, resource) else {
-            return self.empty_page();
-        };
-        let subjects = self.reaching(resource, window.action);
-        let first = self.first_names(Space::Subject, subjects, window.candidates(), |id, name| {
-            window.includes(name) && self.suspension(id).is_none()
-        });
-        self.page(About::Resource(resource), first, window)
+    fn other_ends(&self, own: Id, window: Window<'_>) -> Vec<Id> {
+        let count = window.candidates();
+        match window.about {
+            End::Subject if self.suspension(own).is_some() => Vec::new(),
+            End::Subject => {
+                let resources = self.reached_by(own, window.action);
+                self.first_names(Space::Resource, resources, count, |_, name| window.includes(name))
+            }
+            End::Resource => {
+                let subjects = self.reaching(own, window.action);
+                self.first_names(Space::Subject, subjects, count, |id, name| {
+                    window.includes(name) && self.suspension(id).is_none()
+                })
+            }
+        }
     }
 
     pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
@@ -65,10 +58,6 @@ impl Pin {
 
     pub(super) fn region(&self, relation: Relation) -> View<'_> {
         if relation.is_forward() { self.index.view() } else { self.reverse.view() }
-    }
-
-    fn empty_page(&self) -> AccessPage {
-        AccessPage { position: self.position, access: Vec::new(), next: None, suspended: None }
     }
 
     /// The resources that the grants of `subject` and its groups reach, suspended or not.
@@ -129,23 +118,6 @@ impl Pin {
         first.into_ids()
     }
 
-    fn page(&self, about: About, ends: Vec<Id>, window: Window) -> AccessPage {
-        let mut access = Vec::new();
-        for end in ends {
-            let rows = match about {
-                About::Subject(subject) => self.rows(subject, end, window.action),
-                About::Resource(resource) => self.rows(end, resource, window.action),
-            };
-            let is_new = |row: &Access| window.after.is_none_or(|after| about.cursor(row) > *after);
-            access.extend(rows.into_iter().filter(is_new));
-            if access.len() > window.limit.get() {
-                break;
-            }
-        }
-        let next = cut(&mut access, window.limit).map(|last| about.cursor(last));
-        AccessPage { access, next, ..self.empty_page() }
-    }
-
     /// What `subject` may do to `resource`, by the action's name.
     fn rows(&self, subject: Id, resource: Id, only: Option<&Name>) -> Vec<Access> {
         let actions = match only {
@@ -159,7 +131,8 @@ impl Pin {
                     subject: self.name(Space::Subject, subject),
                     action: self.name(Space::Action, action),
                     resource: self.name(Space::Resource, resource),
-                    grant: self.held(grant),
+                    grant: Some(self.held(grant)),
+                    store: None,
                 }
             }));
         }
@@ -181,17 +154,11 @@ impl Pin {
     }
 }
 
-impl About {
-    fn cursor(self, row: &Access) -> Cursor {
-        let name = match self {
-            Self::Subject(_) => &row.resource,
-            Self::Resource(_) => &row.subject,
-        };
-        Cursor { name: name.clone(), action: row.action.clone() }
+impl<'a> Window<'a> {
+    fn last_row(self) -> Option<&'a RowKey> {
+        self.after?.row.as_ref()
     }
-}
 
-impl Window<'_> {
     /// Each candidate gives at least one row, except perhaps the one that the cursor is in. One
     /// row past the page shows that there is a next.
     fn candidates(self) -> usize {
@@ -199,7 +166,7 @@ impl Window<'_> {
     }
 
     fn includes(self, name: &[u8]) -> bool {
-        self.after.is_none_or(|after| name >= after.name.as_bytes())
+        self.last_row().is_none_or(|row| name >= row.other.as_bytes())
     }
 }
 

@@ -3,12 +3,12 @@
 use foldhash::HashSet;
 use inforce_api::{
     Impact, ImpactRequest, ListedTuple, Name, Profile, ProfileKind, ProfileQuery, SAMPLE_SIZE,
-    Sample,
+    Sample, TypedId,
 };
 use inforce_index::Relation::{
-    Actions, Children, Grants, Groups, Holders, Members, Objects, Shares,
+    Actions, Children, Grants, Groups, Holders, Members, Objects, Shares, Users, Usersets,
 };
-use inforce_index::{Edge, Id, Space};
+use inforce_index::{Edge, Id, Relation, Space};
 
 use super::upward;
 use crate::Pin;
@@ -22,8 +22,11 @@ impl Pin {
             ProfileKind::Resource => (Space::Resource, Children, Some((Holders, Members))),
             ProfileKind::Action => (Space::Action, Actions, None),
         };
+        let is_known = |name: &Name| self.view().id(space, name).is_some();
+        let others = query.name.spellings().into_iter().skip(1);
+        let also_spelled = others.filter(|_| space != Space::Action).find(is_known);
         let Some(id) = self.view().id(space, &query.name) else {
-            return Profile { position: self.position, ..Profile::default() };
+            return Profile { position: self.position, also_spelled, ..Profile::default() };
         };
         let suspended = if space == Space::Subject { self.suspension(id) } else { None };
         let neighbours = |relation| self.edges(relation, id).map(|edge| edge.to).collect();
@@ -36,6 +39,7 @@ impl Pin {
         Profile {
             position: self.position,
             suspended: suspended.map(|id| self.name(space, id)),
+            also_spelled,
             above: self.sample_names(space, neighbours(upward(space))),
             below: self.sample_names(space, neighbours(downward)),
             grants: grants.unwrap_or_default(),
@@ -62,15 +66,21 @@ impl Pin {
 
     /// Who would be locked out if some subjects were suspended, and out of what.
     pub fn impact(&self, ImpactRequest { subjects }: &ImpactRequest) -> Impact {
-        let id = |name: &Name| self.view().id(Space::Subject, name);
-        let locked_out = self.closure(Members, subjects.iter().filter_map(id).collect());
-        let has_members = |id: &Id| self.edges(Members, *id).next().is_some();
-        let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(has_members);
+        let ids = |name: &Name| {
+            name.spellings().into_iter().filter_map(|it| self.view().id(Space::Subject, &it))
+        };
+        let locked_out = self.closure(Members, subjects.iter().flat_map(ids).collect());
+        let teams: HashSet<Id> =
+            locked_out.iter().copied().filter(|&id| self.is_team(id)).collect();
+        let is_group = |id: &Id| teams.contains(id) || self.edges(Members, *id).next().is_some();
+        let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(is_group);
         let is_suspended = |id: &&Id| self.suspension(**id).is_some();
 
         let holders = self.closure(Groups, locked_out);
         let grants = || holders.iter().flat_map(|&id| self.edges(Grants, id));
         let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
+        let tuples = || holders.iter().flat_map(|&id| self.live_tuples(id, [Objects, Shares]));
+        let objects: HashSet<Id> = tuples().map(|tuple| tuple.action).collect();
         Impact {
             position: self.position,
             already_suspended: people.iter().filter(is_suspended).count(),
@@ -78,8 +88,30 @@ impl Pin {
             groups: self.sample_names(Space::Subject, groups),
             grants: grants().count(),
             resources: self.sample_names(Space::Resource, Vec::from_iter(resources)),
-            unknown: sample(subjects.iter().filter(|name| id(name).is_none()), Name::clone),
+            tuples: tuples().count(),
+            objects: self.sample_names(Space::Subject, Vec::from_iter(objects)),
+            teams: self.sample_names(Space::Subject, Vec::from_iter(teams)),
+            unknown: sample(subjects.iter().filter(|name| ids(name).next().is_none()), Name::clone),
         }
+    }
+
+    /// Whether it is no person, and the object of a tuple that the directory does not account for.
+    fn is_team(&self, id: Id) -> bool {
+        let is_person = || {
+            let name = self.name(Space::Subject, id);
+            TypedId::of_subject(&name).is_some_and(|it| it.kind == "user")
+        };
+        let mut tuples = self.live_tuples(id, [Usersets, Users]);
+        tuples.any(|tuple| !self.stores.is_bound(tuple.to)) && !is_person()
+    }
+
+    /// The edges that leave `id` in these relations, but for tombstones and deleted stores' tuples.
+    fn live_tuples(&self, id: Id, relations: [Relation; 2]) -> impl Iterator<Item = Edge> {
+        relations.into_iter().flat_map(move |it| self.edges(it, id)).filter(|&edge| {
+            let home = if edge.relation.is_forward() { Some(edge) } else { edge.reversed() };
+            self.stores.labels.get(&edge.to.0).is_some_and(|label| !label.is_dead)
+                && home.is_some_and(|home| !self.view().contains(home.tombstone()))
+        })
     }
 
     pub(super) fn sample_names(&self, space: Space, ids: Vec<Id>) -> Sample<Name> {

@@ -4,6 +4,7 @@
 //! and suspensions. The workers' evaluator then decides each. So a list shows nothing that a check
 //! would deny, and it is either whole or an error.
 
+mod candidates;
 mod graph;
 mod walk;
 

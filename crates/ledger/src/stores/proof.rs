@@ -248,6 +248,11 @@ impl Pin {
             Some(suspended) => suspended,
             None => prover.because(self, model.id(), question, allowed),
         };
-        Ok(Explanation { position: self.position, decision: Verdict::of(allowed), because })
+        Ok(Explanation {
+            position: self.position,
+            decision: Verdict::of(allowed),
+            because,
+            stores_not_asked: false,
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
-use inforce_api::{HeldTuple, ListedTuple, StoreInfo, StoresPage, StoresQuery, time};
+use inforce_api::{HeldTuple, ListedTuple, StoreInfo, StoreName, StoresPage, StoresQuery, time};
 use inforce_index::relate::{
     self, Conditions, Overlay, Recorder, Scope, Source, Stop, Terms, Truth, Unanswerable, plan,
 };
@@ -17,6 +17,18 @@ impl Pin {
     /// The store that answers to this id or name.
     pub fn store(&self, store: &str) -> Result<&Store, Unanswerable> {
         self.stores.resolve(store)
+    }
+
+    /// The name of a store if that finds it, and otherwise its id.
+    pub(crate) fn key_of(&self, store: &Store) -> StoreName {
+        let is_named = self.store(&store.name).is_ok_and(|it| it.id == store.id);
+        let key = if is_named { &store.name } else { &store.id };
+        key.parse().expect("names are validated before the log")
+    }
+
+    /// Whether any store has ever had a model, so that checks of grants may not be all there is.
+    pub fn has_had_models(&self) -> bool {
+        self.stores.models_written > 0
     }
 
     /// The stores whose ids come after this one, in that order.

@@ -121,10 +121,13 @@ fn a_subject_in_thousands_of_groups_is_in_every_answer() {
     assert!(Replica::of(&pin).allows(&check));
     assert_eq!(pin.explain(&check).decision, inforce_api::Verdict::Allow);
     let (Grant { subject, resource, .. }, limit) = (check, Default::default());
-    let holders = pin.holders(&HoldersQuery { resource, action: None, after: None, limit });
+    let holders = pin.holders(
+        &HoldersQuery { resource, action: None, only_stores: false, after: None, limit },
+        &|| false,
+    );
     assert_eq!(holders.access.len(), 1);
-    let query = PermissionsQuery { subject, action: None, after: None, limit };
-    assert_eq!(pin.permissions(&query).access, holders.access);
+    let query = PermissionsQuery { subject, action: None, only_stores: false, after: None, limit };
+    assert_eq!(pin.permissions(&query, &|| false).access, holders.access);
 }
 
 #[test]
@@ -162,7 +165,10 @@ fn holders_are_right_while_the_reverse_index_lags_behind_large_batches() {
     }
     for (kept, pin) in pins {
         let (resource, limit) = (ANA.resource.parse().unwrap(), PageSize::MAX);
-        let page = pin.holders(&HoldersQuery { resource, action: None, after: None, limit });
+        let page = pin.holders(
+            &HoldersQuery { resource, action: None, only_stores: false, after: None, limit },
+            &|| false,
+        );
         let holders = page.access.into_iter().map(|row| row.subject.to_string());
         assert!(holders.eq(subjects[..kept].iter().cloned()), "{kept}");
     }

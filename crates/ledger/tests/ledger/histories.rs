@@ -256,13 +256,19 @@ fn assert_lists(pin: &Pin, allowed: &BTreeSet<Grant>, random: &mut StdRng) {
         expected.sort_by_key(|row| (&row.resource, &row.action));
         let listed = all_pages(|after| {
             let (subject, action) = (name.clone(), action.clone());
-            pin.permissions(&PermissionsQuery { subject, action, after, limit })
+            pin.permissions(
+                &PermissionsQuery { subject, action, only_stores: false, after, limit },
+                &|| false,
+            )
         });
         assert_eq!(Vec::from_iter(&listed), expected);
 
         let listed = all_pages(|after| {
             let (resource, action) = (name.clone(), action.clone());
-            pin.holders(&HoldersQuery { resource, action, after, limit })
+            pin.holders(
+                &HoldersQuery { resource, action, only_stores: false, after, limit },
+                &|| false,
+            )
         });
         assert!(listed.iter().eq(wanted.filter(|row| row.resource == name)), "{listed:?}");
     }

@@ -1,5 +1,6 @@
 //! Stores, models and tuples: against a naive evaluator on random models, and case by case.
 
+mod access;
 mod bindings;
 mod cases;
 mod conditions;

@@ -40,7 +40,8 @@ pub(super) async fn search(
     let position = present.position();
     let search = move |trail: &Reader| {
         let member = query.subject.as_ref().filter(|_| query.with_groups);
-        let groups = member.map(|member| present.groups(member)).unwrap_or_default();
+        let spellings = member.into_iter().flat_map(|member| member.spellings());
+        let groups = Vec::from_iter(spellings.flat_map(|member| present.groups(&member)));
         drop(present);
         trail.search_with_groups(&query, &groups)
     };

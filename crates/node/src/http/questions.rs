@@ -1,5 +1,7 @@
 //! Queries such as `/v1/explain`, answered from a pinned state while writes go on.
 
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -18,6 +20,9 @@ use super::auth::Caller;
 use super::concurrency::ConcurrencyLimit;
 use super::{Api, Shared, request_log};
 
+/// After this long, a page of access ends where it has come to.
+const PAGE_TIME: Duration = Duration::from_secs(2);
+
 /// List what a subject can do
 #[utoipa::path(
     get,
@@ -30,7 +35,7 @@ pub(super) async fn permissions(
     caller: Caller,
     Query(query): Query<PermissionsQuery>,
 ) -> Result<Json<AccessPage>, Problem> {
-    answer(&api, &caller, move |pin| pin.permissions(&query)).await
+    answer(&api, &caller, move |pin| pin.permissions(&query, &page_timer())).await
 }
 
 /// List who can reach a resource
@@ -45,7 +50,13 @@ pub(super) async fn holders(
     caller: Caller,
     Query(query): Query<HoldersQuery>,
 ) -> Result<Json<AccessPage>, Problem> {
-    answer(&api, &caller, move |pin| pin.holders(&query)).await
+    answer(&api, &caller, move |pin| pin.holders(&query, &page_timer())).await
+}
+
+/// Tells whether a page that begins now has had its time.
+fn page_timer() -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed() > PAGE_TIME
 }
 
 /// Say why a check is allowed or denied

@@ -14,6 +14,7 @@ use inforce_protocol::Origin;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::BadInput;
+use crate::output::warn;
 
 /// How far an import has come.
 #[derive(Serialize, Deserialize)]
@@ -35,10 +36,10 @@ impl Bookmark {
         }
         let bookmark = Self { path, run: RequestId::random(), grants_done: 0 };
         if let Err(error) = bookmark.save() {
-            eprintln!(
+            warn(format_args!(
                 "warning: this import cannot be resumed: {}: {error}",
                 bookmark.path.display()
-            );
+            ));
         }
         Ok(bookmark)
     }

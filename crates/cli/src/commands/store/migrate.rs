@@ -19,7 +19,7 @@ use serde::Serialize;
 use self::source::Source;
 use crate::connection::Connection;
 use crate::failure::BadInput;
-use crate::output::{Output, count};
+use crate::output::{Output, count, warn};
 
 /// The changes of one request to the cluster.
 const BATCH: usize = 5_000;
@@ -156,7 +156,7 @@ impl Migration {
             self.flush().await?;
             match self.copy_model(&id, model).await {
                 Err(error) if age > 0 && is_invalid(&error) => {
-                    eprintln!("passed over model {id}: {error}")
+                    warn(format_args!("passed over model {id}: {error}"))
                 }
                 copied => copied.with_context(|| format!("cannot copy model {id}"))?,
             }

@@ -1,7 +1,6 @@
 //! `up --demo`: keeps the hospital at work, so that the console has something to show.
 
 use std::convert::Infallible;
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,6 +10,7 @@ use inforce_worker::Cache;
 use tokio::time::sleep;
 
 use super::hospital::{self, FIRM, STORE};
+use crate::output::warn;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const HANDOVER_EVERY: Duration = Duration::from_secs(1);
@@ -72,11 +72,9 @@ async fn keep_checking(fleet: &Fleet) -> Result<Infallible> {
         let count = |wanted| answers.iter().filter(|&&answer| answer == wanted).count();
         let tally @ [allow, deny, refuse] = [Some(true), Some(false), None].map(count);
         if before.replace(tally) != Some(tally) {
-            // Nobody may be listening any more, which is no reason to take the cluster down.
-            let _ = writeln!(
-                io::stderr(),
+            warn(format_args!(
                 "may {subject} {action} {resource}? {allow} allow, {deny} deny, {refuse} refuse"
-            );
+            ));
         }
         sleep(CHECK_EVERY).await;
     }

@@ -39,12 +39,24 @@ impl Administrator {
         };
         let (asked, position, rows) = match rand::random_range(0..3) {
             0 => {
-                let query = PermissionsQuery { subject: check.subject, action, after, limit };
+                let query = PermissionsQuery {
+                    subject: check.subject,
+                    action,
+                    only_stores: false,
+                    after,
+                    limit,
+                };
                 let page = node.permissions(&query).await?;
                 (sharing(Triple::subject), page.position, checks(page.access))
             }
             1 => {
-                let query = HoldersQuery { resource: check.resource, action, after, limit };
+                let query = HoldersQuery {
+                    resource: check.resource,
+                    action,
+                    only_stores: false,
+                    after,
+                    limit,
+                };
                 let page = node.holders(&query).await?;
                 (sharing(Triple::resource), page.position, checks(page.access))
             }

@@ -1,0 +1,208 @@
+//! The paginated queries: what can this subject do, and who can reach this resource.
+//!
+//! A list has the rows that grants allow, and then those of each store. It names whatever it could
+//! not decide, so a list with no rows and nothing left out does mean "no access".
+
+use inforce_api::{
+    Access, AccessPage, Cursor, Grant, HoldersQuery, LeftOut, Name, PageSize, PermissionsQuery,
+    RowKey, StoreName, TOO_LONG,
+};
+use inforce_index::Space;
+use inforce_index::relate::{Scope, Unanswerable};
+use inforce_model::Tuple;
+
+use super::lists::cut;
+use crate::{Pin, Store};
+
+/// The end of a check that a list is about. Its rows are sorted by the other end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum End {
+    Subject,
+    Resource,
+}
+
+/// Which part of which list a page shows.
+#[derive(Clone, Copy)]
+pub(super) struct Window<'a> {
+    pub(super) about: End,
+    pub(super) name: &'a Name,
+    pub(super) action: Option<&'a Name>,
+    pub(super) after: Option<&'a Cursor>,
+    pub(super) limit: PageSize,
+    only_stores: bool,
+}
+
+/// A page that is being filled.
+struct Pager<'a> {
+    pin: &'a Pin,
+    window: Window<'a>,
+    is_late: &'a dyn Fn() -> bool,
+    page: AccessPage,
+    /// How many more checks it may list, as allowed or as left out.
+    room: usize,
+}
+
+impl Pin {
+    /// What a subject may do, and to what. The page ends early once `is_late`.
+    pub fn permissions(&self, query: &PermissionsQuery, is_late: &dyn Fn() -> bool) -> AccessPage {
+        let &PermissionsQuery { ref subject, ref action, only_stores, ref after, limit } = query;
+        let window = Window {
+            about: End::Subject,
+            name: subject,
+            action: action.as_ref(),
+            after: after.as_ref(),
+            limit,
+            only_stores,
+        };
+        let page = self.access(window, is_late);
+        let ids = page.covers.iter().filter_map(|name| self.view().id(Space::Subject, name));
+        let suspended = ids.filter_map(|id| self.suspension(id)).next();
+        AccessPage { suspended: suspended.map(|id| self.name(Space::Subject, id)), ..page }
+    }
+
+    /// Who may do what to a resource. Groups are listed beside their members.
+    pub fn holders(&self, query: &HoldersQuery, is_late: &dyn Fn() -> bool) -> AccessPage {
+        let &HoldersQuery { ref resource, ref action, only_stores, ref after, limit } = query;
+        let window = Window {
+            about: End::Resource,
+            name: resource,
+            action: action.as_ref(),
+            after: after.as_ref(),
+            limit,
+            only_stores,
+        };
+        self.access(window, is_late)
+    }
+
+    fn access(&self, window: Window<'_>, is_late: &dyn Fn() -> bool) -> AccessPage {
+        let page = AccessPage {
+            position: self.position,
+            covers: window.name.spellings(),
+            access: Vec::new(),
+            left_out: Vec::new(),
+            next: None,
+            suspended: None,
+        };
+        let mut pager = Pager { pin: self, window, is_late, page, room: window.limit.get() };
+        let next = pager.add_grants().or_else(|| pager.add_stores());
+        AccessPage { next, ..pager.page }
+    }
+}
+
+/// Each method returns the next page's cursor, if this page ends within what it adds.
+impl Pager<'_> {
+    fn add_grants(&mut self) -> Option<Cursor> {
+        let Window { about, after, limit, only_stores, .. } = self.window;
+        if only_stores || after.is_some_and(|after| after.store.is_some()) {
+            return None;
+        }
+        let of_spelling = |name| self.pin.granted_rows(Window { name, ..self.window });
+        let mut rows = Vec::from_iter(self.page.covers.iter().flat_map(of_spelling));
+        rows.sort_by_cached_key(|row| about.key_of(row));
+        let last = cut(&mut rows, limit).map(|row| about.key_of(row));
+        self.room -= rows.len();
+        self.page.access = rows;
+        last.map(|row| Cursor { store: None, row: Some(row) })
+    }
+
+    fn add_stores(&mut self) -> Option<Cursor> {
+        let pin = self.pin;
+        let first = self.window.after.and_then(|after| after.store.as_deref());
+        let resumed = first.and_then(|id| pin.stores.by_id.get(id));
+        resumed.into_iter().chain(pin.stores_after(first)).find_map(|store| self.add_store(store))
+    }
+
+    fn add_store(&mut self, store: &Store) -> Option<Cursor> {
+        let Window { about, name, action, after, .. } = self.window;
+        let scope = Scope::new(&store.id);
+        let id = store.id.parse().ok();
+        let resumed = after.filter(|after| after.store == id);
+        let mut last = resumed.and_then(|after| after.row.as_ref());
+        let cursor = |row: Option<&RowKey>| Some(Cursor { store: id.clone(), row: row.cloned() });
+        if resumed.is_none() && (self.is_late)() {
+            return cursor(None);
+        }
+        // A store with no model allows nothing.
+        let mut lister = self.pin.lister(scope, self.is_late).ok()?;
+        let store = self.pin.key_of(store);
+        let Ok(found) = lister.candidates(about, name, action.map(Name::as_str), last) else {
+            // A store is given up on only after it has had a page's whole time to itself.
+            if resumed.is_none() {
+                return cursor(None);
+            }
+            self.leave_out(&store, None);
+            return None;
+        };
+        found.too_long.iter().for_each(|relation| self.leave_out(&store, Some(relation)));
+        for key in &found.first {
+            let check = about.check(key.clone());
+            let decision = self.decide(scope, &check);
+            if decision != Ok(false) && self.room == 0 {
+                return cursor(last);
+            }
+            self.add_check(&store, check, decision);
+            last = Some(key);
+            if (self.is_late)() {
+                return cursor(last);
+            }
+        }
+        cursor(last).filter(|_| found.is_cut)
+    }
+}
+
+impl Pager<'_> {
+    fn decide(&self, scope: Scope<'_>, check: &Grant) -> Result<bool, Unanswerable> {
+        let question = Tuple::parse(&check.subject, &check.action, &check.resource)?;
+        self.pin.relates(scope, question, &mut ())
+    }
+
+    fn add_check(&mut self, store: &StoreName, check: Grant, decision: Result<bool, Unanswerable>) {
+        let Grant { subject, action, resource } = check;
+        match decision {
+            Ok(false) => return,
+            Ok(true) => {
+                let store = Some(store.clone());
+                self.page.access.push(Access { subject, action, resource, grant: None, store });
+            }
+            Err(why) => self.page.left_out.push(LeftOut {
+                store: store.clone(),
+                subject: Some(subject),
+                action: Some(action),
+                resource: Some(resource),
+                why: why.spelled(),
+            }),
+        }
+        self.room -= 1;
+    }
+
+    /// Says that one relation of a store, or else all of it, was too long to list.
+    fn leave_out(&mut self, store: &StoreName, relation: Option<&str>) {
+        self.page.left_out.push(LeftOut {
+            store: store.clone(),
+            subject: None,
+            action: relation.and_then(|relation| relation.parse().ok()),
+            resource: None,
+            why: TOO_LONG.to_owned(),
+        });
+    }
+}
+
+impl End {
+    pub(crate) fn key(self, subject: Name, action: Name, resource: Name) -> RowKey {
+        match self {
+            Self::Subject => RowKey { other: resource, action, own: subject },
+            Self::Resource => RowKey { other: subject, action, own: resource },
+        }
+    }
+
+    pub(super) fn key_of(self, row: &Access) -> RowKey {
+        self.key(row.subject.clone(), row.action.clone(), row.resource.clone())
+    }
+
+    fn check(self, RowKey { other, action, own }: RowKey) -> Grant {
+        match self {
+            Self::Subject => Grant { subject: own, action, resource: other },
+            Self::Resource => Grant { subject: other, action, resource: own },
+        }
+    }
+}
