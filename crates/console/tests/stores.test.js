@@ -223,3 +223,60 @@ test("an auditor sees tuples, and is offered no change to them", async ({ page, 
   await expect(rows(page, "Tuples")).toHaveCount(4);
   await expect(page.getByRole("main").getByRole("button")).toHaveText(["Filter"]);
 });
+
+test("previews, profiles and the trail cover what tuples give", async ({ page, cluster }) => {
+  const write = await ward(cluster, "cove", "cora");
+  await write(["group:cove#member clinician hospital:annex", "user:cleo member group:cove-team"]);
+  const addToGroup = async () => {
+    await visit(page, "subject", { name: "cleo" });
+    await press(page, "Add to a group");
+    await enter(page.getByRole("dialog"), { Group: "group/cove" });
+  };
+  await addToGroup();
+  await expect(preview(page)).toContainText("The store cove has tuples of it, but keeps its own");
+  await press(page, "Cancel");
+
+  await visit(page, "offboard", { group: "group:cove-team" });
+  await expect(page.getByText("Members that only a store knows will not be")).toBeVisible();
+  await visit(page, "offboard", { group: "user:cora" });
+  await expect(page.locator(".impact")).toContainText(/Tuples2.*patient\/1/);
+  await expectAccessible(page);
+
+  await visit(page, "resource", { name: "patient/1" });
+  await expect(section(page, "Who can reach it in stores")).toContainText(
+    "user:corareadercove allows it",
+  );
+  await visit(page, "subject", { name: "user:cora" });
+  await expect(page.getByText("Also spelled cora")).toBeVisible();
+  await expect(section(page, "Can reach in stores")).toContainText("patient:1reader");
+  await expectAccessible(page);
+
+  await visit(page, "check", { subject: "cora", action: "reader", resource: "patient/1" });
+  await expect(page.getByText("Only the grants were asked")).toBeVisible();
+  await visit(page, "audit", { subject: "user:cora", resource: "patient:1" });
+  await expect(page.getByText("user:cora also covers cora")).toBeVisible();
+  await expect(page.locator("tbody")).toContainText("user:cora treats patient:1");
+
+  await cluster.write([
+    {
+      op: "delete_tuple",
+      store: "cove",
+      user: "user:cora",
+      relation: "member",
+      object: "group:cove",
+    },
+    {
+      op: "delete_tuple",
+      store: "cove",
+      user: "user:cleo",
+      relation: "member",
+      object: "group:cove-team",
+    },
+  ]);
+  await cluster.write([{ op: "bind_groups", store: "cove", relation: "member" }]);
+  await addToGroup();
+  await expect(preview(page)).toContainText(/The group gives, in the store cove.*hospital:annex/);
+  await expect(preview(page)).not.toContainText("gives nothing");
+  await expectAccessible(page);
+  await cluster.write([{ op: "bind_groups", store: "cove" }]);
+});

@@ -15,6 +15,8 @@ import { tupleFields } from "./stores/tuples.js";
 
 const KINDS = ["subject", "action", "resource"];
 
+const GRANTS_ONLY = ["Only the grants were asked", "A store may allow it. Choose one to ask it."];
+
 export function check({ store, subject, action, resource, context }) {
   const asked = { store, subject, action, resource, context };
   const inputs = KINDS.map((kind) => ({ name: kind, value: asked[kind], required: true }));
@@ -55,7 +57,8 @@ function storePicker(chosen) {
   return place;
 }
 
-function explanation(asked, { position, decision, because, paths = [], truncated }) {
+function explanation(asked, reply) {
+  const { position, decision, because, paths = [], truncated } = reply;
   const [tone, verdict, may, has] =
     decision === "allow"
       ? ["good", "Allowed", " may ", " has "]
@@ -67,6 +70,7 @@ function explanation(asked, { position, decision, because, paths = [], truncated
   const bounded = "The search stopped at its limit. Breaking these may not end the access.";
   return [
     h("div", { role: "status" }, notice(tone, verdict, sentence, ".")),
+    reply.stores_not_asked && because.kind === "not_granted" && notice("info", ...GRANTS_ONLY),
     card(
       "Why",
       h("dl.facts", lines.map(line)),

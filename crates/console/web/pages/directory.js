@@ -31,7 +31,8 @@ export function directory({ text = "" }, left) {
     return show(typed);
   });
   show(text);
-  const hint = "Type any part of a name, in upper or lower case.";
+  const hint =
+    "Type any part of a name, in upper or lower case. Objects are listed in their stores.";
   const actions = mayChangeAll() && [
     button("New group", () => join({}), { symbol: "plus" }),
     button("New role", () => defineRole(), { symbol: "plus" }),

@@ -2,7 +2,7 @@
 
 import { get } from "../../api.js";
 import { go } from "../../route.js";
-import { fill, h } from "../../ui/dom.js";
+import { fill, h, joined } from "../../ui/dom.js";
 import { button, checkbox, field, form, nameField } from "../../ui/form.js";
 import { count, instant, number, time } from "../../ui/format.js";
 import { badge, heading } from "../../ui/layout.js";
@@ -64,6 +64,7 @@ export function audit({ subject, resource, actor, since, until, with_groups: wit
     }),
     button("Filter", null, { kind: "primary" }),
   ];
+  const spellings = h("p.muted", { hidden: true });
   const exported = h("div", { role: "status" });
   const save = async () =>
     h("p.muted", `Exported ${count(await exportTrail(filter), "entry", "entries")}.`);
@@ -73,19 +74,30 @@ export function audit({ subject, resource, actor, since, until, with_groups: wit
   return [
     heading("Audit trail", "Who changed what, when and why.", exported, saveButton),
     form("card.row", (values) => go("audit", values), fields),
+    spellings,
     h(
       "div.card.trail",
-      pagedTable(COLUMNS, (after) => search(filter, after), "No entry matches."),
+      pagedTable(COLUMNS, (after) => search(filter, after, spellings), "No entry matches."),
     ),
   ];
 }
 
 /** A node answers within a bounded time, so a page can be empty and not be the last. */
-async function search(filter, after) {
+async function search(filter, after, spellings) {
   const query = { ...filter, after, limit: ROWS, changes_each: CHANGES_EACH };
-  const { entries, next } = await get("audit", query);
-  return entries.length === 0 && next ? search(filter, next) : { rows: entries, next };
+  const { entries, next, subjects = [], resources = [] } = await get("audit", query);
+  const covering = [subjects, resources].filter((names) => names.length > 1);
+  spellings.hidden = covering.length === 0;
+  fill(spellings, covering.map(covers));
+  return entries.length === 0 && next ? search(filter, next, spellings) : { rows: entries, next };
 }
+
+const covers = ([given, ...others]) => [
+  name(given),
+  " also covers ",
+  joined(others.map(name), " and "),
+  ". ",
+];
 
 function whatChanged(entry) {
   const lines = asked(entry, STYLE);

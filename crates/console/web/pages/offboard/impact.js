@@ -14,6 +14,9 @@ export function impactOf({
   groups,
   grants,
   resources,
+  tuples,
+  objects,
+  teams,
   unknown,
 }) {
   const part = (title, sample, show) => h("div", h("h3", title), chips(sample, show, "None."));
@@ -24,13 +27,22 @@ export function impactOf({
       ["Groups", number(groups.total), "Nested ones included"],
       ["Grants frozen", number(grants), "Their own and their groups'"],
       ["Resources", number(resources.total), "And everything under them"],
+      ...(tuples > 0 ? [["Tuples", number(tuples), "Their own and their groups'"]] : []),
     ),
+    teams.total > 0 && unreached(teams),
     unknown.total > 0 && strangers(unknown),
     h("p", KEPT),
     part("People", people, subjectLink),
     part("Groups", groups, subjectLink),
     part("Resources", resources, resourceLink),
+    tuples > 0 && part("Objects in stores, and what those lead to", objects, resourceLink),
   );
+}
+
+function unreached(teams) {
+  const warning = "A suspension does not follow tuples. Offboard those members by their own names.";
+  const title = "Members that only a store knows will not be locked out";
+  return notice("warn", title, warning, chips(teams, resourceLink));
 }
 
 function strangers(unknown) {

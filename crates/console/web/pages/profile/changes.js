@@ -8,6 +8,7 @@ import { instant, time } from "../../ui/format.js";
 import { action, name } from "../../ui/name.js";
 import { offer } from "../../ui/offer.js";
 import { reachInBrief } from "./reach.js";
+import { groupInStores } from "./stores.js";
 
 /** The label of each name in a change, and the kind of name to suggest for it. */
 const NAMES = {
@@ -32,7 +33,11 @@ const shown = (given, key, otherwise) => (key in given ? name(given[key]) : othe
 /** What comes or goes with a group or a parent, for a reader who may know. */
 const reachOf = (kind, key, given, lead) => async (values) => {
   const own = given[key] ?? values[key];
-  return me.rights.read && reachInBrief(kind, await get("profile", { kind, name: own }), lead);
+  if (!me.rights.read) return null;
+  const profile = await get("profile", { kind, name: own });
+  const inStores = await groupInStores(own, profile, lead);
+  if (!inStores) return reachInBrief(kind, profile, lead);
+  return [profile.reach.total > 0 && reachInBrief(kind, profile, lead), inStores];
 };
 
 export function grant(given) {

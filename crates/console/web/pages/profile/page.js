@@ -11,7 +11,7 @@ import { loading } from "../../ui/loading.js";
 import { name, resourceLink, roleLink, subjectLink } from "../../ui/name.js";
 import * as changes from "./changes.js";
 import { reach } from "./reach.js";
-import { access, grants, tuples } from "./tables.js";
+import { access, accessInStores, grants, tuples } from "./tables.js";
 
 const SUBJECT = {
   kind: "subject",
@@ -46,6 +46,7 @@ function page(words, own) {
     fill(suspension, kind === "subject" && mayChangeAll() && suspensionButton(own, profile));
     return [
       profile.suspended && suspended(own, profile.suspended),
+      profile.also_spelled && alsoSpelled(words, profile.also_spelled),
       h(
         "div.columns",
         neighbours(words, words.above, own, profile.above),
@@ -54,13 +55,14 @@ function page(words, own) {
           neighbours(words, words.below, own, profile.below),
       ),
       tuples(profile.tuples),
+      accessInStores(kind, own, `${words.reach} in stores`),
       card(
         words.reach,
         [
           reach(kind, own, profile.reach),
           profile.reach.total > 0 && everyCheck(kind, own, profile),
         ],
-        profile.tuples.total > 0 && h("span.muted", "By grants, and not by tuples"),
+        h("span.muted", "By grants"),
       ),
       card(words.grants, grants(kind, own, profile.grants)),
     ];
@@ -101,6 +103,11 @@ function suspensionButton(own, { suspended, below }) {
   // Suspending a group locks out its members, which nobody should do without seeing who they are.
   if (below.total > 0) return button("Offboard", () => go("offboard", { group: own }));
   return button("Suspend", () => changes.suspend(own));
+}
+
+function alsoSpelled({ show }, other) {
+  const more = "Stores take both for one name, but each has its own grants and its own page.";
+  return notice("info", ["Also spelled ", show(other)], more);
 }
 
 function suspended(own, cause) {

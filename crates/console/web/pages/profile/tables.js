@@ -1,16 +1,18 @@
-// A name's grants and tuples as they were made, and every check that the grants allow.
+// A name's grants and tuples as they were made, and every check that is allowed.
 
-import { get } from "../../api.js";
 import { link } from "../../route.js";
 import { mayGrant } from "../../session.js";
 import { h } from "../../ui/dom.js";
 import { button } from "../../ui/form.js";
 import { number, time } from "../../ui/format.js";
-import { card, empty } from "../../ui/layout.js";
+import { badge, card, empty } from "../../ui/layout.js";
+import { loading } from "../../ui/loading.js";
 import { action, resourceLink, storeLink, subjectLink } from "../../ui/name.js";
 import { pagedTable, table } from "../../ui/table.js";
+import { endLink } from "../../ui/tuple.js";
 import { addButton, TUPLE_COLUMNS } from "../stores/tuples.js";
 import { changeExpiry, revoke } from "./changes.js";
+import { accessPage, undecided } from "./stores.js";
 
 const ROWS = 25;
 
@@ -40,31 +42,50 @@ export function tuples({ some, total }) {
 }
 
 export function access(kind, own, { some, total }) {
-  const isSubject = kind === "subject";
-  const columns = {
-    [isSubject ? "Resource" : "Who"]: (row) =>
-      isSubject ? resourceLink(row.resource) : subjectLink(row.subject),
-    May: (row) => action(row.action),
-    Because: ({ grant }) => [
-      subjectLink(grant.subject),
-      " holds ",
-      action(grant.action),
-      " on ",
-      resourceLink(grant.resource),
-    ],
-    Details: ({ grant, ...check }) => h("a", { href: link("check", check) }, "Explain"),
-  };
+  const columns = accessColumns(kind);
   // Otherwise a grant that the first table had no room for could not be revoked.
-  if (total > some.length) columns.Change = ({ grant }) => buttons(kind, own, grant);
-  const fetchPage = async (after) => {
-    const page = await get(isSubject ? "permissions" : "holders", {
-      [kind]: own,
-      after,
-      limit: ROWS,
-    });
-    return { rows: page.access, next: page.next };
-  };
+  if (total > some.length) columns.Change = ({ grant }) => grant && buttons(kind, own, grant);
+  const fetchPage = (after) => accessPage(kind, { [kind]: own, after, limit: ROWS });
   return pagedTable(columns, fetchPage, "No check is allowed.");
+}
+
+/** A card, unless no store allows anything and nothing was left out. */
+export function accessInStores(kind, own, title) {
+  const fetchPage = (after) =>
+    accessPage(kind, { [kind]: own, only_stores: true, after, limit: ROWS });
+  return loading(async () => {
+    const first = await fetchPage();
+    const pages = (after) => (after ? fetchPage(after) : first);
+    const aside = muted("By each store's newest model");
+    return first.rows.length > 0 && card(title, pagedTable(accessColumns(kind), pages), aside);
+  });
+}
+
+function accessColumns(kind) {
+  const [title, end, show] =
+    kind === "subject" ? ["Resource", "resource", resourceLink] : ["Who", "subject", subjectLink];
+  const other = (row) => (row.store ? endLink(row.store, row[end]) : show(row[end]));
+  const explain = ({ store, subject, action, resource }) =>
+    subject && h("a", { href: link("check", { store, subject, action, resource }) }, "Explain");
+  return {
+    [title]: (row) => [
+      row[end] ? other(row) : muted("Any"),
+      row[end]?.endsWith(":*") && row.store && h("small", "Unless blocked or suspended"),
+    ],
+    May: (row) => [
+      row.action ? action(row.action) : muted("Anything"),
+      row.why && [" ", badge("warn", "Perhaps")],
+    ],
+    Because: because,
+    Details: explain,
+  };
+}
+
+function because({ grant, store, subject, why }) {
+  if (why) return ["In ", storeLink(store), ", ", undecided(why)];
+  if (store) return [storeLink(store), " allows it to ", endLink(store, subject)];
+  const { subject: holder, action: held, resource } = grant;
+  return [subjectLink(holder), " holds ", action(held), " on ", resourceLink(resource)];
 }
 
 /** An inherited grant serves others too, so it is changed only on the page that it names. */
