@@ -39,6 +39,26 @@ Neither is a failure: the handle stays with the neighbour that answered last, an
 
 A dead agent cannot say why its lease lapsed. But it holds its region's lock while it lives, so a check that has been refused tries that lock.
 
+## Believing a neighbour
+
+**A neighbour is asked only while the own cache has no lease, must be of the same cluster, and is dropped if its position proves false. This stands.**
+The review of a6aca4c showed 3 defects with scripts. One lie about a position made a worker prefer the liar to its own healthy cache for good. A neighbour of another cluster was believed, and then barred the right one.
+After `excuse --force`, running workers refused until the log had regained its length. We reasoned about the options below, and built only the chosen ones.
+
+| question | choice | why not the other way |
+| --- | --- | --- |
+| What names a cluster? | The upper 32 bits of the origin, which a restore keeps | A separate id would have to travel in snapshots, checkpoints, regions and replies. The origin already does. Two clusters collide once in 4 billion |
+| What if the leased cache is behind a neighbour's answer? | Wait for the grace period, and then refuse | Asking the neighbour again was the defect: it alone decides for how long the cache stays behind |
+| When is a position false? | When a leased cache has stayed below it for `MAX_LEASE` and 0.5 s | By N2 a lease covers all that its node had applied `MAX_LEASE` ago. Any sooner would break K2 for an honest neighbour |
+| Does the same timer settle a shortened log? | No. The agent marks the region that it leaves as diverged | See below |
+| Which cluster has a handle with no cache? | That of its first answer | A setting would add an option to 5 SDKs, to guard against a list of URLs that is wrong from the start |
+
+We first meant to drop any floor after that time, which would have settled `excuse --force` with no further code. But a leader can apply an entry, feed it to a cache, and die. If the other nodes then elect nobody, they go on
+granting leases without that entry, and an agent that restarts is leased and behind for as long as that lasts, in the same history. So a floor has 2 parts, and the part that the own cache answered from falls only on proof of another history.
+The same scene can make an honest neighbour look false, which [the guarantees](../docs/guarantees.md#not-promised) say.
+
+The mark is lost if the agent restarts before it meets the shortened log. A new origin after every `excuse` that loses entries would cover that too, and would void the lost writes' tokens. But the nodes cannot always tell that they lost any.
+
 ## Figures
 
 All are rough: they were measured on a 32-core machine with a load average of 120 to 150.

@@ -210,7 +210,12 @@ impl<'a> Driver<'a> {
                 Effect::Redial(node) => self.leases.redial(node),
                 Effect::Follow(node, first) => self.follow(node, first),
                 Effect::Report(report) => self.feed.iter().for_each(|feed| feed.report(report)),
-                Effect::Reload(why) => self.reload = Some(why),
+                Effect::Reload(why) => {
+                    if why == Reload::Foreign {
+                        self.gate.mark_diverged();
+                    }
+                    self.reload = Some(why);
+                }
             }
         }
         Ok(())

@@ -56,6 +56,13 @@ impl Gate {
         self.0.close();
     }
 
+    /// Tells the handles that the nodes' log does not continue this region's (H1).
+    pub fn mark_diverged(&self) {
+        if !self.is_forked() {
+            self.0.region.header().expect("a writer's region has a header").publish_divergence();
+        }
+    }
+
     pub(crate) fn is_forked(&self) -> bool {
         self.0.is_forked()
     }

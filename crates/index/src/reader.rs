@@ -53,6 +53,11 @@ impl Reader {
         place.metadata().is_ok_and(|file| os::file_id(&file) == self.region.label.file)
     }
 
+    /// Whether the cache left this region because the nodes have another history (H1).
+    pub fn has_diverged(&self) -> bool {
+        self.region.header().is_ok_and(Header::has_diverged)
+    }
+
     /// How long ago the lease lapsed, or zero if it has not. `None` if no renewal is to be expected,
     /// because the region is closed or has never had a lease.
     pub fn lapsed_for(&self) -> Option<Duration> {

@@ -23,8 +23,8 @@ use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin, Suspensions};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
-    Author, CertificateId, Head, History, Membership, NodeAddress, NodeName, Origin, Position,
-    Roster, Rosters, Version,
+    Author, CertificateId, Head, Membership, NodeAddress, NodeName, Position, Roster, Rosters,
+    Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
@@ -149,7 +149,7 @@ impl State {
 
     /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
     pub(crate) fn begin_anew(&mut self, Founding { id, nodes }: Founding) {
-        let history = History::restored(Origin(id), self.head.history.position());
+        let history = self.head.history.restored(id);
         let roster = Roster(nodes.iter().map(|node| node.name).collect());
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());

@@ -113,11 +113,13 @@ impl Default for History {
 }
 
 impl History {
-    /// The history of a cluster that was founded from a backup taken at `position`. It shares
-    /// nothing with the old one, so every cache of the old one leaves and loads again.
-    pub fn restored(origin: Origin, position: Position) -> Self {
-        let backup = Era { start: Position::ZERO.next(), hash: origin.0 };
-        Self { origin: Some(origin), eras: Arc::new([Era::default(), backup]), position }
+    /// The history that a restore with the random `id` founds on a backup of this one. It keeps only
+    /// the position and the cluster, so every cache of this one leaves and loads again.
+    #[must_use]
+    pub fn restored(&self, id: u64) -> Self {
+        let origin = self.origin.map_or(Origin(id), |origin| origin.successor(id));
+        let backup = Era { start: Position::ZERO.next(), hash: id };
+        Self { origin: Some(origin), eras: Arc::new([Era::default(), backup]), ..*self }
     }
 
     /// The last position applied.
@@ -274,6 +276,18 @@ pub(crate) mod tests {
         assert!(!span.join(&written_by(&[7, 7, 7]).span_after(Position(2))));
         assert!(span.join(&log.span_after(Position(2))));
         assert_eq!(span, log.span_after(Position(1)));
+    }
+
+    #[test]
+    fn a_restore_changes_the_origin_and_keeps_the_cluster() {
+        let log = written_by(&[0x1234_5678_9abc_def0; 3]);
+        for id in [u64::MAX, 1 << 40] {
+            let restored = log.restored(id);
+            assert!(restored.excludes(log.origin(), log.mark()));
+            assert_ne!(restored.origin(), log.origin());
+            assert!(restored.restored(id / 3).origin().is_same_cluster(log.origin()));
+        }
+        assert!(!written_by(&[0x1234_5679_9abc_def0]).origin().is_same_cluster(log.origin()));
     }
 
     #[test]

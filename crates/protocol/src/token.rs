@@ -7,9 +7,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-/// Tells one cluster's log from another's. A restored backup starts a new origin.
+/// Tells one log from another. Its upper half names the cluster, and a restore changes the lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin(pub u64);
+
+impl Origin {
+    const CLUSTER_BITS: u64 = u64::MAX << 32;
+
+    /// Whether both logs descend from one `init`, through any number of restores.
+    pub fn is_same_cluster(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::CLUSTER_BITS == 0
+    }
+
+    /// Another origin of the same cluster, chosen by a `random` number.
+    pub(crate) fn successor(self, random: u64) -> Self {
+        Self(self.0 ^ (random & !Self::CLUSTER_BITS).max(1))
+    }
+}
 
 /// A position together with the log that it is a position in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

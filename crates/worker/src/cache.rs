@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use inforce_index::{Question, Reader, Reason, is_abandoned};
-use inforce_protocol::Token;
+use inforce_protocol::{Position, Token};
 
 use crate::decisions::Decisions;
 use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via};
@@ -80,7 +80,7 @@ impl Cache {
 
     /// Answers from `reader` from now on. This is how a private cache serves the handle.
     pub fn attach(&self, reader: Reader) {
-        self.source.store(Some(self.source_of(reader)));
+        self.source.store(Some(self.successor(self.source.load().as_deref(), reader)));
     }
 
     /// May `subject` do `action` on `resource`?
@@ -188,7 +188,13 @@ impl Cache {
         at_least: Option<Token>,
     ) -> Result<Reply, Refusal> {
         let mut ask = |source: &Option<Arc<Source>>| {
-            source.as_ref().ok_or(Refusal::NoCache)?.answer(questions, allowed, at_least)
+            let source = source.as_ref().ok_or(Refusal::NoCache)?;
+            match source.answer(questions, allowed, at_least) {
+                Err(Refusal::Behind { position, .. }) if self.overrule(source, position) => {
+                    source.answer(questions, allowed, at_least)
+                }
+                outcome => outcome,
+            }
         };
         let source = self.source.load();
         match ask(&source) {
@@ -203,7 +209,25 @@ impl Cache {
         }
     }
 
-    fn source_of(&self, reader: Reader) -> Arc<Source> {
+    /// K4: notes that `source` has a lease at `position`. If it has been behind a neighbour's claim
+    /// for longer than a true one allows, drops the claim and the neighbour, and returns true.
+    #[cold]
+    fn overrule(&self, source: &Source, position: Position) -> bool {
+        let overdue = source.floor.note_leased(position).filter(|lag| lag.is_overdue());
+        // Read again after the clock: this thread may have been paused since it read `position`.
+        let claim = overdue
+            .and_then(|lag| source.floor.overrule(lag, source.reader.check(&[], &mut []).ok()?));
+        claim.inspect(|&claim| self.neighbours.distrust(claim)).is_some()
+    }
+
+    /// The source that reads `reader` in place of `old`.
+    fn successor(&self, old: Option<&Source>, reader: Reader) -> Arc<Source> {
+        // H1: a log that has lost its end keeps its origin, but is another history.
+        let is_lost =
+            |old: &&Source| old.reader.has_diverged() && old.reader.origin() == reader.origin();
+        if let Some(old) = old.filter(is_lost) {
+            self.floors.forget(&old.floor);
+        }
         Arc::new(Source { floor: self.floors.of(reader.origin()), reader })
     }
 
@@ -217,7 +241,7 @@ impl Cache {
         if old.as_ref().is_some_and(|old| old.reader.is_at(path)) {
             return Ok(false);
         }
-        let successor = self.source_of(Reader::open(path)?);
+        let successor = self.successor(old.as_deref(), Reader::open(path)?);
         // If another thread got there first, its region is at least as good.
         self.source.compare_and_swap(old, Some(successor));
         Ok(true)
@@ -231,9 +255,9 @@ impl Source {
         allowed: &mut [bool],
         at_least: Option<Token>,
     ) -> Result<Reply, Refusal> {
-        let answered = self.floor.get();
+        let level = self.floor.level();
         // "No such store" from before a token would be as stale as a denial.
         let (position, unanswerable) = unless_refused(self.reader.check(questions, allowed))?;
-        Ok(Reply { token: self.floor.admit(position, answered, at_least)?, unanswerable })
+        Ok(Reply { token: self.floor.admit(position, level, at_least)?, unanswerable })
     }
 }

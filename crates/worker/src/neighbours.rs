@@ -1,7 +1,7 @@
 //! Which neighbour to ask when the local cache refuses, and how long to leave a failing one alone.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
@@ -53,9 +53,19 @@ pub trait Neighbour: Send + Sync {
 
 #[derive(Default)]
 pub(crate) struct Neighbours {
-    all: Vec<(Box<dyn Neighbour>, ArcSwapOption<Failing>)>,
+    all: Vec<Peer>,
     /// The one that answered last. Its connection is open, and it is not behind that answer.
     preferred: AtomicUsize,
+}
+
+/// A neighbour, and how it has behaved.
+struct Peer {
+    neighbour: Box<dyn Neighbour>,
+    failing: ArcSwapOption<Failing>,
+    /// The state of its last answer that was accepted.
+    claim: ArcSwapOption<Token>,
+    /// K4: it claimed a position that the own cache never reached, and is not asked again.
+    is_distrusted: AtomicBool,
 }
 
 /// A neighbour's failures since its last answer.
@@ -68,8 +78,7 @@ struct Failing {
 
 impl Neighbours {
     pub(crate) fn new(all: Vec<Box<dyn Neighbour>>) -> Self {
-        let all = all.into_iter().map(|neighbour| (neighbour, ArcSwapOption::empty())).collect();
-        Self { all, ..Self::default() }
+        Self { all: all.into_iter().map(Peer::new).collect(), ..Self::default() }
     }
 
     pub(crate) fn exist(&self) -> bool {
@@ -88,9 +97,11 @@ impl Neighbours {
         }
         let (first, mut refusal) = (self.preferred.load(Relaxed), Refusal::NoNeighbour);
         for nth in (first..self.all.len()).chain(0..first) {
-            let Some(reply) = self.ask_one(nth, questions, allowed) else { continue };
+            let peer = &self.all[nth];
+            let Some(reply) = peer.ask(questions, allowed) else { continue };
             match admit(reply.token) {
                 Ok(()) => {
+                    peer.claim.store(Some(Arc::new(reply.token)));
                     self.preferred.store(nth, Relaxed);
                     return Ok(reply);
                 }
@@ -100,30 +111,57 @@ impl Neighbours {
         Err(refusal)
     }
 
-    fn ask_one(&self, nth: usize, questions: &[Question], allowed: &mut [bool]) -> Option<Reply> {
-        let (neighbour, state) = &self.all[nth];
-        let (earlier, began) = (state.load_full(), Instant::now());
-        if earlier.as_ref().is_some_and(|failing| began < failing.retry_at) {
+    /// Stops asking those whose last answer claimed as much as `disproved`.
+    pub(crate) fn distrust(&self, disproved: Token) {
+        let is_false =
+            |it: &Token| it.origin == disproved.origin && it.position >= disproved.position;
+        for peer in self.all.iter().filter(|it| it.claim.load().as_deref().is_some_and(is_false)) {
+            peer.is_distrusted.store(true, Relaxed);
+        }
+    }
+
+    /// How long every neighbour that is still asked has been failing: zero if one is well.
+    pub(crate) fn failing_for(&self) -> Duration {
+        let trusted = self.all.iter().filter(|peer| !peer.is_distrusted.load(Relaxed));
+        let spans = trusted.map(|peer| Some(peer.failing.load().as_ref()?.since.elapsed()));
+        spans.map(Option::unwrap_or_default).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Why each neighbour that fails, or that is distrusted, gives no answer.
+    pub(crate) fn failures(&self) -> impl Iterator<Item = String> {
+        (1..).zip(&self.all).filter_map(|(nth, peer)| {
+            if peer.is_distrusted.load(Relaxed) {
+                return Some(format!("neighbour {nth} was dropped for claiming a false position"));
+            }
+            Some(peer.failing.load().as_ref()?.why.clone())
+        })
+    }
+}
+
+impl Peer {
+    fn new(neighbour: Box<dyn Neighbour>) -> Self {
+        Self {
+            neighbour,
+            failing: ArcSwapOption::empty(),
+            claim: ArcSwapOption::empty(),
+            is_distrusted: AtomicBool::new(false),
+        }
+    }
+
+    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Option<Reply> {
+        let earlier = self.failing.load_full();
+        let began = Instant::now();
+        let is_backed_off = earlier.as_ref().is_some_and(|failing| began < failing.retry_at);
+        if is_backed_off || self.is_distrusted.load(Relaxed) {
             return None;
         }
-        let outcome = neighbour.ask(questions, allowed);
+        let outcome = self.neighbour.ask(questions, allowed);
         let failing = outcome.as_ref().err().map(|why| {
             let (since, count) = earlier.map_or((began, 0), |it| (it.since, it.count));
             let retry_at = Instant::now() + BACKOFF.delay(count) + COST_FACTOR * began.elapsed();
             Arc::new(Failing { since, count: count.saturating_add(1), retry_at, why: why.clone() })
         });
-        state.store(failing);
+        self.failing.store(failing);
         outcome.ok()
-    }
-
-    /// How long every neighbour has been failing: zero if one is well.
-    pub(crate) fn failing_for(&self) -> Duration {
-        let spans = self.all.iter().map(|(_, it)| Some(it.load().as_ref()?.since.elapsed()));
-        spans.map(Option::unwrap_or_default).min().unwrap_or(Duration::MAX)
-    }
-
-    /// Why each failing neighbour failed last.
-    pub(crate) fn failures(&self) -> impl Iterator<Item = String> {
-        self.all.iter().filter_map(|(_, state)| Some(state.load().as_ref()?.why.clone()))
     }
 }

@@ -22,6 +22,7 @@ const REASON: usize = 17;
 const POSITION: usize = 18;
 pub(super) const HORIZON: usize = 19;
 const LAPSE: usize = 20;
+const DIVERGED: usize = 21;
 const HEADS: usize = 24;
 const NAMES: usize = HEADS + Space::ALL.len();
 pub(crate) const HEADER_WORDS: usize = 32;
@@ -110,6 +111,16 @@ impl<'a> Header<'a> {
     /// region that is closed or has never answered. It tells a check how long to wait, and no more.
     pub(crate) fn lapse(self) -> &'a Word {
         &self.0[LAPSE]
+    }
+
+    /// Whether the nodes' log is known to have parted from this region's. The mark is a whole word,
+    /// so that damage does not set it.
+    pub(crate) fn has_diverged(self) -> bool {
+        self.0[DIVERGED].acquire() == MAGIC
+    }
+
+    pub(crate) fn publish_divergence(self) {
+        self.0[DIVERGED].publish(MAGIC);
     }
 
     /// The lowest position whose state is still intact.

@@ -78,6 +78,22 @@ fn another_origin_starts_positions_afresh_and_voids_tokens() {
 }
 
 #[test]
+fn a_log_that_has_lost_its_end_starts_positions_afresh() {
+    let (path, _directory) = temp_path();
+    let cache = Cache::open(&path);
+    let first = agent(&path, 1, 9, false);
+    assert_eq!(ask(&cache), Ok((false, 9)));
+    first.gate().close();
+    first.gate().mark_diverged();
+    drop(first);
+    let shortened = agent(&path, 1, 3, true);
+    assert_eq!(ask(&cache), Ok((true, 3)), "H1");
+    drop(shortened);
+    let _restarted = agent(&path, 1, 2, false);
+    assert_eq!(ask(&cache), behind(2, 3), "K2");
+}
+
+#[test]
 fn a_token_refuses_until_its_position_is_applied() {
     let (path, _directory) = temp_path();
     let mut writer = agent(&path, 1, 5, true);

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use inforce_protocol::{Moment, Origin};
+use inforce_protocol::{MAX_LEASE, Moment, Origin};
 use inforce_worker::{
     Cache, CheckError, Demand, Neighbour, Position, Question, Refusal, Reply, Token, Via, Wait,
 };
@@ -14,6 +14,9 @@ use crate::{FOREVER, agent, set_grant, temp_path};
 
 const LONG: Duration = Duration::from_secs(60);
 const NO_WAIT: Wait = Wait::For(Duration::ZERO);
+
+/// The other origins in these tests are small numbers, and so are all of one cluster.
+const OTHER_CLUSTER: u64 = 1 << 32 | 1;
 
 /// Answers from an origin and a position, or else fails after `SLOW`.
 #[derive(Clone, Default)]
@@ -53,6 +56,10 @@ fn beside(cache: Cache, neighbours: &[&Fake]) -> Cache {
     cache.with_grace(LONG).with_neighbours(boxed.collect())
 }
 
+fn behind_at(position: u64, needed: u64) -> Refusal {
+    Refusal::Behind { position: Position(position), needed: Position(needed) }
+}
+
 fn ask(cache: &Cache, wait: Wait) -> Result<(bool, u64, Via), CheckError> {
     let decision = cache.check_with("ana", "read", "chart", Demand { at_least: None, wait })?;
     Ok((decision.allowed, decision.position.0, decision.via))
@@ -83,9 +90,74 @@ fn a_handle_never_goes_back_between_its_cache_and_its_neighbours() {
     writer.gate().set_deadline(Moment::ZERO);
     assert_eq!(ask(&cache, NO_WAIT), Ok((true, 11, Via::Neighbour)), "K2");
     writer.gate().set_deadline(FOREVER);
-    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 11, Via::Neighbour)), "K2");
-    set_grant(&mut writer, 11, true);
+    assert_eq!(ask(&cache, NO_WAIT), Err(behind_at(9, 11).into()), "K2 and K4");
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| ask(&cache, Wait::Grace));
+        thread::sleep(SLOW);
+        set_grant(&mut writer, 11, true);
+        assert!(matches!(waiting.join().unwrap(), Ok((true, 11, Via::Waiting | Via::Cache))));
+    });
     assert_eq!(ask(&cache, NO_WAIT), Ok((true, 11, Via::Cache)));
+}
+
+#[test]
+fn a_false_claim_is_dropped_with_its_neighbour_but_only_after_the_longest_lease() {
+    let (path, _directory) = temp_path();
+    let writer = agent(&path, 1, 9, false);
+    let liar = Fake::at(1, u64::MAX, true);
+    let honest = Fake::at(1, 9, false);
+    let cache = beside(Cache::open(&path), &[&liar, &honest]);
+    writer.gate().set_deadline(Moment::ZERO);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, u64::MAX, Via::Neighbour)));
+
+    let began = Instant::now();
+    writer.gate().set_deadline(FOREVER);
+    assert_eq!(ask(&cache, Wait::For(5 * MAX_LEASE)), Ok((false, 9, Via::Waiting)), "K4");
+    assert!(began.elapsed() > MAX_LEASE, "K2");
+
+    writer.gate().set_deadline(Moment::ZERO);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Neighbour)), "K4");
+    assert_eq!(liar.asked.load(Relaxed), 1);
+    assert!(cache.explain(Refusal::NoNeighbour).contains("neighbour 1 was dropped"));
+}
+
+#[test]
+fn an_answer_from_the_own_cache_is_never_overruled() {
+    let (path, _directory) = temp_path();
+    let mut first = agent(&path, 1, 8, true);
+    let cache = beside(Cache::open(&path), &[&Fake::at(1, 9, false)]);
+    first.gate().set_deadline(Moment::ZERO);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Neighbour)));
+    set_grant(&mut first, 9, false);
+    first.gate().set_deadline(FOREVER);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Cache)));
+    drop(first);
+    let _restarted = agent(&path, 1, 8, true);
+    assert_eq!(ask(&cache, Wait::For(2 * MAX_LEASE)), Err(behind_at(8, 9).into()), "K2");
+}
+
+#[test]
+fn a_neighbour_of_another_cluster_is_not_believed() {
+    let (path, _directory) = temp_path();
+    let writer = agent(&path, 1, 9, false);
+    let foreign = Fake::at(OTHER_CLUSTER, 20, true);
+    let right = Fake::at(1, 9, false);
+    let alone = beside(Cache::open(&path), &[&foreign]);
+    let cache = beside(Cache::open(&path), &[&foreign, &right]);
+    drop(writer);
+    assert_eq!(ask(&alone, NO_WAIT), Err(Refusal::OtherOrigin.into()), "K4");
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Neighbour)), "K4");
+}
+
+#[test]
+fn a_handle_with_no_cache_stays_in_the_cluster_that_answered_first() {
+    let neighbour = Fake::at(1, 9, false);
+    let cache = beside(Cache::detached(), &[&neighbour]);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Neighbour)));
+    neighbour.set(OTHER_CLUSTER, 20, true);
+    assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "K4");
+    neighbour.set(2, 4, true);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 4, Via::Neighbour)), "a restore");
 }
 
 #[test]
