@@ -63,7 +63,7 @@ pub enum Change {
     Revoke { subject: Name, action: Name, resource: Name },
     /// Removes every grant and membership of `subject`. Its own members and any suspension stay,
     /// and so does an identity provider's deactivation. In every store it removes the tuples whose
-    /// user it is, except those that a block depends on.
+    /// user it is. Each that can deny stays as a tombstone, which still blocks and grants nothing.
     RevokeAll { subject: Name },
     /// Locks `subject` out whatever it holds, and all its members, however deeply nested.
     Suspend { subject: Name },
@@ -103,7 +103,8 @@ pub enum Change {
     RetireModel { store: StoreName, model: Ulid },
     /// Gives `user` the `relation` on `object`, until `expires_at` as for a grant. The store's newest
     /// model, or else `model`, must admit it. If `strict`, the store must not have had it. With a
-    /// `condition`, it counts only while that holds. Writing a tuple again replaces its condition.
+    /// `condition`, it counts only while that holds. Writing a tuple again replaces its condition,
+    /// and revives its tombstone. With `tombstone`, it is written as one, as by an export.
     WriteTuple {
         store: StoreName,
         user: Name,
@@ -118,8 +119,11 @@ pub enum Change {
         strict: bool,
         #[serde(skip_serializing_if = "Option::is_none")]
         condition: Option<TupleCondition>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        tombstone: bool,
     },
-    /// Removes exactly that tuple, whatever the model says. If `strict`, the store must have had it.
+    /// Removes exactly that tuple or its tombstone, whatever the model says. If `strict`, the store
+    /// must have had one of them.
     DeleteTuple {
         store: StoreName,
         user: Name,
@@ -183,6 +187,7 @@ struct Fields {
     object: Option<Name>,
     strict: Option<bool>,
     condition: Option<TupleCondition>,
+    tombstone: Option<bool>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -235,6 +240,7 @@ impl Fields {
             ("object", self.object.is_some()),
             ("strict", self.strict.is_some()),
             ("condition", self.condition.is_some()),
+            ("tombstone", self.tombstone.is_some()),
         ];
         fields.into_iter().find_map(|(name, given)| given.then_some(name))
     }
@@ -245,13 +251,13 @@ impl TryFrom<Fields> for Change {
 
     fn try_from(mut fields: Fields) -> Result<Self, String> {
         macro_rules! take {
-            ($op:ident { $($field:ident),+ $(; $($optional:ident),* $(; $flag:ident)?)? }) => {
+            ($op:ident { $($field:ident),+ $(; $($optional:ident),* $(; $($flag:ident),+)?)? }) => {
                 Self::$op {
                     $($field: fields.$field.take()
                         .ok_or(concat!("missing field `", stringify!($field), "`"))?,)+
                     $(
                         $($optional: fields.$optional.take(),)*
-                        $($flag: fields.$flag.take().unwrap_or(false))?
+                        $($($flag: fields.$flag.take().unwrap_or(false),)+)?
                     )?
                 }
             };
@@ -272,7 +278,9 @@ impl TryFrom<Fields> for Change {
             Op::WriteModel => take!(WriteModel { store, definition; id }),
             Op::RetireModel => take!(RetireModel { store, model }),
             Op::WriteTuple => {
-                take!(WriteTuple { store, user, relation, object; model, expires_at, condition; strict })
+                take!(WriteTuple {
+                    store, user, relation, object; model, expires_at, condition; strict, tombstone
+                })
             }
             Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),
             Op::BindGroups => take!(BindGroups { store; relation }),

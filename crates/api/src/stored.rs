@@ -45,6 +45,8 @@ pub enum FactKind {
     Model,
     /// A store's id, and a label such as `doc#viewer@user` whose tuples may have conditions.
     Conditional,
+    /// As for a tuple. It takes the tuple's place after an offboarding, and only blocks.
+    Tombstone,
 }
 
 /// A request that is about the service itself.

@@ -210,6 +210,9 @@ pub struct TuplesQuery {
     /// Only the tuples on this object, such as `patient:17`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub object: Option<Name>,
+    /// List the tombstones, in place of the live tuples.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tombstones: bool,
     /// The `next` of the page before.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<String>,

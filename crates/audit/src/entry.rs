@@ -141,7 +141,7 @@ fn fact_matches(fact: &Fact<&str>, filter: &Filter<'_>) -> bool {
     let holder =
         filter.query.subject.as_deref().filter(|_| filter.groups.contains(from)).unwrap_or(from);
     match kind {
-        FactKind::Grant | FactKind::Tuple => filter.has(&[holder], &[to]),
+        FactKind::Grant | FactKind::Tuple | FactKind::Tombstone => filter.has(&[holder], &[to]),
         FactKind::Membership | FactKind::Suspension => filter.has(&[holder, to], &[]),
         FactKind::Parent => filter.has(&[], &[from, to]),
         FactKind::Role | FactKind::Store | FactKind::Model | FactKind::Conditional => {
@@ -205,7 +205,7 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         Op::RetireModel { store, model } => {
             Change::RetireModel { store: valid(store), model: valid(model) }
         }
-        Op::WriteTuple { tuple, model, expires_unix_ms, strict, condition } => {
+        Op::WriteTuple { tuple, model, expires_unix_ms, strict, condition, tombstone } => {
             let (store, [user, relation, object]) = spelled(tuple);
             let (model, expires_at) = (model.map(valid), expires_unix_ms.map(time));
             let condition = condition.map(|(name, context)| TupleCondition {
@@ -221,6 +221,7 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
                 expires_at,
                 strict,
                 condition,
+                tombstone,
             }
         }
         Op::DeleteTuple { tuple, strict } => {

@@ -142,7 +142,11 @@ fn ledger_of(facts: &[Fact<String>]) -> Result<Ledger, inforce_ledger::Error> {
                 continue;
             }
             // These need their store and their model first.
-            FactKind::Tuple | FactKind::Store | FactKind::Model | FactKind::Conditional => continue,
+            FactKind::Tuple
+            | FactKind::Tombstone
+            | FactKind::Store
+            | FactKind::Model
+            | FactKind::Conditional => continue,
         });
     }
     changes.extend(roles.into_iter().map(|(role, actions)| Op::DefineRole { role, actions }));

@@ -39,8 +39,18 @@ pub(crate) fn change(change: &Change) -> String {
             format!("model write {}{}", harmless(store), with_id(id))
         }
         Change::RetireModel { store, model } => format!("model retire {} {model}", harmless(store)),
-        Change::WriteTuple { store, user, relation, object, expires_at, condition, .. } => {
-            let grant = phrase("grant", [user, relation, object]);
+        Change::WriteTuple {
+            store,
+            user,
+            relation,
+            object,
+            expires_at,
+            condition,
+            tombstone,
+            ..
+        } => {
+            let grant =
+                phrase(if *tombstone { "tombstone" } else { "grant" }, [user, relation, object]);
             let condition = condition.as_ref().map_or_else(String::new, |it| {
                 format!(" --condition {} --context {}", harmless(&it.name), harmless(&it.context))
             });

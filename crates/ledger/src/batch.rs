@@ -7,6 +7,7 @@
 mod conditions;
 mod preview;
 mod stores;
+mod tombstones;
 
 use std::borrow::Cow;
 
@@ -15,12 +16,12 @@ use inforce_api::DEACTIVATED;
 use inforce_index::{Delta, Edge, Id, Pinned, Relation, Space, View};
 
 pub(crate) use self::preview::Preview;
-use crate::effects::is_fact;
+use crate::effects::{Implication, kind_of};
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple, TupleKey};
-use crate::stores::{Harmless, Stores};
+use crate::stores::Stores;
 use crate::{Effects, Fact, STRIDE};
 
 pub(crate) struct Batch<'a> {
@@ -30,7 +31,6 @@ pub(crate) struct Batch<'a> {
     reverse_pin: Option<Pinned>,
     names: &'a mut Names,
     pub(crate) stores: &'a mut Stores,
-    harmless: Harmless,
     /// Labels that are forgotten once the batch no longer needs them.
     dropped_labels: Vec<u32>,
     /// If the batch is one change to a store or a model, the facts that it adds (true) and removes.
@@ -47,8 +47,6 @@ pub(crate) struct Batch<'a> {
     steps_filed: usize,
     /// Each subject that a `revoke_all` emptied, after that change's index.
     offboarded: Vec<(u32, Id)>,
-    /// The tuples that a change asked to remove, and that stay for the sake of a block.
-    spared: Vec<(u32, Edge)>,
     /// How many changes have been pushed.
     changes: u32,
 }
@@ -84,7 +82,6 @@ impl<'a> Batch<'a> {
             reverse_pin: None,
             names,
             stores,
-            harmless: Harmless::default(),
             dropped_labels: Vec::new(),
             restructured: None,
             fresh: HashMap::default(),
@@ -94,7 +91,6 @@ impl<'a> Batch<'a> {
             given: HashMap::default(),
             steps_filed: 0,
             offboarded: Vec::new(),
-            spared: Vec::new(),
             changes: 0,
         }
     }
@@ -108,8 +104,7 @@ impl<'a> Batch<'a> {
         reverse: impl FnOnce() -> Pinned,
     ) {
         if self.stores.are_offboarded_by(ops) {
-            let reverse = self.reverse_pin.insert(reverse());
-            self.harmless = Harmless::of(self.stores, [self.view, reverse.view()], ops);
+            self.reverse_pin = Some(reverse());
         }
         self.copy_ahead(self.view, ops);
         for ops in ops.chunks(STRIDE) {
@@ -133,6 +128,7 @@ impl<'a> Batch<'a> {
         let changed = self.changed_by(&steps);
         let mut effects = effects(self.changes, &steps, &changed);
         drop(steps);
+        self.imply_tombstones(&changed, &mut effects);
         if let Some(facts) = self.restructured.take() {
             effects.effective.fill(true);
             effects.of_stores = facts;
@@ -172,10 +168,13 @@ impl<'a> Batch<'a> {
             Op::DefineRole { role, ref actions } => self.define_role(role, actions),
             Op::SetParent { resource, parent } => self.parent(resource, parent, Present),
             Op::UnsetParent { resource, parent } => self.parent(resource, parent, Absent),
-            Op::WriteTuple { tuple, expires_unix_ms, condition, .. } => {
-                self.tuple(tuple, until(expires_unix_ms), condition)
+            Op::WriteTuple { tuple, expires_unix_ms, condition, tombstone, .. } => {
+                let written = self.tuple(tuple, until(expires_unix_ms), condition);
+                if let Some(tuple) = written.filter(|_| tombstone) {
+                    self.write_tombstone(tuple);
+                }
             }
-            Op::DeleteTuple { tuple, .. } => self.tuple(tuple, Absent, None),
+            Op::DeleteTuple { tuple, .. } => _ = self.tuple(tuple, Absent, None),
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
@@ -193,6 +192,7 @@ impl<'a> Batch<'a> {
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
         keep_the_last(&mut steps);
+        self.cancel_empty_tombstones(&mut steps);
         let mirrors = steps.iter().filter_map(|step| {
             let outcome =
                 if step.outcome == Presence::Absent { step.outcome } else { Presence::Present };
@@ -220,17 +220,21 @@ impl<'a> Batch<'a> {
         self.step(Edge::grant(subject, action, resource), outcome);
     }
 
-    fn tuple(&mut self, key: TupleKey<'a>, outcome: Presence, terms: Option<(&'a str, &'a str)>) {
-        let home = self.stores.home(self.view, key);
-        if let Some(edge) =
-            home.and_then(|it| it.edge(|end| Some(self.built_id(Space::Subject, end))))
-        {
-            match terms {
-                Some(terms) => self.terms.insert(edge, terms),
-                None => self.terms.remove(&edge),
-            };
-            self.step(edge, outcome);
-        }
+    /// Returns the tuple's edge, if its store has its label.
+    fn tuple(
+        &mut self,
+        key: TupleKey<'a>,
+        outcome: Presence,
+        terms: Option<(&'a str, &'a str)>,
+    ) -> Option<Edge> {
+        let home = self.stores.home(self.view, key)?;
+        let edge = home.edge(|end| Some(self.built_id(Space::Subject, end)))?;
+        match terms {
+            Some(terms) => self.terms.insert(edge, terms),
+            None => self.terms.remove(&edge),
+        };
+        self.step(edge, outcome);
+        Some(edge)
     }
 
     fn suspension(&mut self, subject: &'a str, outcome: Presence) {
@@ -245,9 +249,8 @@ impl<'a> Batch<'a> {
         for tuple in self.stores.bound_tuples(membership, names) {
             // Leaving a group that this request has emptied is that group's offboarding.
             let is_disbanded = self.emptied.contains(&Owner::Subject(group));
-            let is_spared = || is_disbanded && self.harmless.spares(self.stores, tuple);
-            if outcome == Presence::Absent && is_spared() {
-                self.spared.push((self.changes, tuple));
+            if is_disbanded && outcome == Presence::Absent {
+                self.offboard(tuple);
             } else {
                 self.step(tuple, outcome);
             }
@@ -265,23 +268,15 @@ impl<'a> Batch<'a> {
         let held = [Relation::Grants, Relation::Groups, Relation::Objects];
         let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
         let (lock, stores) = (self.lock_of(subject), self.stores.clone());
-        let (reverse, harmless) = (self.reverse_pin.clone(), std::mem::take(&mut self.harmless));
+        let reverse = self.reverse_pin.clone();
         let held = held.chain(reverse.iter().flat_map(|it| stores.shares(it.view(), subject)));
-        let (spared, removed): (Vec<_>, Vec<_>) = (self.first_emptying(Owner::Subject(subject)))
-            .then_some(held)
-            .into_iter()
-            .flatten()
-            .partition(|&edge| harmless.spares(&stores, edge));
-        let (kept, taken_back): (Vec<_>, Vec<_>) = (self.take_given(Owner::Subject(subject)))
-            .into_iter()
-            .filter(|&edge| edge.relation != Relation::Usersets || stores.is_share(edge))
-            .partition(|&edge| stores.can_deny(edge));
-        for edge in removed.into_iter().chain(taken_back).filter(|&edge| Some(edge) != lock) {
-            self.remove(edge);
+        let before = self.first_emptying(Owner::Subject(subject)).then_some(held);
+        let given = (self.take_given(Owner::Subject(subject)).into_iter())
+            .filter(|&edge| edge.relation != Relation::Usersets || stores.is_share(edge));
+        for edge in before.into_iter().flatten().chain(given).filter(|&edge| Some(edge) != lock) {
+            self.offboard(edge);
         }
-        self.spared.extend(spared.into_iter().chain(kept).map(|edge| (self.changes, edge)));
         self.offboarded.push((self.changes, subject));
-        self.harmless = harmless;
     }
 
     /// A provider's deactivation has the form of a membership, but is a lock like a suspension, so
@@ -307,6 +302,7 @@ impl<'a> Batch<'a> {
     }
 
     fn step(&mut self, edge: Edge, outcome: Presence) {
+        self.forget_tombstone(edge);
         self.steps.push(Step { edge, outcome, change: self.changes, is_spelled: false });
     }
 
@@ -364,8 +360,10 @@ fn effects(changes: u32, steps: &[Step], changed: &[(Edge, bool)]) -> Effects {
     for &(edge, present) in changed {
         match steps.find(|step| step.edge == edge).filter(|step| step.is_spelled) {
             Some(step) => effects.effective[step.change as usize] = true,
-            None if is_fact(edge) => effects.implied.push((edge, present)),
-            None => {}
+            None => {
+                let implied = kind_of(edge).map(|kind| Implication { kind, edge, added: present });
+                effects.implied.extend(implied);
+            }
         }
     }
     effects

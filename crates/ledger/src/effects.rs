@@ -51,11 +51,20 @@ impl<S> Implied<S> {
     }
 }
 
+/// A fact that was added or removed, though no change spells it out.
+#[derive(Clone, Copy)]
+pub(crate) struct Implication {
+    pub(crate) kind: FactKind,
+    /// For a tombstone, that of its tuple.
+    pub(crate) edge: Edge,
+    pub(crate) added: bool,
+}
+
 /// What one position did. Looking names up is left to whoever asks, on a thread of their own.
 #[derive(Default)]
 pub struct Effects {
     pub(crate) effective: Vec<bool>,
-    pub(crate) implied: Vec<(Edge, bool)>,
+    pub(crate) implied: Vec<Implication>,
     /// The states before and after, which name the edges of `implied`, if there are any.
     pub(crate) states: Option<[Pinned; 2]>,
     /// The facts about stores and models, which are no edges.
@@ -72,7 +81,7 @@ impl Effects {
     pub fn implied(&self) -> Implied<String> {
         let Some([before, after]) = &self.states else { return self.implied_of_stores() };
         let (mut names, mut places) = (vec![String::new()], HashMap::default());
-        let facts = self.implied.iter().map(|&(edge, added)| {
+        let facts = self.implied.iter().map(|&Implication { kind, edge, added }| {
             let view = if added { after } else { before }.view();
             let place = |(space, id)| {
                 *places.entry((space, id, added)).or_insert_with(|| {
@@ -80,7 +89,7 @@ impl Effects {
                     names.len() as u32 - 1
                 })
             };
-            (fact_of(edge, place), added)
+            (fact_of(kind, edge, place), added)
         });
         Implied { facts: facts.collect(), names }
     }
@@ -158,7 +167,7 @@ impl Fact<String> {
 }
 
 /// Each kind of fact, the relation that holds it, and the space that it starts in.
-const KINDS: [(FactKind, Relation, Space); 7] = [
+const KINDS: [(FactKind, Relation, Space); 8] = [
     (FactKind::Grant, Relation::Grants, Space::Subject),
     (FactKind::Membership, Relation::Groups, Space::Subject),
     (FactKind::Suspension, Relation::Suspended, Space::Subject),
@@ -166,11 +175,12 @@ const KINDS: [(FactKind, Relation, Space); 7] = [
     (FactKind::Parent, Relation::Parents, Space::Resource),
     (FactKind::Tuple, Relation::Objects, Space::Subject),
     (FactKind::Tuple, Relation::Usersets, Space::Subject),
+    (FactKind::Tombstone, Relation::Objects, Space::Subject),
 ];
 
-/// Whether the audit trail has this edge. It has no mirrors, and keeps a model in place of its plan.
-pub(crate) fn is_fact(edge: Edge) -> bool {
-    KINDS.iter().any(|it| it.1 == edge.relation)
+/// What the audit trail calls this edge. It has no mirrors, and keeps a model in place of its plan.
+pub(crate) fn kind_of(edge: Edge) -> Option<FactKind> {
+    KINDS.iter().find(|it| it.1 == edge.relation).map(|it| it.0)
 }
 
 /// A name as facts have it, in which a label lacks its NUL.
@@ -196,10 +206,11 @@ impl Pin {
             .into_iter()
             .flatten()
             .filter(|it| it.kind == kind && it.from == from);
-        edges.into_iter().flatten().map(|edge| self.fact(edge)).chain(Vec::from_iter(of_stores))
+        let of_edges = edges.into_iter().flatten().map(|edge| self.fact(edge));
+        of_edges.filter(move |fact| fact.kind == kind).chain(Vec::from_iter(of_stores))
     }
 
-    /// The tuples that a check can find from this object: usersets, wildcards and links.
+    /// The tuples and tombstones that a check can find from this object: usersets, wildcards and links.
     pub fn facts_on(&self, object: &str) -> impl Iterator<Item = Fact<String>> + use<'_> {
         let view = self.index.view();
         let of =
@@ -211,14 +222,17 @@ impl Pin {
     }
 
     fn fact(&self, edge: Edge) -> Fact<String> {
-        fact_of(edge, |(space, id)| public_name(self.index.view(), space, id))
+        let kind = match kind_of(edge).expect("it is no reverse") {
+            FactKind::Tuple if self.is_tombstone(edge) => FactKind::Tombstone,
+            kind => kind,
+        };
+        fact_of(kind, edge, |(space, id)| public_name(self.index.view(), space, id))
     }
 }
 
-fn fact_of<S: Default>(edge: Edge, name: impl FnMut((Space, Id)) -> S) -> Fact<S> {
-    let (kind, ..) = KINDS.into_iter().find(|it| it.1 == edge.relation).expect("it is no reverse");
+fn fact_of<S: Default>(kind: FactKind, edge: Edge, name: impl FnMut((Space, Id)) -> S) -> Fact<S> {
     let mut names = mentioned_by(from_user(edge)).map(name);
     let [from, to, action] = std::array::from_fn(|_| names.next().unwrap_or_default());
-    let [action, to] = if kind == FactKind::Tuple { [to, action] } else { [action, to] };
+    let [action, to] = if edge.relation.holds_tuples() { [to, action] } else { [action, to] };
     Fact { kind, from, action, to }
 }

@@ -9,7 +9,6 @@ use inforce_api::{DEACTIVATED, Safeguard, TypedId};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
-use crate::stores::Blocks;
 use crate::{Ledger, Op, STRIDE};
 
 /// The memberships that judging one request may read, besides [`STEPS_PER_CHANGE`].
@@ -144,7 +143,7 @@ impl Ledger {
         })
     }
 
-    /// The first `leave` that deletes a bound tuple on which a block depends.
+    /// The first `leave` that deletes a bound tuple through which a block may reach its user.
     fn first_unblocking(&self, ops: &[Op<'_>]) -> Option<usize> {
         if let [Op::BindGroups { store, relation: None }] = *ops {
             let labels = self.stores.bindings.get(&self.stores.find(store)?.id)?.labels;
@@ -154,15 +153,48 @@ impl Ledger {
         let leaves = || ops.iter().any(|op| matches!(op, Op::Leave { .. }));
         let reverse = (self.has_bound_stores() && leaves()).then(|| self.reverse.pin())?;
         let view = self.index.view();
-        let mut blocks = Blocks::new(&self.stores, [view, reverse.view()], &[]);
+        let mut seen = HashSet::default();
         let id = |name| view.id(Space::Subject, name);
         ops.iter().position(|op| {
             let Op::Leave { subject, group } = *op else { return false };
             let Some((from, to)) = id(subject).zip(id(group)) else { return false };
             let membership = Edge::link(Relation::Groups, from, to);
             let mut tuples = self.stores.bound_tuples(membership, [subject, group]).into_iter();
-            tuples.any(|tuple| view.contains(tuple) && blocks.need(tuple.to, to))
+            tuples.any(|tuple| {
+                self.stores.can_deny(tuple)
+                    && view.contains(tuple)
+                    && self.carries_block(reverse.view(), tuple.to, to, &mut seen)
+            })
         })
+    }
+
+    /// Whether, in the store of `label`, a tuple that can deny names the members of `group` or of a
+    /// group above it. Those that have been `seen` in a store carry none.
+    fn carries_block<'a>(
+        &'a self,
+        reverse: View<'_>,
+        label: Id,
+        group: Id,
+        seen: &mut HashSet<(&'a str, Id)>,
+    ) -> bool {
+        let store = self.stores.labels[&label.0].store.as_str();
+        let mut unvisited = vec![group];
+        while let Some(group) = unvisited.pop() {
+            if !seen.insert((store, group)) {
+                continue;
+            }
+            let links = self.index.view().edges(Relation::Objects, group);
+            for tuple in reverse.edges(Relation::Shares, group).chain(links) {
+                let label = &self.stores.labels[&tuple.to.0];
+                if label.can_deny && label.store == store {
+                    if !self.stores.is_bound(tuple.to) {
+                        return true;
+                    }
+                    unvisited.push(tuple.action);
+                }
+            }
+        }
+        false
     }
 }
 

@@ -4,7 +4,7 @@
 
 use inforce_api::{Change, Must, Name, Precondition, Safeguard, WriteRequest, unix_ms};
 use inforce_index::{Space, View};
-use inforce_model::{Malformed, SubjectName, Tuple};
+use inforce_model::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
 use serde::{Deserialize, Serialize};
 
 /// Changes that apply in order, all at one position or not at all.
@@ -47,6 +47,26 @@ impl<'a> TupleKey<'a> {
     /// Checks its spelling.
     pub fn parse(self) -> Result<Tuple<'a>, Malformed> {
         Tuple::parse(self.user, self.relation, self.object)
+    }
+
+    /// The same, but it also reads what only a binding can have written: the membership of a group
+    /// that has a space, `#` or `:` in its name. Its tombstone must be exported, moved and cleared.
+    pub fn parse_stored(self) -> Result<Tuple<'a>, Malformed> {
+        self.parse().or_else(|malformed| self.as_membership().ok_or(malformed))
+    }
+
+    fn as_membership(self) -> Option<Tuple<'a>> {
+        let Self { user, relation, object, .. } = self;
+        let named = |kind: &'static str, text: &'a str| {
+            let id = text.strip_prefix(kind)?.strip_prefix(':')?;
+            (!id.is_empty() && id != WILDCARD).then_some(Object { kind, id })
+        };
+        let person = named("user", user).map(|object| User { object, relation: None });
+        let members = || {
+            let group = user.strip_suffix(relation)?.strip_suffix('#')?;
+            Some(User { object: named("group", group)?, relation: Some(relation) })
+        };
+        Some(Tuple { user: person.or_else(members)?, relation, object: named("group", object)? })
     }
 }
 
@@ -124,6 +144,7 @@ pub enum Op<'a> {
         strict: bool,
         /// Its name, and the JSON of its context.
         condition: Option<(&'a str, &'a str)>,
+        tombstone: bool,
     },
     DeleteTuple {
         tuple: TupleKey<'a>,
@@ -212,7 +233,7 @@ impl<'a> Op<'a> {
 
     /// The user and the object of that tuple, as subjects.
     pub fn ends(&self) -> Option<[SubjectName; 2]> {
-        let tuple = self.tuple()?.parse().ok()?;
+        let tuple = self.tuple()?.parse_stored().ok()?;
         Some([tuple.user.object.subject(), tuple.object.subject()])
     }
 
@@ -297,12 +318,14 @@ impl<'a> From<&'a Change> for Op<'a> {
                 expires_at,
                 strict,
                 condition,
+                tombstone,
             } => Self::WriteTuple {
                 tuple: TupleKey { store, user, relation, object },
                 model: model.as_deref(),
                 expires_unix_ms: expires_at.map(unix_ms),
                 strict: *strict,
                 condition: condition.as_ref().map(|it| (&*it.name, &*it.context)),
+                tombstone: *tombstone,
             },
             Change::DeleteTuple { store, user, relation, object, strict } => Self::DeleteTuple {
                 tuple: TupleKey { store, user, relation, object },

@@ -4,7 +4,6 @@
 //! that admit it, for as long as it has tuples. These types are part of a snapshot's format.
 
 mod binding;
-mod blocks;
 mod export;
 mod judge;
 mod lists;
@@ -27,7 +26,6 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::binding::Binding;
 pub use self::binding::MAX_BOUND_STORES;
-pub(crate) use self::blocks::{Blocks, Harmless};
 pub use self::judge::type_check;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
 pub use self::pages::{Selection, TupleCursor};
@@ -210,7 +208,7 @@ impl Stores {
 
     /// The home of a tuple, if its store has its label.
     pub(crate) fn home(&self, view: View<'_>, key: TupleKey<'_>) -> Option<Home> {
-        let tuple = key.parse().ok()?;
+        let tuple = key.parse_stored().ok()?;
         let label = self.find(key.store)?.label(view, &tuple.label())?;
         let (relation, ends) = Relation::home_of(tuple);
         Some(Home { relation, label, ends: ends.map(|end| end.subject()) })
@@ -237,9 +235,15 @@ impl Stores {
         homes.filter(|&it| self.is_share(it))
     }
 
-    /// Whether removing `edge` could give somebody access, for all that its label tells.
+    /// Whether `edge` is a tuple at its home whose removal could give somebody access, for all that
+    /// its label tells. Only such a tuple is ever a tombstone.
     pub(crate) fn can_deny(&self, edge: Edge) -> bool {
-        edge.relation.holds_tuples() && self.labels[&edge.to.0].can_deny
+        HOMES.contains(&edge.relation) && self.labels[&edge.to.0].can_deny
+    }
+
+    /// The tuple that a [tombstone](Edge::tombstone) lies beside.
+    pub(crate) fn tuple_of(&self, tombstone: Edge) -> Edge {
+        Edge { relation: home_of(&self.labels[&tombstone.to.0].name), ..tombstone }
     }
 }
 

@@ -117,6 +117,7 @@ impl Operation {
                 expires_at,
                 strict,
                 condition,
+                tombstone: false,
             },
             Self::Delete => Change::DeleteTuple { store, user, relation, object, strict },
         })

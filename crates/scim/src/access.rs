@@ -58,17 +58,11 @@ impl<'a> Access<'a> {
         self.pin().is_some_and(|pin| pin.tuples_on(name).next().is_some())
     }
 
-    /// Whether a deleted user's name has tuples which were spared because they can deny, and which
-    /// would give its next holder access.
-    pub(crate) fn leaves_access(&self, name: &Name) -> bool {
-        self.is_deactivated(name) && self.tuples(name).any(|it| it.can_deny && it.can_grant)
-    }
-
     /// Whether `name` has a grant, a tuple, or a group other than the deactivated.
     pub(crate) fn holds_anything(&self, name: &Name) -> bool {
         self.ledger.groups_of(name).any(|it| it.as_str() != DEACTIVATED)
             || self.ledger.grants_of(name).next().is_some()
-            || self.pin().is_some_and(|pin| pin.tuples_of(name).any(|it| it.can_grant))
+            || self.pin().is_some_and(|pin| pin.tuples_of(name).any(|it| !it.is_wildcard()))
     }
 
     /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
@@ -125,22 +119,21 @@ impl<'a> Access<'a> {
 
     /// Vacates a group's name, and takes every member out, whoever put them there.
     pub(crate) fn disband(&mut self, group: &Name) {
-        self.delete_tuples_on(group);
-        // After `revoke_all`, a `leave` keeps a bound tuple on which a block depends.
-        self.vacate(group);
+        // After `revoke_all`, a `leave` offboards its bound tuple, and so lifts no block.
+        self.offboard(group);
         self.remove(self.ledger.members_of(group, usize::MAX), [group; 2]);
     }
 
-    /// Deletes the tuples whose object is `name`, which `revoke_all` would leave, but lifts no block.
-    pub(crate) fn delete_tuples_on(&mut self, name: &Name) {
-        let doomed = self.pin().into_iter().flat_map(|pin| pin.harmless_on(name));
-        let deletions =
-            Vec::from_iter(doomed.filter(|it| !it.is_bound).filter_map(|it| it.delete()));
-        self.changes.extend(deletions);
+    /// Vacates a name, and treats the tuples whose object it is as `revoke_all` treats its own.
+    pub(crate) fn offboard(&mut self, name: &Name) {
+        let on_it = self.pin().into_iter().flat_map(|pin| pin.tuples_on(name));
+        let changes = on_it.filter(|it| !it.is_bound).filter_map(StoredTuple::offboard);
+        self.changes.append(&mut changes.collect());
+        self.vacate(name);
     }
 
     /// Leaves nothing for the next holder of a name, except that suspensions and blocks stay with it.
-    pub(crate) fn vacate(&mut self, name: &Name) {
+    fn vacate(&mut self, name: &Name) {
         if self.ledger.is_under_suspension(name) {
             self.take_away(Change::Suspend { subject: name.clone() });
         }
@@ -156,7 +149,7 @@ impl<'a> Access<'a> {
         for group in ledger.groups_of(old).filter(|it| it != old && it.as_str() != DEACTIVATED) {
             self.join(new.clone(), group.clone())?;
             if ledger.has_bound_stores() {
-                // `revoke_all` would spare its tuple, if that can deny.
+                // `revoke_all` would leave a tombstone under the old name.
                 self.push(Change::Leave { subject: old.clone(), group })?;
             }
         }
@@ -195,10 +188,6 @@ impl<'a> Access<'a> {
         self.pin.get_or_init(|| self.ledger.has_stores().then(|| self.ledger.pin())).as_ref()
     }
 
-    fn tuples(&self, name: &Name) -> impl Iterator<Item = StoredTuple> {
-        self.pin().into_iter().flat_map(move |pin| tuples(pin, name))
-    }
-
     /// No limit refuses a change that takes access away.
     fn take_away(&mut self, change: Change) {
         self.changes.push(change);
@@ -225,9 +214,11 @@ impl<'a> Access<'a> {
     }
 }
 
-/// The tuples that have `name` at either end. A wildcard is not the tuple of a user who is called `*`.
+/// The tuples and tombstones that have `name` at either end. A wildcard is not the tuple of a user
+/// who is called `*`.
 fn tuples(pin: &Pin, name: &Name) -> impl Iterator<Item = StoredTuple> {
-    pin.tuples_of(name).filter(|it| !it.is_wildcard()).chain(pin.tuples_on(name))
+    let its_own = pin.tuples_of(name).chain(pin.tombstones_of(name)).filter(|it| !it.is_wildcard());
+    its_own.chain(pin.tuples_on(name)).chain(pin.tombstones_on(name))
 }
 
 fn deactivated() -> Name {

@@ -63,15 +63,6 @@ impl Error {
         Problem::new(ProblemKind::Conflict, detail).into()
     }
 
-    /// The next holder of this name would inherit access.
-    pub(crate) fn would_inherit(name: &str) -> Self {
-        let detail = format!(
-            "{name:?} has tuples from its last holder that both deny and give access; an \
-             administrator can delete them, or hand them over with `inforce join NAME {ADOPTABLE}`"
-        );
-        Problem::new(ProblemKind::Conflict, detail).into()
-    }
-
     /// The HTTP status.
     pub fn status(&self) -> u16 {
         match self {

@@ -96,6 +96,7 @@ pub(crate) fn write(store: StoreName, tuple: [String; 3]) -> Change {
         model: None,
         expires_at: None,
         strict: false,
+        tombstone: false,
     }
 }
 

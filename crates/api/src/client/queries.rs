@@ -3,7 +3,7 @@
 use super::{Client, Error};
 use crate::{
     AccessPage, ExplainQuery, Explanation, Grant, HoldersQuery, ModelInfo, ModelQuery, NamesPage,
-    NamesQuery, PermissionsQuery, StoresPage, StoresQuery,
+    NamesQuery, PermissionsQuery, StoresPage, StoresQuery, TuplesPage, TuplesQuery,
 };
 
 impl Client {
@@ -30,6 +30,11 @@ impl Client {
     /// One page of the stores.
     pub async fn stores(&self, query: &StoresQuery) -> Result<StoresPage, Error> {
         self.get("/v1/stores", query).await
+    }
+
+    /// One page of a store's tuples, or of its tombstones.
+    pub async fn tuples(&self, query: &TuplesQuery) -> Result<TuplesPage, Error> {
+        self.get("/v1/tuples", query).await
     }
 
     /// A model, as it was written.

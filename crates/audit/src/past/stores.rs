@@ -1,6 +1,6 @@
 //! Point-in-time checks under a model: the store, the model and the tuples of that time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use inforce_api::{Explanation, FactKind, Timestamp, unix_ms};
 use inforce_index::relate::{Scope, Unanswerable};
@@ -11,6 +11,9 @@ use inforce_protocol::Position;
 use super::{MAX_STARTS, apply, ledger_of};
 use crate::bloom::Probe;
 use crate::{ReadError, Reader};
+
+/// The kinds of fact that a check under a model reads.
+const TUPLES: [FactKind; 2] = [FactKind::Tuple, FactKind::Tombstone];
 
 /// A model that answered, and its store.
 struct PastModel {
@@ -28,7 +31,7 @@ impl PastModel {
         let name = tuple.action.strip_prefix(&self.store)?.strip_prefix(':')?;
         self.plan
             .label(name)
-            .filter(|_| tuple.kind == FactKind::Tuple)
+            .filter(|_| TUPLES.contains(&tuple.kind))
             .map(|it| &self.plan.labels[it])
     }
 }
@@ -151,7 +154,8 @@ impl Reader {
                 .extend(found.iter().map(|it| it.from.clone()).filter(|it| !walked.contains(it)));
             tuples.extend(found);
         }
-        let own = self.facts_at(position, [(FactKind::Tuple, user)].into(), present)?;
+        let own =
+            self.facts_at(position, TUPLES.map(|kind| (kind, user.clone())).into(), present)?;
         tuples.extend(own.into_iter().filter(|it| walked.contains(&it.to)));
         let may_have_condition = |it: &Fact<String>| {
             model.label(&it.borrowed()).is_some_and(|it| model.conditional.contains(&it.name))
@@ -171,24 +175,13 @@ fn write_tuples(
         let Tuple { user, relation, object } = Tuple::of_label(label, &fact.from, &fact.to)?;
         Some((fact, user.to_string(), relation, object.to_string()))
     }));
-    let (mut writes, mut joins) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    for (fact, user, relation, object) in &spelled {
-        let tuple = TupleKey { store, user, relation, object };
-        // A group with a space in its name gets its tuples only through a binding.
-        let is_spelled = tuple.parse().is_ok_and(|it| *it.user.object.subject() == *fact.from);
-        if is_spelled {
-            let (model, expires_unix_ms, condition) = Default::default();
-            writes.push(Op::WriteTuple { tuple, model, expires_unix_ms, strict: false, condition });
-        } else {
-            joins
-                .entry(*relation)
-                .or_default()
-                .push(Op::Join { subject: &fact.from, group: &fact.to });
-        }
-    }
-    for (relation, joins) in joins {
-        apply(ledger, vec![Op::BindGroups { store, relation: Some(relation) }])?;
-        apply(ledger, joins)?;
-    }
-    apply(ledger, writes)
+    let writes = spelled.iter().map(|(fact, user, relation, object)| Op::WriteTuple {
+        tuple: TupleKey { store, user, relation, object },
+        model: None,
+        expires_unix_ms: None,
+        strict: false,
+        condition: None,
+        tombstone: fact.kind == FactKind::Tombstone,
+    });
+    apply(ledger, writes.collect())
 }

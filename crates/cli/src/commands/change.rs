@@ -185,6 +185,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
                     expires_at,
                     strict,
                     condition,
+                    tombstone: false,
                 },
                 write.into(),
             )

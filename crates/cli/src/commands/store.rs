@@ -2,6 +2,7 @@
 
 mod lists;
 mod migrate;
+mod tombstones;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -69,6 +70,7 @@ pub(crate) enum StoreCommand {
     #[command(flatten)]
     Ask(lists::Command),
     Migrate(migrate::Args),
+    Tombstones(tombstones::Args),
 }
 
 /// Write, show and retire a store's authorization models
@@ -128,6 +130,9 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
         }
         StoreCommand::Ask(list) => lists::run(list, output).await.map(|()| ExitCode::SUCCESS),
         StoreCommand::Migrate(args) => migrate::run(args, output).await.map(|()| ExitCode::SUCCESS),
+        StoreCommand::Tombstones(args) => {
+            tombstones::run(args, output).await.map(|()| ExitCode::SUCCESS)
+        }
         StoreCommand::List { store, connection } => {
             let (client, mut stores) = (connection.client()?, Vec::new());
             let mut query = Some(StoresQuery { store, ..StoresQuery::default() });

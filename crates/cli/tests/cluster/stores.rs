@@ -148,17 +148,22 @@ async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
     cluster.inforce("leave anna group/agency").run().await.ended(1, "add --lift-lockout");
     assert_eq!(reads("anna").await, [false, true]);
 
-    // The membership that `bo` leaves behind would give the next `bo` the agency's patients.
+    // The next `bo` inherits the agency's block, and none of its patients.
     assert_eq!(provider.send(Method::DELETE, &bo, Value::Null).await.0, 204);
-    let (status, reply) =
-        provider.send(Method::POST, "Users", json!({"userName": "bo", "active": true})).await;
-    assert!(status == 409 && reply.to_string().contains("last holder"), "{reply}");
+    provider.create("Users", json!({"userName": "bo", "active": true})).await;
+    assert_eq!(reads("bo").await, [false, false]);
+    let tombstones = cluster.inforce("store tombstones h").run().await.succeeded();
+    assert_eq!(tombstones, "user:bo member group:agency\n");
     cluster.inforce("join group/agency group/staff").run().await.succeeded();
     cluster.inforce("grant group:staff#member treats patient:2 --store h").run().await.succeeded();
     assert_eq!(provider.send(Method::DELETE, &firm, Value::Null).await.0, 204);
     assert_eq!(reads("anna").await, [false, false]);
-    let (status, _) = provider.send(Method::POST, "Groups", json!({"displayName": "agency"})).await;
-    assert_eq!(status, 409);
+    // Nor does the next agency give its members what the last one had.
+    let (_, cy_id) = provider.create("Users", json!({"userName": "cy"})).await;
+    provider
+        .create("Groups", json!({"displayName": "agency", "members": [{"value": cy_id}]}))
+        .await;
+    assert_eq!([reads("anna").await, reads("cy").await], [[false, false]; 2]);
     cluster
         .inforce("revoke group:agency#member blocked patient:1 --store h")
         .run()
@@ -168,7 +173,7 @@ async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
 }
 
 #[tokio::test]
-async fn a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_it() {
+async fn a_deleted_group_leaves_its_members_its_blocks_and_nothing_else() {
     let cluster = Cluster::start(1).await;
     cluster
         .hospital(&[
@@ -206,6 +211,17 @@ async fn a_deleted_group_keeps_its_members_only_if_a_block_reaches_them_through_
             .await
             .ended(0, &format!("user:{user} member \"group:Team {user}\""));
         assert_eq!([cluster.reads(user, 1).await, cluster.reads(user, 2).await], after);
+    }
+    // The past has the tombstones too, even once they are cleared.
+    let now = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(2)).await;
+    let clear = cluster.inforce("revoke user:bo member").arg("group:Team bo").arg("--store=h");
+    clear.run().await;
+    assert!(cluster.reads("bo", 1).await);
+    for (user, patient, code) in [("bo", 1, 1), ("ana", 1, 0), ("ana", 2, 1)] {
+        let past =
+            format!("audit explain user:{user} reader patient:{patient} --store h --at {now}");
+        cluster.inforce(&past).run().await.ended(code, "");
     }
 }
 

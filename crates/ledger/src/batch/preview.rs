@@ -24,8 +24,6 @@ pub(crate) struct Preview<'a> {
     pub(crate) fresh: HashMap<(Space, Cow<'a, str>), Id>,
     /// Each subject that a `revoke_all` emptied, after that change's index.
     pub(crate) offboarded: Vec<(u32, Id)>,
-    /// The tuples that a change asked to remove, and that stay for the sake of a block.
-    pub(crate) spared: Vec<(u32, Edge)>,
 }
 
 impl<'a> Batch<'a> {
@@ -35,8 +33,8 @@ impl<'a> Batch<'a> {
         let altered = self.altered(ops, expiries);
         let mut last = self.last_steps();
         last.sort_by_key(|step| step.edge);
-        let Self { stores, fresh, offboarded, spared, .. } = self;
-        Preview { stores, asked, last, altered, fresh, offboarded, spared }
+        let Self { stores, fresh, offboarded, .. } = self;
+        Preview { stores, asked, last, altered, fresh, offboarded }
     }
 
     /// Replays the steps on each edge. Of one change's steps on an edge, only the last counts.

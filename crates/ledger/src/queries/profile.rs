@@ -58,6 +58,7 @@ impl Pin {
             self.edges(Objects, user).chain(self.edges(Shares, user)).filter(move |tuple| {
                 let label = self.stores.labels.get(&tuple.to.0);
                 label.is_some_and(|label| !label.is_dead && label.can_deny == can_deny)
+                    && !self.is_tombstone(*tuple)
             })
         };
         let spell = |edge| self.listed(self.tuple(edge).expect("its store is not deleted"));

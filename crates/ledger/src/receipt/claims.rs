@@ -54,9 +54,6 @@ pub(super) fn claims(state: &Overlay<'_>, batch: &Preview<'_>, ops: &[Op<'_>]) -
             claims.push(Claim::new(state, change, Intent::NoSuchTuple));
         }
     }
-    for &(change, tuple) in batch.spared.iter().filter(|it| state.contains(it.1)) {
-        claims.push(Claim::new(state, change, Intent::Tuple { tuple, is_written: false }));
-    }
     for &(change, subject) in &batch.offboarded {
         claims.push(Claim::new(state, change, Intent::Leave { subject, source: subject }));
         if !state.stores.by_id.is_empty() {
@@ -87,6 +84,12 @@ fn intent(state: &Overlay<'_>, op: &Op<'_>, &Step { edge, outcome, .. }: &Step) 
         (Relation::Roles, false) if state.contains(edge) || !state.before.contains(edge) => {
             return None;
         }
+        (Relation::Tombstones, true) if state.contains(edge) => {
+            Intent::Tuple { tuple: state.stores.tuple_of(edge), is_written: false }
+        }
+        // The step on its tuple makes the claim.
+        (Relation::Tombstones, _) => return None,
+        (_, true) if matches!(op, Op::WriteTuple { tombstone: true, .. }) => return None,
         (Relation::Objects | Relation::Usersets, _) => {
             Intent::Tuple { tuple: edge, is_written: adds }
         }

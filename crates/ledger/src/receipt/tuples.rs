@@ -68,8 +68,8 @@ enum Fate {
     Removed,
     /// It was not there.
     Absent,
-    /// It stays, for the sake of a block.
-    Spared,
+    /// It stays only to block.
+    Tombstone,
 }
 
 /// A relation on an object, and whether it subtracts the inquiry's tuple.
@@ -145,7 +145,7 @@ impl Judge<'_> {
         let spelled = Tuple::of_label(&label, &user, &object).expect("it is a label");
         let fate = match (state.before.contains(tuple), state.contains(tuple)) {
             _ if is_written => Fate::Written,
-            (_, true) => Fate::Spared,
+            (_, true) => Fate::Tombstone,
             (true, false) => Fate::Removed,
             (false, false) => Fate::Absent,
         };
@@ -251,7 +251,7 @@ impl Judge<'_> {
         tuple: Tuple<'q>,
     ) -> Result<Option<Checked<'q>>, Unchecked> {
         let is_gain = (inquiry.fate == Fate::Written) != subtracts;
-        if subtracts && inquiry.fate == Fate::Spared {
+        if subtracts && inquiry.fate == Fate::Tombstone {
             return Ok(None);
         }
         // A block counts for each person in a userset or a wildcard, and no check lists those.

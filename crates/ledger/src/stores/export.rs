@@ -9,10 +9,10 @@ use crate::Pin;
 use crate::pin::prefetched;
 
 impl Pin {
-    /// Creates `store`, writes the models that answer and any binding, and then the tuples that any
-    /// of those models admits. The memberships of a bound relation are the directory's to give.
+    /// Creates `store`, writes the models that answer and any binding, and then the tuples and
+    /// tombstones that any of those models admits. Bound memberships are the directory's to give.
     ///
-    /// The tuples that can deny come first, so that half an import lifts no block. A block that
+    /// The tuples that can deny come first, so that half an import lifts no block. One that
     /// no model admits is there too: an import must stop at it, since an old model may come back.
     pub fn export<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
         let info = store.info();
@@ -51,11 +51,11 @@ impl Pin {
     /// A tuple names its model only if the newest does not admit it.
     fn write(&self, store: &Store, edge: Edge) -> Option<Change> {
         let view = self.index.view();
-        let tuple = self.tuple(edge).filter(|it| !it.is_bound)?;
+        let tuple = self.stored(edge).filter(|it| !it.is_bound)?;
         let condition = tuple.condition.as_ref().map(|it| (&*it.name, &*it.context));
         match store.models.iter().position(|it| it.admits(view, edge.to, condition) == Ok(true)) {
             Some(nth) => tuple.write((nth > 0).then(|| store.models[nth].id())),
-            None => tuple.write(None).filter(|_| self.stores.labels[&edge.to.0].denies_at_home),
+            None => tuple.write(None).filter(|_| tuple.can_deny),
         }
     }
 }

@@ -7,7 +7,7 @@ use inforce_api::{Change, Problem, ProblemKind, Ulid};
 use inforce_condition::ContextError;
 use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, ModelNumber};
-use inforce_index::{Id, Space, View};
+use inforce_index::{Edge, Id, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
 
 use super::{
@@ -34,16 +34,20 @@ impl Ledger {
         let has_joins = changes.iter().any(|op| matches!(op, Op::Join { .. }));
         let mut bytes = 0;
         let mut judge = |op: &Op<'_>| match *op {
-            Op::WriteTuple { tuple, model, strict, condition, .. } => {
+            Op::WriteTuple { tuple, model, strict, condition, tombstone, .. } => {
                 bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
                 self.may_touch(op, has_joins)?;
                 self.admits(tuple, model, condition)?;
-                unless(strict && self.has(tuple), Hazard::TupleExists)
+                unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
+                // No read shows a tombstone, so it is no duplicate.
+                let is_duplicate = strict && self.has(tuple) && !self.has_tombstone(tuple);
+                unless(is_duplicate, Hazard::TupleExists)
             }
             Op::DeleteTuple { tuple, strict } => {
                 self.store(tuple.store)?;
-                tuple.parse().map_err(|_| Hazard::MalformedTuple)?;
+                let is_malformed = tuple.parse().is_err() && !self.has_tombstone(tuple);
+                unless(is_malformed, Hazard::MalformedTuple)?;
                 self.may_touch(op, has_joins)?;
                 unless(strict && !self.has(tuple), Hazard::NoTuple)
             }
@@ -87,12 +91,16 @@ impl Ledger {
     }
 
     fn has(&self, tuple: TupleKey<'_>) -> bool {
+        self.edge(tuple).is_some_and(|edge| self.index.view().contains(edge))
+    }
+
+    fn has_tombstone(&self, tuple: TupleKey<'_>) -> bool {
+        self.edge(tuple).is_some_and(|edge| self.index.view().contains(edge.tombstone()))
+    }
+
+    fn edge(&self, tuple: TupleKey<'_>) -> Option<Edge> {
         let view = self.index.view();
-        let edge = self
-            .stores
-            .home(view, tuple)
-            .and_then(|it| it.edge(|end| view.id(Space::Subject, end)));
-        edge.is_some_and(|edge| view.contains(edge))
+        self.stores.home(view, tuple)?.edge(|end| view.id(Space::Subject, end))
     }
 
     fn admits(
@@ -104,7 +112,7 @@ impl Ledger {
         let store = self.store(key.store)?;
         let model = store.model(model).ok_or(Hazard::NoModel)?;
         let tuple @ Tuple { user, relation, object } =
-            key.parse().map_err(|_| Hazard::MalformedTuple)?;
+            key.parse_stored().map_err(|_| Hazard::MalformedTuple)?;
         let label = store.label(self.index.view(), &tuple.label());
         let admits = |label| model.admits(self.index.view(), label, condition);
         let is_admitted = label.map_or(Ok(false), admits)?;
@@ -154,12 +162,12 @@ impl Ledger {
     }
 
     /// Only the directory changes a bound relation. But a tombstone is no part of the view, so one
-    /// may be buried or cleared where there is no membership, and the request cannot make one.
+    /// may be written or cleared where there is no membership, and the request cannot make one.
     fn may_touch(&self, op: &Op<'_>, has_joins: bool) -> Result<(), Hazard> {
         if !op.tuple().is_some_and(|it| self.stores.is_in_view(it)) {
             return Ok(());
         }
-        let is_live = matches!(op, Op::WriteTuple { .. });
+        let is_live = matches!(op, Op::WriteTuple { tombstone: false, .. });
         let is_member = op.ends().is_some_and(|[member, group]| self.is_member(&member, &group));
         unless(is_live || is_member || has_joins, Hazard::Bound)
     }

@@ -64,13 +64,37 @@ impl Pin {
         start: TupleCursor,
         limit: usize,
     ) -> (Vec<StoredTuple>, Option<TupleCursor>) {
-        let (mut edges, stopped) = match selection {
-            Selection::All => self.scan(store, start, limit + 1),
-            _ => (self.select(store, selection, start).take(limit + 1).collect(), None),
+        self.page_where(|edge| !self.is_tombstone(edge), store, selection, start, limit)
+    }
+
+    /// The same for tombstones, which no other list shows.
+    pub fn tombstones(
+        &self,
+        store: &Store,
+        selection: Selection<'_>,
+        start: TupleCursor,
+        limit: usize,
+    ) -> (Vec<StoredTuple>, Option<TupleCursor>) {
+        self.page_where(|edge| self.is_tombstone(edge), store, selection, start, limit)
+    }
+
+    fn page_where(
+        &self,
+        is_wanted: impl Fn(Edge) -> bool,
+        store: &Store,
+        selection: Selection<'_>,
+        start: TupleCursor,
+        limit: usize,
+    ) -> (Vec<StoredTuple>, Option<TupleCursor>) {
+        let (mut edges, stopped) = if let Selection::All = selection {
+            self.scan(|edge| store.labels.contains(&edge.to.0) && is_wanted(edge), start, limit + 1)
+        } else {
+            let selected = self.select(store, selection, start).filter(|&edge| is_wanted(edge));
+            (selected.take(limit + 1).collect(), None)
         };
         let next = edges.get(limit).map(|&edge| TupleCursor::at(edge)).or(stopped);
         edges.truncate(limit);
-        (edges.into_iter().filter_map(|edge| self.tuple(edge)).collect(), next)
+        (edges.into_iter().filter_map(|edge| self.stored(edge)).collect(), next)
     }
 
     /// `first`, and the later tuples of its label in the same record.
@@ -82,7 +106,7 @@ impl Pin {
     /// At most `count` tuples, and where the scan stopped if it ran out of reads.
     fn scan(
         &self,
-        store: &Store,
+        is_wanted: impl Fn(Edge) -> bool,
         TupleCursor([mut subject, mut home, mut label, mut end]): TupleCursor,
         count: usize,
     ) -> (Vec<Edge>, Option<TupleCursor>) {
@@ -93,7 +117,7 @@ impl Pin {
                 if found.len() == count || reads == READS {
                     return (found, Some(TupleCursor::at(edge)));
                 }
-                found.extend(store.labels.contains(&edge.to.0).then_some(edge));
+                found.extend(is_wanted(edge).then_some(edge));
                 reads += 1;
             }
             (subject, home, label, end, reads) = (subject + home, 1 - home, 0, 0, reads + 1);

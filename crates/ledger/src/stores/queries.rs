@@ -9,9 +9,9 @@ use inforce_index::relate::{
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Tuple, TupleCondition};
 
-use super::{Binding, Blocks, Store, StoredTuple};
+use super::{Binding, Store, StoredTuple};
+use crate::Pin;
 use crate::pin::name_of;
-use crate::{Pin, TupleKey};
 
 impl Pin {
     /// The store that answers to this id or name.
@@ -107,22 +107,43 @@ impl Pin {
             .filter_map(|it| self.tuple(it))
     }
 
-    /// The tuples of every store whose object is `subject`, and on which no block depends.
-    pub fn harmless_on(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
-        let mut blocks = Blocks::new(&self.stores, [self.index.view(), self.reverse.view()], &[]);
-        let tuples = self.edges_at(subject, [Relation::Usersets, Relation::Users]);
-        tuples.filter(move |it| !blocks.need(it.to, it.from)).filter_map(|it| self.tuple(it))
-    }
-
     /// The tuples of every store whose object is `subject`.
     pub fn tuples_on(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
         self.edges_at(subject, [Relation::Usersets, Relation::Users])
             .filter_map(|it| self.tuple(it))
     }
 
-    /// Spells out the tuple that an edge holds, mirrors or reverses, unless its store is deleted.
+    /// The tombstones of every store whose user is `subject`, or one of its usersets.
+    pub fn tombstones_of(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
+        self.edges_at(subject, [Relation::Objects, Relation::Shares])
+            .filter_map(|it| self.tombstone(it))
+    }
+
+    /// The tombstones of every store whose object is `subject`.
+    pub fn tombstones_on(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
+        self.edges_at(subject, [Relation::Usersets, Relation::Users])
+            .filter_map(|it| self.tombstone(it))
+    }
+
+    fn tombstone(&self, edge: Edge) -> Option<StoredTuple> {
+        self.is_tombstone(edge).then(|| self.stored(edge))?
+    }
+
+    /// Spells out the tuple that an edge holds, mirrors or reverses, unless it is a tombstone or its
+    /// store is deleted.
     pub fn tuple(&self, edge: Edge) -> Option<StoredTuple> {
-        let home = if edge.relation.is_forward() { edge.at_home() } else { edge.reversed()? };
+        self.stored(edge).filter(|it| !it.is_tombstone)
+    }
+
+    /// Whether the tuple that an edge holds, mirrors or reverses is a tombstone.
+    pub(crate) fn is_tombstone(&self, edge: Edge) -> bool {
+        let home = at_home(edge);
+        self.stores.can_deny(home) && self.index.view().contains(home.tombstone())
+    }
+
+    /// Spells out a tuple or a tombstone, unless its store is deleted.
+    pub(super) fn stored(&self, edge: Edge) -> Option<StoredTuple> {
+        let home = at_home(edge);
         let marks = self.stores.labels.get(&home.to.0).filter(|label| !label.is_dead)?;
         let Edge { from: user, to: label, action: object, .. } = from_user(home);
         let is_bound = self.stores.is_bound(label)
@@ -142,6 +163,7 @@ impl Pin {
             can_deny: marks.can_deny,
             can_grant: marks.can_grant,
             is_bound,
+            is_tombstone: self.is_tombstone(home),
         })
     }
 
@@ -157,14 +179,11 @@ impl Pin {
         ListedTuple { store, tuple, can_deny, can_grant, is_bound }
     }
 
-    /// The tuple that has the same store, user, relation and object as this one.
-    pub fn find_tuple(
-        &self,
-        StoredTuple { store, user, relation, object, .. }: &StoredTuple,
-    ) -> Option<StoredTuple> {
+    /// The tuple or tombstone that has the same store, user, relation and object as this one.
+    pub fn find_tuple(&self, like: &StoredTuple) -> Option<StoredTuple> {
         let view = self.index.view();
-        let home = self.stores.home(view, TupleKey { store, user, relation, object })?;
-        self.tuple(home.edge(|end| view.id(Space::Subject, end)).filter(|&it| view.contains(it))?)
+        let home = self.stores.home(view, like.key())?;
+        self.stored(home.edge(|end| view.id(Space::Subject, end)).filter(|&it| view.contains(it))?)
     }
 
     /// The edges of a forward and a reverse relation that leave `subject`.
@@ -197,6 +216,11 @@ pub(super) fn unanswerable(stop: Stop) -> Unanswerable {
         Stop::Unanswerable(why) => why,
         Stop::Damaged => panic!("the index in this process's memory is damaged"),
     }
+}
+
+/// The tuple that an edge holds, mirrors or reverses.
+fn at_home(edge: Edge) -> Edge {
+    edge.reversed().filter(|_| !edge.relation.is_forward()).unwrap_or(edge.at_home())
 }
 
 /// A tuple's edge as it leaves the user.

@@ -3,6 +3,8 @@
 use inforce_api::{Change, Name, StoreName, Ulid, time};
 use inforce_model::{Object, Tuple, TupleCondition};
 
+use crate::TupleKey;
+
 /// A tuple that is in a store, spelled as it was written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[expect(missing_docs, reason = "`Change::WriteTuple` explains the first")]
@@ -19,6 +21,8 @@ pub struct StoredTuple {
     pub can_grant: bool,
     /// Whether it stands for a membership in the directory, and so comes and goes with that.
     pub is_bound: bool,
+    /// Whether an offboarding has left it only to block.
+    pub is_tombstone: bool,
 }
 
 impl StoredTuple {
@@ -36,6 +40,7 @@ impl StoredTuple {
             expires_at,
             strict: false,
             condition,
+            tombstone: self.is_tombstone,
         })
     }
 
@@ -43,6 +48,11 @@ impl StoredTuple {
     pub fn delete(&self) -> Option<Change> {
         let (store, [user, relation, object]) = self.names()?;
         Some(Change::DeleteTuple { store, user, relation, object, strict: false })
+    }
+
+    /// The change that does to it what `revoke_all` does to the tuples of its subject.
+    pub fn offboard(self) -> Option<Change> {
+        if self.can_deny { Self { is_tombstone: true, ..self }.write(None) } else { self.delete() }
     }
 
     /// The same tuple once the subject `old` is called `new`, unless no tuple can spell that.
@@ -62,10 +72,12 @@ impl StoredTuple {
         has_new_name.then_some(renamed)
     }
 
-    /// Whether it counts whenever `other`, which differs at most in expiry and condition, would.
+    /// Whether it grants and blocks whenever `other`, which has the same names, would.
     pub fn covers(&self, other: &Self) -> bool {
         let end = |it: &Self| it.expires_unix_ms.unwrap_or(u64::MAX);
-        end(self) >= end(other) && (self.condition.is_none() || self.condition == other.condition)
+        end(self) >= end(other)
+            && (!self.is_tombstone || other.is_tombstone)
+            && (self.condition.is_none() || self.condition == other.condition)
     }
 
     /// Whether its user is everybody of a type.
@@ -74,7 +86,12 @@ impl StoredTuple {
     }
 
     fn parse(&self) -> Option<Tuple<'_>> {
-        Tuple::parse(&self.user, &self.relation, &self.object).ok()
+        if self.is_tombstone { self.key().parse_stored() } else { self.key().parse() }.ok()
+    }
+
+    pub(super) fn key(&self) -> TupleKey<'_> {
+        let Self { store, user, relation, object, .. } = self;
+        TupleKey { store, user, relation, object }
     }
 
     fn names(&self) -> Option<(StoreName, [Name; 3])> {

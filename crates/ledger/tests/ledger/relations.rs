@@ -9,6 +9,7 @@ mod naive;
 mod names;
 mod random;
 mod reasons;
+mod tombstones;
 
 use inforce_api::{Change, Given, Ulid, WriteRequest};
 use inforce_index::relate::{Scope, Unanswerable};

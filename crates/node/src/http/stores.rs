@@ -70,8 +70,9 @@ pub(super) async fn tuples(
         let object = query.object.as_deref().map(|it| Object::parse(it).ok_or(Malformed::Object));
         let on = |object| Selection::On { object, relation: None, user: None };
         let selection = object.transpose()?.map_or(Selection::All, on);
+        let page = if query.tombstones { Pin::tombstones } else { Pin::tuples };
         let (found, next) =
-            pin.tuples(store, selection, start.unwrap_or_default(), query.limit.get());
+            page(pin, store, selection, start.unwrap_or_default(), query.limit.get());
         let tuples = found.into_iter().map(|tuple| pin.listed(tuple)).collect();
         Ok::<_, Unanswerable>(TuplesPage { tuples, next: next.map(|next| next.to_string()) })
     };

@@ -139,9 +139,6 @@ impl Directory {
             {
                 return Err(Error::NotHandedOver(name.to_string()));
             }
-            if access.leaves_access(name) {
-                return Err(Error::would_inherit(name));
-            }
         }
         self.plain_groups.remove(name);
         Ok(())
@@ -221,8 +218,7 @@ impl Directory {
         let record = self.take(id).ok_or(Error::NotFound)?;
         match id.kind {
             Kind::User => {
-                access.delete_tuples_on(&record.subject);
-                access.vacate(&record.subject);
+                access.offboard(&record.subject);
                 self.deactivate(&record.subject, entry, access);
             }
             Kind::Group => access.disband(&record.subject),

@@ -188,7 +188,17 @@ fn grant(subject: &str, action: &str, resource: &str, expires_at: Option<Timesta
 fn tuple(user: &str, relation: &str, object: &str) -> Change {
     let ([user, relation, object], store) = ([user, relation, object].map(name), store());
     let (model, expires_at, strict, condition) = (None, None, false, None);
-    Change::WriteTuple { store, user, relation, object, model, expires_at, strict, condition }
+    Change::WriteTuple {
+        store,
+        user,
+        relation,
+        object,
+        model,
+        expires_at,
+        strict,
+        condition,
+        tombstone: false,
+    }
 }
 
 fn store() -> StoreName {

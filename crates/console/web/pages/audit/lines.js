@@ -14,9 +14,10 @@ export function asked({ changes, administration }, style) {
 /** What really came and went, where that is not just what was asked for. */
 export function effects(entry, style) {
   const line = ({ added, fact, names }) => {
-    if (fact === "tuple") return [`${added ? "Added" : "Removed"} tuple: `, stored(names, style)];
+    const verb = `${added ? "Added" : "Removed"} ${fact}: `;
+    if (fact === "tuple" || fact === "tombstone") return [verb, stored(names, style)];
     const shown = names.map((name, index) => style[NAMES_OF[fact]?.[index] ?? "text"](name));
-    return [`${added ? "Added" : "Removed"} ${fact}: `, joined(shown, " ")];
+    return [verb, joined(shown, " ")];
   };
   return (entry.effects ?? []).map(line);
 }
@@ -50,6 +51,7 @@ function changed(it, style) {
   const { subject, action, resource, store, text, time } = style;
   const access = () => [action(it.action), " on ", resource(it.resource)];
   const until = it.expires_at ? [" until ", time(it.expires_at)] : [];
+  const adding = it.tombstone ? "Leave a tombstone for " : "Add ";
   const sentences = {
     grant: () => ["Grant ", access(), " to ", subject(it.subject), until],
     revoke: () => ["Revoke ", access(), " from ", subject(it.subject)],
@@ -69,7 +71,7 @@ function changed(it, style) {
       it.relation
         ? ["Follow the directory's groups as ", action(it.relation), " in ", store(it.store)]
         : ["Stop following the directory's groups in ", store(it.store)],
-    write_tuple: () => ["Add ", spelled(it, style), " in ", store(it.store), until],
+    write_tuple: () => [adding, spelled(it, style), " in ", store(it.store), until],
     delete_tuple: () => ["Delete ", spelled(it, style), " in ", store(it.store)],
   };
   return sentences[it.op]();

@@ -27,11 +27,11 @@ fn ward() -> Node {
     node
 }
 
-fn join(subject: &str, group: &str) -> Value {
+pub(super) fn join(subject: &str, group: &str) -> Value {
     json!({"op": "join", "subject": subject, "group": group})
 }
 
-fn leave(subject: &str, group: &str) -> Value {
+pub(super) fn leave(subject: &str, group: &str) -> Value {
     json!({"op": "leave", "subject": subject, "group": group})
 }
 
@@ -40,7 +40,7 @@ impl Node {
         self.send(json!([{"op": "bind_groups", "store": "s", "relation": relation}])).map(drop)
     }
 
-    fn settle(&mut self) {
+    pub(super) fn settle(&mut self) {
         while self.ledger.needs_sweep() {
             self.sweep();
         }
@@ -50,7 +50,7 @@ impl Node {
         self.check(&format!("user:{user} reader patient:1")).unwrap()
     }
 
-    fn exported(&self) -> Vec<Value> {
+    pub(super) fn exported(&self) -> Vec<Value> {
         let pin = self.ledger.pin();
         pin.export(pin.store("s").unwrap()).map(|it| json!(it)).collect()
     }

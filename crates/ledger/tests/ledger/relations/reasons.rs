@@ -146,13 +146,10 @@ fn a_receipt_says_what_a_tuple_left_as_it_was_and_what_its_removal_gave() {
     );
     assert_eq!(node.warnings(delete(block)), [""; 0]);
 
-    // A membership of a blocked group is spared, and so is the access that it gives.
+    // A membership of a blocked group becomes a tombstone, so only the wildcard gives her anything.
     node.write(["group:ward#member blocked patient:2"]).unwrap();
     let found = node.warnings(json!({"op": "revoke_all", "subject": "ana"}));
-    assert!(
-        found.len() == 1 && found[0].starts_with("allowed user:ana member group:ward"),
-        "{found:?}"
-    );
+    assert_eq!(found, ["allowed user:* clinician patient:1"]);
     assert_eq!(node.warnings(delete("user:ana member group:ward")), [""; 0]);
     node.send(json!([{"op": "suspend", "subject": "ana"}])).unwrap();
     assert_eq!(node.warnings(write(treats)), ["denied ana is suspended"]);
@@ -209,30 +206,6 @@ fn a_bound_relation_follows_old_and_new_memberships() {
     assert!(!treats(&node, "u1"));
 }
 
-#[test]
-fn emptying_a_group_takes_it_out_of_its_bound_parents_unless_that_could_lift_a_block() {
-    for (model, is_spared) in [(&HOSPITAL[..2], false), (&HOSPITAL[..], true)] {
-        let mut node = Node::new();
-        node.model(&Model::parse(model).json()).unwrap();
-        node.bind();
-        let blocks = ["group:all#member blocked patient:1", "group:c#member blocked patient:1"];
-        assert_eq!(node.write(blocks).is_ok(), is_spared);
-        let empty = |subject| json!({"op": "revoke_all", "subject": subject});
-        let joins =
-            [("ana", "group/a"), ("bo", "group/b"), ("cy", "group/c"), ("group/a", "group/all")];
-        node.send(joins.map(|(member, group)| membership("join", member, group)).into()).unwrap();
-        let (late, leave) =
-            (membership("join", "group/b", "group/all"), membership("leave", "cy", "group/c"));
-        node.send(json!([empty("group/a"), late, empty("group/b"), empty("group/c"), leave]))
-            .unwrap();
-        for question in
-            ["user:ana member group:all", "user:bo member group:all", "user:cy member group:c"]
-        {
-            assert_eq!(node.check(question), Ok(is_spared), "{question}");
-        }
-    }
-}
-
 /// `agency` is blocked, and `ward` and `staff` only could be.
 fn bound_hospital() -> Node {
     let mut node = hospital(&[
@@ -256,46 +229,6 @@ fn bound_hospital() -> Node {
 
 fn revoke_all(subject: &str) -> Value {
     json!({"op": "revoke_all", "subject": subject})
-}
-
-fn treated(node: &Node) -> Vec<u32> {
-    assert_eq!(node.check("user:ana blocked patient:1"), Ok(true));
-    (1..10).filter(|n| node.check(&format!("user:ana treats patient:{n}")).unwrap()).collect()
-}
-
-#[test]
-fn an_offboarding_spares_only_what_a_block_depends_on() {
-    let mut node = bound_hospital();
-    assert_eq!(treated(&node), [2, 3, 4, 9]);
-    let found = node.warnings(revoke_all("ana"));
-    assert_eq!(found, ["allowed user:ana member group:nights"]);
-    assert_eq!(treated(&node), [2, 4]);
-    let receipt = node.receipt(json!([revoke_all("group/agency")]));
-    assert_eq!([receipt.still_allowed, receipt.still_denied], [[], []]);
-    assert_eq!(treated(&node), [0; 0]);
-}
-
-#[test]
-fn an_offboarding_spares_what_a_block_of_its_own_request_depends_on() {
-    let blocks = [
-        change("write_tuple", "group:ward#member blocked patient:1"),
-        membership("join", "group/ward", "group/agency"),
-    ];
-    for block in blocks {
-        let mut node = bound_hospital();
-        node.send(json!([membership("leave", "ana", "group/nights")])).unwrap();
-        node.send(json!([revoke_all("ana"), block])).unwrap();
-        assert!(treated(&node).contains(&3));
-    }
-}
-
-#[test]
-fn a_receipt_tells_of_a_membership_that_a_leave_had_to_spare() {
-    let mut node = bound_hospital();
-    let changes = json!([revoke_all("group/nights"), membership("leave", "ana", "group/nights")]);
-    let found = node.receipt(changes).still_allowed;
-    assert_eq!(Vec::from_iter(found.iter().map(|it| it.change)), [0, 1]);
-    assert_eq!(treated(&node), [2, 3, 4, 9]);
 }
 
 #[test]
@@ -334,7 +267,7 @@ fn a_receipt_is_not_silent_about_a_permission_that_another_relation_subtracts() 
     let delete = |tuple| change("delete_tuple", tuple);
     let changes = json!([revoke_all("ana"), delete("user:bo viewer doc:2")]);
     assert_eq!(node.receipt(changes).unchecked, [0, 1]);
-    assert_eq!(node.check("user:ana viewer doc:1"), Ok(true));
+    assert_eq!(node.check("user:ana viewer doc:1"), Ok(false));
     assert_eq!(node.warnings(delete("user:ana viewer doc:1")), [""; 0]);
 }
 
