@@ -95,6 +95,14 @@ pub(crate) enum Reading {
     WithoutIntersection,
 }
 
+/// Whether a relation lies under an even or an odd number of exclusions. A tombstone counts only
+/// where it denies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Grants,
+    Denies,
+}
+
 /// A store's name at one position, and its users.
 #[derive(Clone, Default)]
 pub(crate) struct Store {
@@ -102,6 +110,8 @@ pub(crate) struct Store {
     /// Those that answer, the newest last.
     models: Vec<Arc<Model>>,
     tuples: BTreeSet<Tuple>,
+    /// The tuples that could deny when `revoke_all` took them, unless written or deleted since.
+    tombstones: BTreeSet<Tuple>,
     /// The kinds that any model so far has reached through an odd number of exclusions.
     can_deny: BTreeSet<Kind>,
     /// Whether any model so far has followed [`Kind::Unit`].
@@ -131,39 +141,16 @@ impl Store {
         matches!(op, Op::Store(StoreOp::WriteModel(it)) if !self.follows_units && it.follows_units())
     }
 
-    /// Applies one request. What its offboardings must spare is judged by the state before it.
-    pub(crate) fn apply<'a>(&mut self, request: impl Iterator<Item = &'a Op> + Clone) {
-        let mut harmless = self.harmless(request.clone());
-        request.for_each(|op| self.change(op, &mut harmless));
-    }
-
-    /// The memberships on which no block depends, and to whose teams `request` gives nothing.
-    fn harmless<'a>(&self, request: impl Iterator<Item = &'a Op>) -> BTreeSet<Tuple> {
-        let of_teams = [Kind::Nested, Kind::TeamTreats, Kind::TeamBlocked];
-        let written = request.filter_map(|op| match op {
-            Op::Store(StoreOp::WriteTuple(tuple)) => {
-                Some(tuple).filter(|it| of_teams.contains(&it.0))
-            }
-            _ => None,
-        });
-        let blocks = self.tuples.iter().filter(|it| of_teams[1..].contains(&it.0));
-        let blocks = blocks.filter(|it| self.can_deny.contains(&it.0));
-        let blocked = BTreeSet::from_iter(blocks.chain(written).map(|it| it.1));
-        let is_clear = |team| self.above(vec![team]).iter().all(|it| !blocked.contains(it));
-        self.tuples.iter().copied().filter(|it| it.0 == Kind::Member && is_clear(it.2)).collect()
-    }
-
-    fn change(&mut self, op: &Op, harmless: &mut BTreeSet<Tuple>) {
+    /// Applies one change.
+    pub(crate) fn apply(&mut self, op: &Op) {
         match op {
             Op::Suspend { subject } => _ = self.suspended.insert(*subject),
             Op::Resume { subject } => _ = self.suspended.remove(subject),
             Op::RevokeAll { subject } => {
-                self.tuples.retain(|tuple @ Tuple(kind, user, _)| {
-                    let of_users = [Kind::Member, Kind::Staff, Kind::Treats, Kind::Blocked];
-                    let is_spared = self.can_deny.contains(kind) && !harmless.contains(tuple);
-                    user != subject || !of_users.contains(kind) || is_spared
-                });
-                harmless.retain(|tuple| tuple.1 != *subject);
+                let of_users = [Kind::Member, Kind::Staff, Kind::Treats, Kind::Blocked];
+                let is_theirs = |it: &Tuple| it.1 == *subject && of_users.contains(&it.0);
+                let removed = self.tuples.extract_if(.., is_theirs);
+                self.tombstones.extend(removed.filter(|it| self.can_deny.contains(&it.0)));
             }
             Op::Store(StoreOp::Create) => self.exists = true,
             Op::Store(StoreOp::Delete) => {
@@ -173,8 +160,14 @@ impl Store {
             Op::Store(StoreOp::RetireModel(number)) => {
                 self.models.retain(|model| model.number != *number);
             }
-            Op::Store(StoreOp::WriteTuple(tuple)) => _ = self.tuples.insert(*tuple),
-            Op::Store(StoreOp::DeleteTuple(tuple)) => _ = self.tuples.remove(tuple),
+            Op::Store(StoreOp::WriteTuple(tuple)) => {
+                self.tombstones.remove(tuple);
+                self.tuples.insert(*tuple);
+            }
+            Op::Store(StoreOp::DeleteTuple(tuple)) => {
+                self.tombstones.remove(tuple);
+                self.tuples.remove(tuple);
+            }
             _ => panic!("{op:?} is not for a store"),
         }
     }
@@ -207,17 +200,18 @@ impl Store {
             return if self.exists { Answer::NoModel } else { Answer::NoStore };
         };
         let formula = &model.permissions[usize::from(question.action())];
-        let holds = formula.holds(reading, &|relation| self.relates(model, relation, question));
+        let relates = |relation: &_, side| self.relates(model, relation, side, question);
+        let holds = formula.holds(reading, Side::Grants, &relates);
         match holds && !self.suspended.contains(&question.subject()) {
             true => Answer::Allow,
             false => Answer::Deny,
         }
     }
 
-    fn relates(&self, model: &Model, relation: &Formula, question: Triple) -> bool {
+    fn relates(&self, model: &Model, relation: &Formula, side: Side, question: Triple) -> bool {
         let (user, patient) = (question.subject(), question.resource());
-        let has = |kind, user, object| self.tuples.contains(&Tuple(kind, user, object));
-        let by_a_team = |kind| self.teams(user).iter().any(|&team| has(kind, team, patient));
+        let has = |kind, user, object| self.counts(Tuple(kind, user, object), side);
+        let by_a_team = |kind| self.teams(user, side).iter().any(|&team| has(kind, team, patient));
         match relation {
             Formula::Treats => {
                 has(Kind::Treats, user, patient) || model.teams_treat && by_a_team(Kind::TeamTreats)
@@ -228,8 +222,12 @@ impl Store {
         }
     }
 
-    fn teams(&self, user: u8) -> Vec<u8> {
-        let own = (0..GROUPS).filter(|&it| self.tuples.contains(&Tuple(Kind::Member, user, it)));
+    fn counts(&self, tuple: Tuple, side: Side) -> bool {
+        self.tuples.contains(&tuple) || side == Side::Denies && self.tombstones.contains(&tuple)
+    }
+
+    fn teams(&self, user: u8, side: Side) -> Vec<u8> {
+        let own = (0..GROUPS).filter(|&it| self.counts(Tuple(Kind::Member, user, it), side));
         self.above(own.collect())
     }
 
@@ -256,15 +254,17 @@ impl Model {
 }
 
 impl Formula {
-    fn holds(&self, reading: Reading, relates: &impl Fn(&Self) -> bool) -> bool {
-        let holds = |operand: &Self| operand.holds(reading, relates);
+    fn holds(&self, reading: Reading, side: Side, relates: &impl Fn(&Self, Side) -> bool) -> bool {
+        let holds = |operand: &Self| operand.holds(reading, side, relates);
         match self {
             Self::And(both) if reading != Reading::WithoutIntersection => both.iter().all(holds),
             Self::Or(either) | Self::And(either) => either.iter().any(holds),
             Self::ButNot(pair) => {
-                holds(&pair[0]) && (reading == Reading::WithoutExclusion || !holds(&pair[1]))
+                let other = if side == Side::Grants { Side::Denies } else { Side::Grants };
+                let is_excluded = || pair[1].holds(reading, other, relates);
+                holds(&pair[0]) && (reading == Reading::WithoutExclusion || !is_excluded())
             }
-            relation => relates(relation),
+            relation => relates(relation, side),
         }
     }
 

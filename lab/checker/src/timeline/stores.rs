@@ -20,7 +20,7 @@ impl StoreVersions {
         let mut store = Store::default();
         let mut versions = vec![StoreVersion { since: 0, store: Some(store.clone()) }];
         for batch in steps.chunk_by(|one, next| one.0 == next.0) {
-            store.apply(batch.iter().map(|&(.., op)| op));
+            batch.iter().for_each(|&(.., op)| store.apply(op));
             versions.push(StoreVersion { since: batch[0].0, store: Some(store.clone()) });
         }
         Self(versions)

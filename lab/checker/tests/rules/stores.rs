@@ -85,7 +85,7 @@ fn an_intersection_needs_both() {
 }
 
 #[test]
-fn revoke_all_spares_a_block_and_a_suspension_overrules_any_model() {
+fn revoke_all_lifts_no_block_and_a_suspension_overrules_any_model() {
     let revoke_all = Op::RevokeAll { subject: 0 };
     assert_gives(&Reply::Deny(0), Some(1), std::slice::from_ref(&revoke_all));
     assert_gives(&Reply::Deny(0), None, &[write(BLOCKED), revoke_all, write(TREATS)]);
@@ -93,16 +93,24 @@ fn revoke_all_spares_a_block_and_a_suspension_overrules_any_model() {
 }
 
 #[test]
-fn revoke_all_spares_a_membership_only_if_a_block_is_above_it() {
+fn a_tombstone_blocks_whom_it_blocked_until_it_is_deleted() {
+    let membership = Tuple(Kind::Member, 0, 1);
     for (blocked_team, reply) in [(2, Reply::Deny(0)), (0, Reply::Allow(0))] {
-        let before =
-            [(Kind::Member, 0, 1), (Kind::Nested, 1, 2), (Kind::TeamBlocked, blocked_team, 1)];
-        let mut ops = Vec::from(before.map(|(it, from, to)| write(Tuple(it, from, to))));
-        ops.push(Op::RevokeAll { subject: 0 });
-        // This block reaches the user only if the membership has stayed.
-        ops.extend([TREATS, Tuple(Kind::TeamBlocked, 1, 0)].map(write));
+        let others = [Tuple(Kind::Nested, 1, 2), Tuple(Kind::TeamBlocked, blocked_team, 0)];
+        let mut ops = Vec::from(others.map(write));
+        ops.extend([write(membership), Op::RevokeAll { subject: 0 }, write(TREATS)]);
         assert_gives(&reply, None, &ops);
+        ops.push(Op::Store(StoreOp::DeleteTuple(membership)));
+        assert_gives(&Reply::Allow(0), None, &ops);
     }
+}
+
+#[test]
+fn a_tombstone_grants_nothing_until_it_is_written() {
+    let mut ops = vec![model(3, Formula::Blocked), write(BLOCKED), Op::RevokeAll { subject: 0 }];
+    assert_gives(&Reply::Deny(0), None, &ops);
+    ops.push(write(BLOCKED));
+    assert_gives(&Reply::Allow(0), None, &ops);
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Lifecycle {
     }
 }
 
-/// Only blocks ever deny, so that `revoke_all` has tuples to remove as well as tuples to spare.
+/// Only blocks ever deny, so that `revoke_all` has tuples to remove as well as tombstones to leave.
 fn permission(random: &mut StdRng, follows: bool) -> Formula {
     let relations = [Formula::Treats, Formula::Open, Formula::StaffFromUnit];
     let other = if follows { random.random_range(1..3) } else { 1 };
