@@ -56,6 +56,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
 | [Safeguards](safeguards.md) | How is a typo, or tidying up, kept from undoing a lock-out? |
 | [Relations](relations.md) | How do OpenFGA's models run on the same shared memory, with no new format? |
+| [Tombstones](tombstones.md) | How does removing a person give no access, and leave none? |
 | [OpenFGA's API](openfga.md) | How are clients that retry without an id kept from undoing a revocation, and how is a list made? |
 | [Conditions](conditions.md) | Where does a tuple's context live, and how is a hostile expression kept from stalling a server? |
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |

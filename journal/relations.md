@@ -54,6 +54,8 @@ with 125,000 tuples, held the log for 0.85 to 0.98 s.
 
 ## A tuple that both grants and denies, at an offboarding
 
+This decision no longer stands: [tombstones](tombstones.md) replaced the search.
+
 | option | verdict |
 | --- | --- |
 | Spare every tuple whose label can deny | Built first. Once any team could be blocked, `revoke_all` removed nobody's membership of any team. |
