@@ -25,6 +25,22 @@ questions about the past see it as any other.
 The review list doubles as the table of idempotency keys, one set for each person. The table for changes of rights keeps 10,000 keys:
 sharing it would have let anybody flush out the key of an appointment.
 
+## In a store
+
+**Under a model, the access is an expiring tuple, and the request is refused unless the check would then be allowed. This stands.**
+The review of a6aca4c found that the reply said "in force" while the store denied, since a plain grant was written and no store reads those.
+
+| question | choice | why not the other way |
+| --- | --- | --- |
+| Which tuple gives a computed `reader`? | The request names its relation, as `via` | A search for any relation that works could choose `owner`. A reserved name would not fit the models that exist |
+| What is the right on? | The relation that is written | A right on `reader` would let `via` be anything that implies it, with all else that this gives |
+| How do nurses get it for every patient? | A grant on `patient:*` | Otherwise each of millions of patients needs a `set-parent` |
+| Which store, if none is named? | The one that could answer the check | Writing a grant was the defect. Refusing would ask a nurse for a name that she does not know. It costs one lookup for each store, after the right is proved |
+| Apply, check, and undo? | No. The ledger's batch is evaluated without being applied | A refusal must leave no trace in the caches |
+| A tuple with a condition on the way? | It counts as undecided, as a tombstone does | The log has no context, and must not run CEL. Giving up at any condition, as receipts do, would refuse the nurse whose shift had just ended |
+
+Under grants no such evaluation is needed. Only a suspension denies past a grant, and it denies the right as well.
+
 ## A full list
 
 Dropping the oldest access would let somebody bury one under 10,000 others. So at first a full list refused, and so did 100 unreviewed

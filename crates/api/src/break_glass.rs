@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{EmergencyAccess, Name, PageSize, Reason, RequestId, WriteReply};
+use crate::{EmergencyAccess, Name, PageSize, Reason, RequestId, StoreName, WriteReply};
 
 /// Whoever is allowed this prefix and an action, on a resource, may break the glass for that action.
 pub const BREAK_GLASS_PREFIX: &str = "break-glass:";
@@ -26,6 +26,13 @@ pub struct BreakGlassRequest {
     pub action: Name,
     /// What you need to do it to.
     pub resource: Name,
+    /// The store in which the application checks. Without it, the one store whose newest model has
+    /// that relation for the object's type. If none has, the access is a grant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
+    /// In a store, the relation of the tuple to write, if that is not the `action`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub via: Option<Name>,
     /// Why, for the reviewer. It cannot be blank.
     pub reason: Reason,
     /// For how long, from the request's own position. 1 hour, unless given.
@@ -40,7 +47,9 @@ pub struct BreakGlassReply {
     /// Where it was decided, and how long it took.
     #[serde(flatten)]
     pub write: WriteReply,
-    /// When it ends. A longer grant of your own stays as it is.
+    /// The store whose checks allow it. Null if checks of grants do.
+    pub store: Option<StoreName>,
+    /// When it ends. A longer grant or tuple of your own stays as it is.
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
 }

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{MAX_SCOPES, Name, Reason, RequestId, bounded};
+use crate::{MAX_SCOPES, Name, Reason, RequestId, StoreName, bounded};
 
 /// What became of a request at its position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -83,8 +83,14 @@ pub enum Administration {
     Release {},
     /// The cluster accepts no change from here on, ever.
     Seal {},
-    /// The actor took emergency access. The entry has no change if they had a longer grant already.
-    BreakGlass { action: Name, resource: Name, seconds: u32 },
+    /// The actor took emergency access. The entry has no change if they had a longer grant or tuple already.
+    BreakGlass {
+        action: Name,
+        resource: Name,
+        seconds: u32,
+        store: Option<StoreName>,
+        via: Option<Name>,
+    },
     /// The actor reviewed the emergency access at this position.
     Review {
         #[schema(value_type = u64)]
@@ -216,6 +222,10 @@ pub struct EmergencyAccess {
     pub action: Name,
     /// What they could do it to.
     pub resource: Name,
+    /// The store in which they could. Null for an access by a grant.
+    pub store: Option<StoreName>,
+    /// The relation of their tuple, if that is not the `action`.
+    pub via: Option<Name>,
     /// Until when, unless it was revoked sooner.
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
@@ -223,6 +233,13 @@ pub struct EmergencyAccess {
     pub reason: Reason,
     /// Null while it waits for one.
     pub review: Option<Review>,
+}
+
+impl EmergencyAccess {
+    /// The action of its grant, or the relation of its tuple.
+    pub fn written(&self) -> &Name {
+        self.via.as_ref().unwrap_or(&self.action)
+    }
 }
 
 /// Somebody else has looked into an emergency access.

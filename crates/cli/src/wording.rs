@@ -2,7 +2,7 @@
 
 use inforce_api::{
     Administration, ApiToken, Because, Change, Explanation, Grant, HeldGrant, HeldTuple, Name,
-    Rights, RightsChange, RosterChange, Timestamp,
+    Rights, RightsChange, RosterChange, StoreName, Timestamp,
 };
 
 use crate::output::{harmless, warn};
@@ -89,8 +89,9 @@ pub(crate) fn administration(action: &Administration) -> String {
             format!("restore{}", if *held { " (held)" } else { "" })
         }
         Administration::Release {} => "release".to_owned(),
-        Administration::BreakGlass { action, resource, seconds } => {
-            format!("{} --for {seconds}s", phrase("break-glass open", [action, resource]))
+        Administration::BreakGlass { action, resource, seconds, store, via } => {
+            let flags = emergency_flags(store.as_ref(), via.as_ref());
+            format!("{}{flags} --for {seconds}s", phrase("break-glass open", [action, resource]))
         }
         Administration::Review { position } => format!("break-glass review {position}"),
         Administration::Seal {} => "seal".to_owned(),
@@ -210,4 +211,11 @@ pub(crate) fn held_grant(
 
 fn until(expiry: Option<Timestamp>) -> String {
     expiry.map(|time| format!(" until {time}")).unwrap_or_default()
+}
+
+/// Where and by which relation the glass was broken, as the command's flags.
+pub(crate) fn emergency_flags(store: Option<&StoreName>, via: Option<&Name>) -> String {
+    let store = store.map(|it| format!(" --store {}", harmless(it)));
+    let via = via.map(|it| format!(" --via {}", harmless(it)));
+    store.into_iter().chain(via).collect()
 }

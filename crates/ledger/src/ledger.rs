@@ -184,26 +184,18 @@ impl Ledger {
         Ok((outcome, self.publish(finished)?))
     }
 
-    /// Makes a grant last at least until `until_ms`, and returns the change that this took, if any.
-    pub fn grant_at_least<'a>(
+    /// Applies the changes of an [opening](Self::opening), which has no idempotency key here.
+    pub fn open(
         &mut self,
         position: Position,
         unix_ms: u64,
-        grant: Triple<'a>,
-        until_ms: u64,
-    ) -> Result<(Vec<Op<'a>>, Delta), Error> {
+        changes: &[Op<'_>],
+    ) -> Result<Delta, Error> {
         self.pass(position);
-        let view = self.index.view();
-        let held = edge_of(view, grant).filter(|&edge| view.contains(edge));
-        let lasts = |edge| self.expiries.by_grant().get(&edge).is_none_or(|&end| end >= until_ms);
-        if held.is_some_and(lasts) {
-            return Ok(Default::default());
-        }
-        let changes = vec![Op::Grant { grant, expires_unix_ms: Some(until_ms) }];
-        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
-        batch.extend(&changes, unix_ms, || self.reverse.pin());
+        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
+        batch.extend(changes, unix_ms, || self.reverse.pin());
         let finished = batch.finish(&mut self.expiries);
-        Ok((changes, self.publish(finished)?))
+        self.publish(finished)
     }
 
     /// Whether a check at this position would be allowed.

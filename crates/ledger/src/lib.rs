@@ -10,6 +10,7 @@ mod batch;
 mod clock;
 mod crowding;
 mod effects;
+mod emergency;
 mod expiries;
 #[cfg(test)]
 mod golden;
@@ -35,6 +36,7 @@ mod suspensions;
 pub use ancestry::AncestryError;
 pub use crowding::Crowded;
 pub use effects::{Effects, Fact, Implied};
+pub use emergency::{Obstacle, Opening};
 pub use ledger::{Error, Ledger, Outcome};
 pub use lockouts::{Hazard, Objection};
 pub use pin::Pin;

@@ -68,14 +68,14 @@ impl Ledger {
     }
 
     /// Whether a check in a store would be allowed after `changes`, none of which stands alone.
-    /// There is no answer if the check is an error, or comes to a tuple with a condition.
-    pub fn would_allow(
+    /// It must be so whichever conditions hold. A check that would be an error is not allowed.
+    pub(crate) fn would_allow(
         &self,
         changes: &[Op<'_>],
         unix_ms: u64,
         scope: Scope<'_>,
         question: Tuple<'_>,
-    ) -> Option<bool> {
+    ) -> bool {
         let view = self.index.view();
         let mut names = Names::beyond(view);
         let mut stores = self.stores.clone();
@@ -83,7 +83,7 @@ impl Ledger {
         batch.extend(changes, unix_ms, || self.reverse.pin());
         let batch = batch.preview(changes, self.expiries.by_grant());
         let after = Overlay::new(view, None, self.expiries.by_grant(), batch.stores).after(&batch);
-        relate::check(&after, scope, question, &mut ()).ok()
+        relate::check(&after.in_any_context(), scope, question, &mut ()) == Ok(true)
     }
 
     /// Whether the receipt of `changes` may ask who is in a group, what is under a resource, or

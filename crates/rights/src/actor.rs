@@ -107,6 +107,9 @@ pub enum Refusal {
     /// A review takes a second person.
     #[error("nobody may review their own emergency access, even with a token that they issued")]
     OwnAccess,
+    /// They may break the glass, but that would not give them the access.
+    #[error("the glass was not broken, and nothing changed: {0}")]
+    OpensNothing(String),
 }
 
 impl Refusal {
@@ -123,7 +126,7 @@ impl Refusal {
             Self::BadToken => ProblemKind::Unauthenticated,
             Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
-            Self::OwnAccess => ProblemKind::Forbidden,
+            Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
             Self::Sealed => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,

@@ -53,7 +53,13 @@ impl ReviewList {
     pub fn first_attempt(&self, new: &EmergencyAccess) -> Result<Option<Position>, Refusal> {
         let length = |it: &EmergencyAccess| it.expires_at.duration_since(it.time);
         let is_same = |it: &EmergencyAccess| {
-            it.action == new.action && it.resource == new.resource && length(it) == length(new)
+            // A request that names no store is listed with the one that it opened.
+            let is_same_store = new.store.is_none() || it.store == new.store;
+            is_same_store
+                && it.action == new.action
+                && it.via == new.via
+                && it.resource == new.resource
+                && length(it) == length(new)
         };
         match self.since(Position::ZERO).find(|it| it.subject == new.subject && it.id == new.id) {
             Some(first) if !is_same(first) => Err(Refusal::IdReused),
@@ -133,6 +139,8 @@ mod tests {
             subject: name.clone(),
             action: name.clone(),
             resource: name,
+            store: None,
+            via: None,
             expires_at: time(1),
             reason: "why".parse().unwrap(),
             review: None,

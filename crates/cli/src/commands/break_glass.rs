@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use inforce_api::{
     BreakGlassRequest, EmergencyAccess, Name, Reason, RequestId, ReviewQuery, ReviewRequest,
+    StoreName,
 };
 use inforce_protocol::Position;
 use serde_json::json;
@@ -12,13 +13,15 @@ use serde_json::json;
 use super::change::{advise, describe};
 use crate::connection::Connection;
 use crate::output::{Output, harmless, table};
+use crate::wording::emergency_flags;
 
 /// Give yourself a short access in an emergency, or review those who did
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Give yourself a short access, which raises an alert and is reviewed
     ///
-    /// You must be allowed the action `break-glass:ACTION` on the resource.
+    /// You must be allowed the action `break-glass:ACTION` on the resource, or with `--via`,
+    /// `break-glass:RELATION`. If your check would still be denied, nothing changes.
     #[command(after_help = "Example:
   inforce break-glass open read chart/17 --reason unconscious --token-file ana.token --cluster demo")]
     Open {
@@ -26,6 +29,12 @@ pub(crate) enum Command {
         action: Name,
         /// What you need to do it to.
         resource: Name,
+        /// The store in which the application checks, if several models have that relation.
+        #[arg(long)]
+        store: Option<StoreName>,
+        /// In a store, the relation of the tuple to write, if that is not the action.
+        #[arg(long, value_name = "RELATION")]
+        via: Option<Name>,
         /// Why, for the reviewer.
         #[arg(long)]
         reason: Reason,
@@ -64,13 +73,19 @@ pub(crate) enum Command {
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Open { action, resource, reason, length, id, connection } => {
+        Command::Open { action, resource, store, via, reason, length, id, connection } => {
             let seconds = length.map(|it| it.as_secs().try_into().unwrap_or(u32::MAX));
             let id = id.unwrap_or_else(RequestId::random);
-            let request = BreakGlassRequest { id, action, resource, reason, seconds };
+            let request = BreakGlassRequest { id, action, resource, store, via, reason, seconds };
             let reply = advise(connection.client()?.break_glass(&request).await, &request.id)?;
             let (heading, end) = (describe(&reply.write), reply.expires_at);
-            let text = format!("{heading}\nthe access ends at {end:.0}, and will be reviewed");
+            let place = reply
+                .store
+                .as_ref()
+                .map(|it| format!(" in store {}", harmless(it)))
+                .unwrap_or_default();
+            let text =
+                format!("{heading}\nthe access{place} ends at {end:.0}, and will be reviewed");
             output.show(&reply, text)
         }
         Command::List { reviewed, connection } => {
@@ -101,7 +116,8 @@ fn tabulate(accesses: &[EmergencyAccess]) -> String {
         [
             it.position.to_string(),
             format!("{:.0}", it.time),
-            [&it.subject, &it.action, &it.resource].map(|name| harmless(name)).join(" "),
+            [&it.subject, &it.action, &it.resource].map(|name| harmless(name)).join(" ")
+                + &emergency_flags(it.store.as_ref(), it.via.as_ref()),
             format!("{:.0}", it.expires_at),
             format!("{:?}", it.reason),
             review.unwrap_or_else(|| "waiting".to_owned()),

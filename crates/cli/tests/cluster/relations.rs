@@ -64,6 +64,32 @@ async fn expect(cluster: &Cluster, question: &str, model: Option<&str>, answer: 
 }
 
 #[tokio::test]
+async fn breaking_the_glass_opens_the_stores_check_or_changes_nothing() {
+    let cluster = Cluster::start(1).await;
+    cluster.run_all(&["store create hospital", "grant ana break-glass:treats patient:*"]).await;
+    write_model(&cluster, &hospital(false)).await;
+    let token = cluster.appoint("ana", "").await;
+    let open = "break-glass open reader patient:1 --via treats --reason unconscious";
+    cluster.run_as(&token, open).await.ended(1, "would still be denied");
+    expect(&cluster, "user:ana treats patient:1", None, "deny").await;
+
+    change(&cluster, "grant role:nurse#member clinician patient:1").await;
+    change(&cluster, "grant user:ana member role:nurse").await;
+    let once = format!("{open} --id once");
+    cluster.run_as(&token, &once).await.ended(0, "in store hospital");
+    expect(&cluster, "user:ana reader patient:1", None, "allow").await;
+    change(&cluster, "revoke user:ana treats patient:1").await;
+    cluster.run_as(&token, &once).await.succeeded();
+    expect(&cluster, "user:ana reader patient:1", None, "deny").await;
+
+    let listed = cluster.inforce("break-glass list").run().await.succeeded();
+    assert_eq!(listed.matches("ana reader patient:1 --store hospital --via treats").count(), 1);
+    let trail = cluster.inforce("audit --actor ana --resource patient:1").run().await.succeeded();
+    assert!(trail.contains("user:ana treats patient:1"), "{trail}");
+    cluster.inforce("audit verify").run().await.succeeded();
+}
+
+#[tokio::test]
 async fn blocks_and_model_changes_are_in_force_on_every_server_and_survive_a_restart() {
     let (cluster, ana) = (Cluster::start(2).await, "user:ana reader patient:1");
     cluster.inforce("store create hospital").run().await.ended(0, "its id is 0");

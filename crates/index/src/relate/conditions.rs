@@ -14,6 +14,9 @@ use crate::{Damaged, Edge, Id, Space};
 pub struct Terms(String);
 
 impl Terms {
+    /// Stands for a condition that is not to be evaluated. Its tuple blocks, and grants nothing.
+    pub const UNDECIDED: Self = Self(String::new());
+
     /// A condition's name has no space.
     pub fn new(name: &str, context: &str) -> Self {
         Self([name, " ", context].concat())
@@ -96,6 +99,9 @@ impl<'a> Conditions<'a> {
         let Some(terms) = terms else {
             return admits_bare(source, self.model, label).map(Truth::of);
         };
+        if terms == Terms::UNDECIDED {
+            return Ok(Truth::Undecided);
+        }
         let (name, context) = terms.parts();
         let Some(condition) = plan::condition(source, self.model.number, label, name)? else {
             return Ok(Truth::No);

@@ -31,6 +31,8 @@ pub(super) struct Overlay<'a> {
     offboarded: HashSet<Id>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
+    /// What a check reads for the terms of a tuple that has a condition.
+    terms: Result<Terms, Damaged>,
 }
 
 impl<'a> Overlay<'a> {
@@ -52,7 +54,13 @@ impl<'a> Overlay<'a> {
             added: Default::default(),
             offboarded: HashSet::default(),
             steps: Cell::new(usize::MAX),
+            terms: Err(Damaged),
         }
+    }
+
+    /// Leaves each condition undecided, so that a check allows only what it would in any context.
+    pub(super) fn in_any_context(self) -> Self {
+        Self { terms: Ok(Terms::UNDECIDED), ..self }
     }
 
     /// The same state after a batch.
@@ -217,7 +225,10 @@ impl Source for Overlay<'_> {
             return Ok(None);
         };
         let has_text = self.edges(Relation::Text, record).next().is_some();
-        if has_text || self.is_exhausted() { Err(Damaged) } else { Ok(None) }
+        if self.is_exhausted() {
+            return Err(Damaged);
+        }
+        has_text.then(|| self.terms.clone()).transpose()
     }
 }
 

@@ -4,6 +4,7 @@ mod access;
 mod bindings;
 mod cases;
 mod conditions;
+mod emergencies;
 mod lists;
 mod naive;
 mod names;

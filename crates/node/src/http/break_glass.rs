@@ -19,7 +19,8 @@ use crate::write::{Proposal, WriteError};
 /// Break the glass: give yourself a short access in an emergency
 ///
 /// You must be allowed the action `break-glass:ACTION` on the resource. It raises an alert, and
-/// somebody else reviews it. It never overrides a suspension, or shortens a grant of yours.
+/// somebody else reviews it. It never overrides a suspension or a block, or shortens a grant or a
+/// tuple of yours. If your check would still be denied, it is refused and applies nothing.
 #[utoipa::path(
     post,
     path = "/v1/break-glass",
@@ -32,17 +33,17 @@ pub(super) async fn break_glass(
     body: Body,
 ) -> Result<Json<BreakGlassReply>, Problem> {
     api.admit(&caller, Need::Nothing).await?;
-    let (BreakGlassRequest { id, action, resource, reason, seconds }, _memory) =
+    let (BreakGlassRequest { id, action, resource, store, via, reason, seconds }, _memory) =
         api.bodies.json(body).await?;
     let seconds = seconds.unwrap_or(DEFAULT_BREAK_GLASS_SECONDS);
-    let action = Administration::BreakGlass { action, resource, seconds };
+    let action = Administration::BreakGlass { action, resource, seconds, store, via };
     let (actor, id, reason) = (caller.0, Some(id), Some(reason));
     let write = api.limited_act(Act { actor, id, reason, action, secret_hash: None }).await?;
     api.node.reader.apply_through(write.position).await?;
     let (_, administrators) = api.node.reader.administrators();
     let access = administrators.review_list.get(write.position);
-    let expires_at = access.ok_or(WriteError::NotInForce(write.position))?.expires_at;
-    Ok(Json(BreakGlassReply { write, expires_at }))
+    let access = access.ok_or(WriteError::NotInForce(write.position))?;
+    Ok(Json(BreakGlassReply { write, store: access.store.clone(), expires_at: access.expires_at }))
 }
 
 /// List the emergency accesses that wait for a review, or that have had one

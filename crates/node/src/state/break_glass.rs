@@ -3,17 +3,21 @@
 use std::io;
 use std::sync::Arc;
 
-use inforce_api::{
-    Administration, BREAK_GLASS_PREFIX, EmergencyAccess, MAX_BREAK_GLASS_SECONDS, Review, time,
-    unix_ms,
-};
+use inforce_api::{Administration, Change, EmergencyAccess, MAX_BREAK_GLASS_SECONDS, Review, time};
 use inforce_audit::EventKind;
 use inforce_index::Delta;
-use inforce_ledger::{Request, Triple};
+use inforce_ledger::{Obstacle, Op, Opening, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Done, Need, Refusal};
 
 use super::State;
+
+/// When an access came into the review list.
+enum Entered {
+    /// At this position, and this change, if any, is still to be made.
+    Now(Option<Box<Change>>),
+    Before(Position),
+}
 
 impl State {
     /// Gives the actor the access that the act asks for, and enters it in the review list.
@@ -23,38 +27,42 @@ impl State {
         act: Box<Act>,
         delta: &mut Delta,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
-        let access = match requested(position, now_ms, &act) {
-            Ok(access) => access,
+        let change = match self.enter_for_review(position, now_ms, &act) {
+            Ok(Entered::Now(change)) => change,
+            Ok(Entered::Before(first)) => {
+                return Ok((Ok(Done::Before(first)), EventKind::Act(act)));
+            }
             Err(refusal) => return Ok((Err(refusal), EventKind::Act(act))),
         };
-        let done = self.enter_for_review(&act, &access);
-        if done != Ok(Done::Now) {
-            return Ok((done, EventKind::Act(act)));
-        }
-        let EmergencyAccess { id, subject, action, resource, reason, expires_at, .. } = &access;
-        let (grant, until) = (Triple { subject, action, resource }, unix_ms(*expires_at));
-        let (changes, effect) =
-            self.ledger.grant_at_least(position, now_ms, grant, until).map_err(io::Error::other)?;
-        delta.merge(effect);
-        let (reason, preconditions) = (Some(&**reason), Vec::new());
-        let request = Request { id, actor: subject, reason, preconditions, changes }.encode();
-        Ok((done, EventKind::ActWithWrite(act, request.into(), self.ledger.take_effects())))
+        let changes = Vec::from_iter(change.as_deref().map(Op::from));
+        delta.merge(self.ledger.open(position, now_ms, &changes).map_err(io::Error::other)?);
+        let request = Request {
+            id: act.id.as_deref().unwrap_or_default(),
+            actor: &act.actor.name,
+            reason: act.reason.as_deref(),
+            preconditions: Vec::new(),
+            changes,
+        };
+        let request = request.encode().into();
+        Ok((Ok(Done::Now), EventKind::ActWithWrite(act, request, self.ledger.take_effects())))
     }
 
-    fn enter_for_review(&mut self, act: &Act, access: &EmergencyAccess) -> Result<Done, Refusal> {
+    fn enter_for_review(
+        &mut self,
+        position: Position,
+        now_ms: u64,
+        act: &Act,
+    ) -> Result<Entered, Refusal> {
+        let access = requested(position, now_ms, act)?;
         // Before the right, which may have been lost since an attempt that applied.
-        if let Some(first) = self.administrators.review_list.first_attempt(access)? {
-            return Ok(Done::Before(first));
+        if let Some(first) = self.administrators.review_list.first_attempt(&access)? {
+            return Ok(Entered::Before(first));
         }
-        self.admit(act, Need::Nothing, unix_ms(access.time))?;
-        let right = format!("{BREAK_GLASS_PREFIX}{}", access.action);
-        let (subject, resource) = (&access.subject, &access.resource);
-        // One refusal for every cause, so that it does not tell which resources exist.
-        if !self.ledger.allows(Triple { subject, action: &right, resource }) {
-            return Err(Refusal::Lacks(right));
-        }
+        self.admit(act, Need::Nothing, now_ms)?;
+        let Opening { store, change } = self.ledger.opening(&access).map_err(refusal)?;
         let review_list = &mut Arc::make_mut(&mut self.administrators).review_list;
-        review_list.add(access.clone()).map(|()| Done::Now)
+        review_list.add(EmergencyAccess { store, ..access })?;
+        Ok(Entered::Now(change.map(Box::new)))
     }
 
     /// Marks the access at `of` as reviewed by the act's actor.
@@ -79,11 +87,21 @@ impl State {
     }
 }
 
+fn refusal(obstacle: Obstacle) -> Refusal {
+    match obstacle {
+        Obstacle::NoRight(right) => Refusal::Lacks(right),
+        other => Refusal::OpensNothing(other.to_string()),
+    }
+}
+
 /// The access that `act` asks for, if it is short and has a reason.
 fn requested(position: Position, now_ms: u64, act: &Act) -> Result<EmergencyAccess, Refusal> {
     let reason = act.reason.clone().filter(|reason| !reason.trim().is_empty());
-    let (Administration::BreakGlass { action, resource, seconds }, Some(id), Some(reason)) =
-        (act.action.clone(), act.id.clone(), reason)
+    let (
+        Administration::BreakGlass { action, resource, seconds, store, via },
+        Some(id),
+        Some(reason),
+    ) = (act.action.clone(), act.id.clone(), reason)
     else {
         return Err(Refusal::Invalid("breaking the glass needs a reason".to_owned()));
     };
@@ -100,6 +118,8 @@ fn requested(position: Position, now_ms: u64, act: &Act) -> Result<EmergencyAcce
         subject,
         action,
         resource,
+        store,
+        via,
         expires_at,
         reason,
         review,

@@ -88,9 +88,11 @@ function administered(action, { text, resource, time }) {
   if (action.seal) return ["Seal the cluster against every further change"];
   if (action.review) return [`Review the emergency access at position ${action.review.position}`];
   if (action.break_glass) {
-    const { action: what, resource: where, seconds } = action.break_glass;
-    const minutes = Math.ceil(seconds / 60);
-    return ["Break the glass: ", text(what), " on ", resource(where), ` for ${minutes} min`];
+    const { action: what, resource: where, seconds, store, via } = action.break_glass;
+    const access = [text(what), " on ", resource(where)];
+    if (store) access.push(" in ", text(store));
+    if (via) access.push(", as ", text(via));
+    return ["Break the glass: ", ...access, ` for ${Math.ceil(seconds / 60)} min`];
   }
   if (backup) return ["Back up the cluster"];
   if (action.revoke_certificate) {

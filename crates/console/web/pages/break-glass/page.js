@@ -21,25 +21,33 @@ export function breakGlass() {
     fill(result, await post("break-glass", request).then((it) => done(request, it), failed));
     submit.disabled = false;
   };
-  const ask = ({ minutes, ...asked }) =>
-    send({ id: crypto.randomUUID(), seconds: minutes * 60, ...asked });
+  const ask = ({ minutes, store, via, ...asked }) => {
+    const where = { store: store || undefined, via: via || undefined };
+    send({ id: crypto.randomUUID(), seconds: minutes * 60, ...where, ...asked });
+  };
   const length = { name: "minutes", type: "number", value: 60, min: 1, max: 240, required: true };
   const fields = [
     field("Action", { name: "action", value: "read", required: true }),
     field("Resource", { name: "resource", required: true, autofocus: true }),
     field("Minutes", length),
   ];
+  const underModel = [
+    field("Store", { name: "store", hint: "Needed only if several stores could be meant." }),
+    field("Via", { name: "via", hint: "The relation for emergencies, if the model has one." }),
+  ];
+  const rows = [h("div.row", fields), h("div.row", underModel)];
   const reason = reasonField({ hint: "Whoever reviews this will read it." });
   return [
     heading("Break the glass", "Give yourself a short access in an emergency."),
     notice("warn", "This raises an alert", "Somebody else will review what you took, and why."),
-    form("card", ask, h("div.row", fields), h("div.row.confirm", reason, submit)),
+    form("card", ask, ...rows, h("div.row.confirm", reason, submit)),
     result,
   ];
 }
 
-function done(asked, { expires_at: end }) {
+function done(asked, { store, expires_at: end }) {
   const access = [name(me.name), " may ", action(asked.action), " ", name(asked.resource)];
+  if (store) access.push(" in ", name(store));
   const words = notice("good", "Done: in force everywhere", access, " until ", time(end), ".");
   return h("div", { role: "status" }, words);
 }

@@ -9,7 +9,7 @@ import { button, field } from "../../ui/form.js";
 import { time } from "../../ui/format.js";
 import { card, heading } from "../../ui/layout.js";
 import { failure } from "../../ui/loading.js";
-import { action, name, resourceLink, subjectLink } from "../../ui/name.js";
+import { action, name, resourceLink, storeLink, subjectLink } from "../../ui/name.js";
 import { pagedTable } from "../../ui/table.js";
 
 export function reviews() {
@@ -38,7 +38,11 @@ const COLUMNS = {
   },
 };
 
-const access = (it) => [action(it.action), " on ", resourceLink(it.resource)];
+const access = (it) => [
+  [action(it.action), " on ", resourceLink(it.resource)],
+  it.store && [" in ", storeLink(it.store)],
+  it.via && [", as ", action(it.via)],
+];
 
 function review(it) {
   const about = [name(it.subject), " took ", access(it), ": ", name(it.reason)];
