@@ -61,6 +61,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Conditions](conditions.md) | Where does a tuple's context live, and how is a hostile expression kept from stalling a server? |
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |
+| [One name](names.md) | Whom does `suspend user:ana` lock out, and which store does a shared name mean? |
 | [One membership](bound-relations.md) | How does a relation that follows the directory never come to differ from it? |
 | [Bindings](bindings.md) | What do five languages over one reader cost? |
 | [Enrolment](enrolment.md) | How do 1,200 servers get certificates without anybody copying a key? |

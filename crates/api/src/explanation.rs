@@ -74,7 +74,7 @@ pub enum Because {
     },
     /// The subject is locked out, whatever it holds.
     Suspended {
-        /// The subject itself, or one of its groups.
+        /// The subject itself, or one of its groups, spelled as the `suspend` spelled it.
         suspended: Name,
         /// The chain of groups from the subject up to that one.
         groups: Vec<Name>,

@@ -59,7 +59,7 @@ pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, LeftOut, NameKind, NamesPage, NamesQuery,
     PermissionsQuery, TOO_LONG,
 };
-pub use receipt::{ChangesReply, Finding, Receipt, WriteVerdict};
+pub use receipt::{ChangesReply, Covered, Finding, Receipt, WriteVerdict};
 pub use rights::{
     Administrator, Administrators, MAX_SCOPES, RevokeCertificateRequest, RightsRequest, TokenReply,
     TokenRequest,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Grant, Ulid, WriteReply};
+use crate::{Because, Grant, Name, Ulid, WriteReply};
 
 /// The reply of `POST /v1/changes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -43,6 +43,9 @@ pub struct Receipt {
     /// it may have done so on other objects, which are not searched. Likewise a model that ignores blocks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub now_allowed: Vec<Finding>,
+    /// Each `suspend`, `resume` or `revoke_all` of a typed name, which covers a second subject.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_covered: Vec<Covered>,
     /// How many people the request's suspensions lock out, if it has any. Each person counts once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_reached: Option<u32>,
@@ -58,6 +61,15 @@ pub struct Receipt {
     /// The caller lacks the right `read`, so paths and all that concerns suspensions are left out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub redacted: bool,
+}
+
+/// A subject that a change covers besides the name that it spells, as `user:ana` covers `ana`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Covered {
+    /// The change's index.
+    pub change: u32,
+    /// That subject.
+    pub subject: Name,
 }
 
 /// A change that did not have the effect that it suggests.

@@ -10,6 +10,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use inforce_api::{Explanation, FactKind, Grant, Timestamp, unix_ms};
 use inforce_ledger::{Fact, Ledger, Op, Pin, Request, Triple};
+use inforce_model::spellings;
 use inforce_protocol::Position;
 
 use crate::bloom::Probe;
@@ -111,8 +112,13 @@ impl Reader {
 }
 
 fn subject_starts(subject: &str) -> Vec<Start> {
-    let kinds = [FactKind::Grant, FactKind::Membership, FactKind::Suspension];
-    kinds.map(|kind| (kind, subject.to_owned())).into()
+    lock_out_starts(subject).into_iter().chain([(FactKind::Grant, subject.to_owned())]).collect()
+}
+
+/// The facts that can lock `subject` out. The trail has a suspension under the name that was given.
+fn lock_out_starts(subject: &str) -> Vec<Start> {
+    let suspensions = spellings(subject).map(|name| (FactKind::Suspension, name.into_owned()));
+    suspensions.chain([(FactKind::Membership, subject.to_owned())]).collect()
 }
 
 /// Where a check goes on from a fact.

@@ -179,6 +179,12 @@ impl Edge {
         Self::link(Relation::Suspended, subject, Id(0))
     }
 
+    /// `subject` is locked out by the suspension of its typed name, as `ana` is by that of
+    /// `user:ana`. This is an edge of its own, so that each suspension can end without the other.
+    pub const fn covering_suspension(subject: Id) -> Self {
+        Self::link(Relation::Suspended, subject, Id(1))
+    }
+
     /// The same fact, seen from its other end. A suspension has no other end.
     pub fn reversed(self) -> Option<Self> {
         let relation = self.relation.reversed()?;

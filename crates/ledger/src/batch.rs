@@ -22,7 +22,11 @@ use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple, TupleKey};
 use crate::stores::Stores;
+use crate::suspensions::{self, covered};
 use crate::{Effects, Fact, STRIDE};
+
+/// Stands for the change of a step that no change asked for, and that no receipt tells of.
+const UNASKED: u32 = u32::MAX;
 
 pub(crate) struct Batch<'a> {
     /// The state before the batch.
@@ -55,7 +59,7 @@ pub(crate) struct Batch<'a> {
 pub(crate) struct Step {
     pub(crate) edge: Edge,
     pub(crate) outcome: Presence,
-    /// The index of the change that took this step.
+    /// The index of the change that took this step, or [`UNASKED`].
     pub(crate) change: u32,
     /// Whether that change asks for just this.
     is_spelled: bool,
@@ -107,6 +111,7 @@ impl<'a> Batch<'a> {
             self.reverse_pin = Some(reverse());
         }
         self.copy_ahead(self.view, ops);
+        self.steps.iter_mut().for_each(|step| step.change = UNASKED);
         for ops in ops.chunks(STRIDE) {
             Op::prefetch(self.view, ops);
             ops.iter().for_each(|op| self.push(op, unix_ms));
@@ -160,7 +165,7 @@ impl<'a> Batch<'a> {
         match *op {
             Op::Grant { grant, expires_unix_ms } => self.grant(grant, until(expires_unix_ms)),
             Op::Revoke { grant } => self.grant(grant, Absent),
-            Op::RevokeAll { subject } => self.revoke_all(subject),
+            Op::RevokeAll { subject } => covered(subject).for_each(|it| self.revoke_all(&it)),
             Op::Suspend { subject } => self.suspension(subject, Present),
             Op::Resume { subject } => self.suspension(subject, Absent),
             Op::Join { subject, group } => self.membership(subject, group, Present),
@@ -238,8 +243,9 @@ impl<'a> Batch<'a> {
     }
 
     fn suspension(&mut self, subject: &'a str, outcome: Presence) {
-        let edge = Edge::suspension(self.id(Space::Subject, subject));
-        self.step(edge, outcome);
+        for edge in suspensions::edges_of(subject, |name| self.built_id(Space::Subject, &name)) {
+            self.step(edge, outcome);
+        }
     }
 
     fn membership(&mut self, subject: &'a str, group: &'a str, outcome: Presence) {
@@ -263,8 +269,8 @@ impl<'a> Batch<'a> {
         self.step(Edge::link(Relation::Parents, resource, parent), outcome);
     }
 
-    fn revoke_all(&mut self, subject: &'a str) {
-        let (view, subject) = (self.view, self.id(Space::Subject, subject));
+    fn revoke_all(&mut self, subject: &str) {
+        let (view, subject) = (self.view, self.built_id(Space::Subject, subject));
         let held = [Relation::Grants, Relation::Groups, Relation::Objects];
         let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
         let (lock, stores) = (self.lock_of(subject), self.stores.clone());

@@ -178,9 +178,11 @@ const KINDS: [(FactKind, Relation, Space); 8] = [
     (FactKind::Tombstone, Relation::Objects, Space::Subject),
 ];
 
-/// What the audit trail calls this edge. It has no mirrors, and keeps a model in place of its plan.
+/// What the audit trail calls this edge. It has no mirrors, keeps a model in place of its plan, and
+/// has a suspension only under the name that was given.
 pub(crate) fn kind_of(edge: Edge) -> Option<FactKind> {
-    KINDS.iter().find(|it| it.1 == edge.relation).map(|it| it.0)
+    let is_covering = edge == Edge::covering_suspension(edge.from);
+    KINDS.iter().find(|it| it.1 == edge.relation && !is_covering).map(|it| it.0)
 }
 
 /// A name as facts have it, in which a label lacks its NUL.
@@ -206,7 +208,8 @@ impl Pin {
             .into_iter()
             .flatten()
             .filter(|it| it.kind == kind && it.from == from);
-        let of_edges = edges.into_iter().flatten().map(|edge| self.fact(edge));
+        let edges = edges.into_iter().flatten().filter(|&edge| kind_of(edge).is_some());
+        let of_edges = edges.map(|edge| self.fact(edge));
         of_edges.filter(move |fact| fact.kind == kind).chain(Vec::from_iter(of_stores))
     }
 

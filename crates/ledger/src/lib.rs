@@ -18,6 +18,7 @@ mod idempotency;
 mod ledger;
 mod lockouts;
 mod names;
+mod objection;
 mod parents;
 mod pin;
 mod problem;
@@ -38,7 +39,7 @@ pub use crowding::Crowded;
 pub use effects::{Effects, Fact, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use ledger::{Error, Ledger, Outcome};
-pub use lockouts::{Hazard, Objection};
+pub use objection::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;
 pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
@@ -49,7 +50,7 @@ pub use stores::{
     condition_bytes, type_check,
 };
 pub use subtree::Subtree;
-pub use suspensions::Suspensions;
+pub use suspensions::{Suspensions, also_covered};
 
 /// At full size nearly every lookup misses the CPU's caches, so lookups are prefetched this many at
 /// a time, and wait for memory together.

@@ -4,12 +4,14 @@
 //! the first subject on their way to that suspension who loses a membership. So only the subjects
 //! of `leave` and `revoke_all` need judging, however many members they have.
 
-use foldhash::{HashMap, HashSet};
-use inforce_api::{DEACTIVATED, Safeguard, TypedId};
-use inforce_index::{Edge, Id, Relation, Space, View};
-use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
-use crate::{Ledger, Op, STRIDE};
+use foldhash::{HashMap, HashSet};
+use inforce_api::{DEACTIVATED, Safeguard};
+use inforce_index::{Edge, Id, Relation, Space, View};
+
+use crate::suspensions::{self, covered};
+use crate::{Hazard, Ledger, Op, STRIDE};
 
 /// The memberships that judging one request may read, besides [`STEPS_PER_CHANGE`].
 const STEPS: usize = 500_000;
@@ -18,132 +20,29 @@ const STEPS_PER_CHANGE: usize = 6;
 /// The groups that judging may visit. Each costs far more than a membership of one that it has seen.
 const MAX_GROUPS: usize = 100_000;
 
-/// What is wrong with a change. The order of the variants is part of the disk format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Hazard {
-    /// The change would lock out a name that nothing mentions.
-    UnknownSubject,
-    /// The change would end a lock-out as a side effect.
-    LiftsLockout,
-    /// The change might end a lock-out, but there are too many memberships to tell.
-    MayLiftLockout,
-    /// The change would give members to an identity provider's user, who could then lock them out.
-    NotAGroup,
-    /// A change to a store or a model is not the only one of its request.
-    NotAlone,
-    /// No store answers to that id or name.
-    NoStore,
-    /// The store has no such model, or none at all.
-    NoModel,
-    /// Retiring the newest model would put an older one in force.
-    NewestModel,
-    /// Another store answers to that name, or it is spelled like an id.
-    NameTaken,
-    /// The id is in use.
-    IdTaken,
-    /// There would be too many stores, or too many labels in one.
-    Full,
-    /// The model does not compile.
-    InvalidModel,
-    /// The model follows tuples that are still being copied. This outcome is not remembered.
-    Copying,
-    /// The tuple is misspelled.
-    MalformedTuple,
-    /// The model does not define the tuple's relation for its object's type.
-    UnknownRelation,
-    /// The relation does not admit that kind of user.
-    UserNotAdmitted,
-    /// The relation admits that kind of user only with a condition.
-    NeedsCondition,
-    /// The tuple puts a userset in itself.
-    ImplicitTuple,
-    /// A strict write found its tuple there.
-    TupleExists,
-    /// A strict deletion did not find its tuple.
-    NoTuple,
-    /// The relation does not admit that kind of user with that condition.
-    ConditionNotAdmitted,
-    /// The tuple's context names something that is no parameter of its condition.
-    UnknownParameter,
-    /// The tuple's context gives a parameter a value of another type.
-    MistypedParameter,
-    /// The request writes too many conditions, or too much context.
-    TooManyConditions,
-    /// That relation cannot follow the directory, or too many stores do.
-    CannotBind,
-    /// The change would take somebody out of a group through which a block reaches them.
-    LiftsBlock,
-    /// The change would suspend an object whose members are only tuples, and so nobody.
-    MereObject,
-    /// Several stores have that name.
-    AmbiguousStore,
-    /// The relation to bind has tuples already.
-    HasTuples,
-    /// The tuple's relation follows the directory.
-    Bound,
-}
-
-/// Why a request is refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Objection {
-    /// What is wrong.
-    pub hazard: Hazard,
-    /// With which change, counted from 0.
-    pub change: u32,
-}
-
 impl Ledger {
-    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users,
-    /// past and present. `exists` knows the people who exist even while they hold nothing.
-    pub fn objection(
+    /// The first of `changes` that one of `safeguards` refuses, and why.
+    pub(crate) fn first_unsafe(
         &self,
         changes: &[Op<'_>],
         safeguards: &[Safeguard],
-        is_user: impl Fn(&str) -> bool,
         exists: impl Fn(&str) -> bool,
-    ) -> Option<Objection> {
+    ) -> Option<(Hazard, usize)> {
         let view = self.index.view();
-        let adds_to_a_user = |op: &Op<'_>| match *op {
-            Op::Join { subject, group } => is_user(group) && !self.is_member(subject, group),
-            _ => false,
-        };
-        let joins = changes.iter().position(adds_to_a_user).map(|it| (Hazard::NotAGroup, it));
         let wanted = |safeguard| safeguards.contains(&safeguard).then_some(());
         let unknown = || {
             wanted(Safeguard::UnknownSubject)?;
-            let unknown =
-                first_unknown(view, changes, exists).map(|it| (Hazard::UnknownSubject, it));
-            unknown.or_else(|| Some((Hazard::MereObject, self.first_mere_object(changes)?)))
+            Some((Hazard::UnknownSubject, first_unknown(view, changes, exists)?))
         };
         let lifts = || {
             wanted(Safeguard::LiftsLockout)?;
             let unblocking = || Some((Hazard::LiftsBlock, self.first_unblocking(changes)?));
             first_lift(view, changes).or_else(unblocking)
         };
-        let (hazard, change) =
-            joins.or_else(|| self.first_unfit(changes)).or_else(unknown).or_else(lifts)?;
-        Some(Objection { hazard, change: change as u32 })
+        unknown().or_else(lifts)
     }
 
-    /// The first suspension of a [mere object](is_mere_object) that the request gives no member.
-    fn first_mere_object(&self, ops: &[Op<'_>]) -> Option<usize> {
-        let is_typed = |op: &Op<'_>| matches!(op, Op::Suspend { subject } if subject.contains('/'));
-        let reverse =
-            (self.has_stores() && ops.iter().any(is_typed)).then(|| self.reverse.pin())?;
-        let (views, mut joined) = ([self.index.view(), reverse.view()], HashSet::default());
-        ops.iter().position(|op| match *op {
-            Op::Join { group, .. } => {
-                joined.insert(group);
-                false
-            }
-            Op::Suspend { subject } if !joined.contains(subject) => {
-                views[0].id(Space::Subject, subject).is_some_and(|id| is_mere_object(views, id))
-            }
-            _ => false,
-        })
-    }
-
-    /// The first `leave` that deletes a bound tuple through which a block may reach its user.
+    /// The first `leave`, or the unbinding, that deletes a bound tuple through which a block may reach its user.
     fn first_unblocking(&self, ops: &[Op<'_>]) -> Option<usize> {
         if let [Op::BindGroups { store, relation: None }] = *ops {
             let labels = self.stores.bindings.get(&self.stores.find(store)?.id)?.labels;
@@ -198,20 +97,6 @@ impl Ledger {
     }
 }
 
-/// Whether `subject` is an object of tuples, such as a team, and neither a user nor anything in the
-/// directory. A suspension does not follow tuples, so it would reach none of that team.
-pub(crate) fn is_mere_object([index, reverse]: [View<'_>; 2], subject: Id) -> bool {
-    let has = |relation: Relation| {
-        let view = if relation.is_forward() { index } else { reverse };
-        view.edges(relation, subject).next().is_some()
-    };
-    let is_no_user = |name: String| TypedId::of_subject(&name).is_some_and(|it| it.kind != "user");
-    subject.0 < index.id_limit(Space::Subject)
-        && [Relation::Users, Relation::Usersets, Relation::Shares].into_iter().any(has)
-        && ![Relation::Grants, Relation::Groups, Relation::Members].into_iter().any(has)
-        && index.name(Space::Subject, subject).is_some_and(is_no_user)
-}
-
 /// The first change that would lock out a name which neither the state nor an earlier change has.
 fn first_unknown(view: View<'_>, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) -> Option<usize> {
     let locks = |op: &Op<'_>| matches!(op, Op::Suspend { .. } | Op::RevokeAll { .. });
@@ -221,9 +106,10 @@ fn first_unknown(view: View<'_>, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) 
             Op::Grant { grant, .. } => introduced.extend([grant.subject]),
             Op::Join { subject, group } => introduced.extend([subject, group]),
             Op::Suspend { subject } | Op::RevokeAll { subject } => {
-                let is_known =
-                    view.id(Space::Subject, subject).is_some_and(|id| !is_vacated(view, id));
-                return !(is_known || introduced.contains(subject) || exists(subject));
+                let is_held =
+                    |it: &str| view.id(Space::Subject, it).is_some_and(|id| !is_vacated(view, id));
+                let is_known = |it: &str| is_held(it) || introduced.contains(it) || exists(it);
+                return !covered(subject).any(|name| is_known(&name));
             }
             _ => {}
         }
@@ -279,8 +165,8 @@ type Time = u32;
 struct Draft<'a> {
     view: View<'a>,
     deactivated: Id,
-    /// Since when each subject that the request suspends or resumes is suspended, if it ends up so.
-    suspensions: HashMap<Id, Option<Time>>,
+    /// Since when each suspension that the request makes or ends is there, if it is in the end.
+    suspensions: HashMap<Edge, Option<Time>>,
     joined: HashMap<Id, Vec<(Id, Time)>>,
     /// When a member last left a group.
     left: HashMap<(Id, Id), Time>,
@@ -293,12 +179,12 @@ struct Draft<'a> {
 impl<'a> Draft<'a> {
     fn of(view: View<'a>, ops: &[Op<'a>]) -> Self {
         let mut fresh = HashMap::default();
-        let mut id = |name: &'a str| {
+        let mut id = |name: Cow<'a, str>| {
             let unused = Id(view.id_limit(Space::Subject) + fresh.len() as u32);
-            view.id(Space::Subject, name).unwrap_or_else(|| *fresh.entry(name).or_insert(unused))
+            view.id(Space::Subject, &name).unwrap_or_else(|| *fresh.entry(name).or_insert(unused))
         };
         let (suspensions, joined, left, emptied, leavers) = Default::default();
-        let deactivated = id(DEACTIVATED);
+        let deactivated = id(DEACTIVATED.into());
         let mut draft = Self { view, deactivated, suspensions, joined, left, emptied, leavers };
         let mut times = 1..;
         for ops in ops.chunks(STRIDE) {
@@ -308,33 +194,44 @@ impl<'a> Draft<'a> {
         draft
     }
 
-    fn push(&mut self, op: &Op<'a>, time: Time, mut id: impl FnMut(&'a str) -> Id) {
+    fn push(&mut self, op: &Op<'a>, time: Time, mut id: impl FnMut(Cow<'a, str>) -> Id) {
         match *op {
             Op::Suspend { subject } => {
-                let subject = id(subject);
-                self.suspensions.insert(subject, self.suspended_since(subject).or(Some(time)));
+                for edge in suspensions::edges_of(subject, id) {
+                    self.suspensions.insert(edge, self.since(edge).or(Some(time)));
+                }
             }
-            Op::Resume { subject } => drop(self.suspensions.insert(id(subject), None)),
+            Op::Resume { subject } => {
+                let edges = suspensions::edges_of(subject, id);
+                self.suspensions.extend(edges.into_iter().map(|edge| (edge, None)));
+            }
             Op::Join { subject, group } => {
-                self.joined.entry(id(subject)).or_default().push((id(group), time));
+                self.joined.entry(id(subject.into())).or_default().push((id(group.into()), time));
             }
             Op::Leave { subject, group } => {
-                let (subject, group) = (id(subject), id(group));
+                let subject = id(subject.into());
+                let group = id(group.into());
                 self.left.insert((subject, group), time);
                 self.leavers.extend((group != self.deactivated).then_some((subject, time)));
             }
             Op::RevokeAll { subject } => {
-                let subject = id(subject);
-                self.emptied.insert(subject, time);
-                self.leavers.push((subject, time));
+                for subject in covered(subject).map(id) {
+                    self.emptied.insert(subject, time);
+                    self.leavers.push((subject, time));
+                }
             }
             _ => {}
         }
     }
 
+    fn since(&self, suspension: Edge) -> Option<Time> {
+        let before = || self.view.contains(suspension).then_some(0);
+        self.suspensions.get(&suspension).copied().unwrap_or_else(before)
+    }
+
     fn suspended_since(&self, subject: Id) -> Option<Time> {
-        let before = || self.view.contains(Edge::suspension(subject)).then_some(0);
-        self.suspensions.get(&subject).copied().unwrap_or_else(before)
+        let both = [Edge::suspension(subject), Edge::covering_suspension(subject)];
+        both.into_iter().filter_map(|edge| self.since(edge)).min()
     }
 
     /// The groups that `member` is in at any time, and when it is in each.

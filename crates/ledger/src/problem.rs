@@ -59,11 +59,6 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
             ProblemKind::LiftsLockout,
             format!("a store's block reaches {name:?} through that group, and would be lifted"),
         ),
-        Hazard::MereObject => (
-            ProblemKind::UnknownSubject,
-            format!("only tuples give {name:?} members, and a suspension does not follow those; \
-                 suspend each member, or `join` them to it first"),
-        ),
         Hazard::MayLiftLockout => (
             ProblemKind::LiftsLockout,
             "there are too many memberships to tell whether a lock-out would end; split the request"

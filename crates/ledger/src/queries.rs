@@ -19,6 +19,7 @@ use inforce_index::{Edge, Id, Relation, Space, Verdict, View};
 pub(crate) use self::access::End;
 use crate::Pin;
 use crate::pin::name_of;
+use crate::suspensions::{is_suspended, suspended_name};
 
 impl Pin {
     fn view(&self) -> View<'_> {
@@ -52,7 +53,13 @@ impl Pin {
     /// The subject, or the nearest group of it, that is suspended.
     fn suspension(&self, subject: Id) -> Option<Id> {
         let groups = self.above(Space::Subject, subject);
-        groups.into_iter().find(|&group| self.view().contains(Edge::suspension(group)))
+        groups.into_iter().find(|&group| is_suspended(self.view(), group))
+    }
+
+    /// The name under which `subject` itself is suspended.
+    fn suspended_as(&self, subject: Id) -> Name {
+        let is_own = self.view().contains(Edge::suspension(subject));
+        suspended_name(self.name(Space::Subject, subject), is_own)
     }
 
     /// The grant that makes a check of `asked` allowed.

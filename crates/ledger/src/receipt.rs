@@ -15,7 +15,7 @@ mod tuples;
 
 use std::sync::mpsc::Receiver;
 
-use inforce_api::{Finding, Receipt};
+use inforce_api::{Covered, Finding, Receipt};
 use inforce_index::relate::{self, Scope};
 use inforce_index::{Id, Pinned, Relation};
 use inforce_model::Tuple;
@@ -27,7 +27,7 @@ use crate::batch::Batch;
 use crate::expiries::ExpiryByGrant;
 use crate::names::Names;
 use crate::stores::{Store, Stores};
-use crate::{Ledger, Op};
+use crate::{Ledger, Op, also_covered};
 
 /// The edges that each of a receipt's searches may read: some tens of milliseconds.
 const STEPS: usize = 200_000;
@@ -120,7 +120,7 @@ impl Baseline {
         let before = Overlay::new(view, reverse, &self.expiries, batch.stores);
         let after = before.after(&batch);
 
-        let mut receipt = Receipt::default();
+        let mut receipt = Receipt { also_covered: second_subjects(changes), ..Receipt::default() };
         receipt.unchanged.extend((0..).zip(&batch.altered).filter(|it| !it.1).map(|it| it.0));
         receipt.changed = (changes.len() - receipt.unchanged.len()) as u32;
         let mut claims = claims::claims(&after, &batch, changes);
@@ -148,6 +148,17 @@ impl Baseline {
         }
         receipt
     }
+}
+
+/// The subjects that `changes` cover without spelling them.
+fn second_subjects(changes: &[Op<'_>]) -> Vec<Covered> {
+    let of_change = |(change, op): (u32, &Op<'_>)| match *op {
+        Op::Suspend { subject } | Op::Resume { subject } | Op::RevokeAll { subject } => {
+            Some(Covered { change, subject: also_covered(subject)?.parse().ok()? })
+        }
+        _ => None,
+    };
+    (0..).zip(changes).filter_map(of_change).collect()
 }
 
 /// The store to which a request writes a model, and that model's JSON.

@@ -1,13 +1,50 @@
-//! Tests whether a subject is locked out, so that a suspended administrator loses their rights.
+//! Which names a lock-out covers, and whether a subject is locked out.
+
+use std::borrow::Cow;
 
 use foldhash::HashSet;
-use inforce_api::DEACTIVATED;
-use inforce_index::{Id, Pinned, Relation, Space, View};
+use inforce_api::{DEACTIVATED, Name};
+use inforce_index::{Edge, Id, Pinned, Relation, Space, View};
+use inforce_model::spellings;
 
 use crate::Ledger;
 
 /// The memberships that one walk may read: about 1 ms, and 100 times what anybody has above them.
 const MAX_STEPS: usize = 20_000;
+
+/// The subject that a `suspend`, `resume` or `revoke_all` of `name` covers besides `name` itself:
+/// `ana` for `user:ana`, and `team/night` for `team:night`. A wildcard is nobody.
+///
+/// No two names cover the same subject, so a `resume` undoes no other name's suspension.
+pub fn also_covered(name: &str) -> Option<Cow<'_, str>> {
+    let subject =
+        (name.contains(':') && !name.ends_with(":*")).then(|| spellings(name).nth(1))??;
+    let leads_back = spellings(&subject).any(|it| it == name);
+    leads_back.then_some(subject)
+}
+
+/// Every name that a lock-out of `name` covers.
+pub(crate) fn covered(name: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    std::iter::once(name.into()).chain(also_covered(name))
+}
+
+/// The edges that `suspend` of `name` adds, and `resume` removes. That of `name` itself is the last.
+pub(crate) fn edges_of<'a>(name: &'a str, mut id: impl FnMut(Cow<'a, str>) -> Id) -> Vec<Edge> {
+    let covering = also_covered(name).map(|subject| Edge::covering_suspension(id(subject)));
+    covering.into_iter().chain([Edge::suspension(id(name.into()))]).collect()
+}
+
+/// The name to `resume` for a suspended `subject`: its own if that `is_suspended`, or else the typed
+/// name that covers it.
+pub(crate) fn suspended_name(subject: Name, is_suspended: bool) -> Name {
+    let typed = spellings(&subject).nth(1).filter(|_| !is_suspended).and_then(|it| it.parse().ok());
+    typed.unwrap_or(subject)
+}
+
+/// Whether `subject` itself is suspended, under either of its names.
+pub(crate) fn is_suspended(view: View<'_>, subject: Id) -> bool {
+    view.edges(Relation::Suspended, subject).next().is_some()
+}
 
 /// Who is locked out at one position. It can be asked from any thread, while writes go on.
 #[derive(Clone)]
@@ -44,7 +81,7 @@ fn lock_out(view: View<'_>, subject: &str, ignored: Option<Id>) -> bool {
     let mut unvisited = Vec::from_iter(view.id(Space::Subject, subject));
     let mut seen = HashSet::from_iter(ignored);
     while let Some(next) = unvisited.pop() {
-        if view.edges(Relation::Suspended, next).next().is_some() {
+        if is_suspended(view, next) {
             return true;
         }
         for membership in view.edges(Relation::Groups, next) {

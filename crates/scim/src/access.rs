@@ -9,7 +9,9 @@ use std::cell::OnceCell;
 use inforce_api::{
     ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name,
 };
-use inforce_ledger::{Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, condition_bytes};
+use inforce_ledger::{
+    Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, also_covered, condition_bytes,
+};
 
 use crate::Error;
 
@@ -40,9 +42,12 @@ impl<'a> Access<'a> {
     }
 
     /// Whether no user may take `name`. Members share a name's grants and its lock-outs, and the
-    /// tokens of a deactivated administrator would work again once the name was active.
+    /// tokens of a deactivated administrator would work again once the name was active. Deleting a
+    /// user who is called `user:ana` would take all that `ana` holds.
     pub(crate) fn is_reserved(&self, name: &Name) -> bool {
-        self.has_members(name) || (self.is_deactivated(name) && (self.is_administrator)(name))
+        also_covered(name).is_some()
+            || self.has_members(name)
+            || (self.is_deactivated(name) && (self.is_administrator)(name))
     }
 
     pub(crate) fn has_members(&self, name: &Name) -> bool {

@@ -8,7 +8,7 @@ use inforce_ledger::{Fact, Ledger, Op, Pin, TupleKey};
 use inforce_model::{Label, Plan, Tuple};
 use inforce_protocol::Position;
 
-use super::{MAX_STARTS, apply, ledger_of};
+use super::{MAX_STARTS, apply, ledger_of, lock_out_starts};
 use crate::bloom::Probe;
 use crate::{ReadError, Reader};
 
@@ -49,13 +49,10 @@ impl Reader {
         let model = self.model_at(position, scope, present)?;
         let [user, object] =
             [question.user.object, question.object].map(|it| it.subject().to_owned());
-        let upward = |name: &String| {
-            [FactKind::Membership, FactKind::Suspension].map(|it| (it, name.clone())).to_vec()
-        };
         let onward = |it: &Fact<String>| {
-            if it.kind == FactKind::Membership { upward(&it.to) } else { Vec::new() }
+            if it.kind == FactKind::Membership { lock_out_starts(&it.to) } else { Vec::new() }
         };
-        let (lock_outs, is_whole) = self.walk(position, upward(&user), present, onward)?;
+        let (lock_outs, is_whole) = self.walk(position, lock_out_starts(&user), present, onward)?;
         if !is_whole {
             return Err(Unanswerable::TooComplex.into());
         }

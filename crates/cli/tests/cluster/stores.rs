@@ -473,3 +473,55 @@ async fn lists_explanations_and_the_trail_cover_stores_in_either_spelling() {
     says("audit --subject user:ana", "grant user:ana member group:night").await;
     says("audit --subject user:ana", "note: user:ana also covers ana").await;
 }
+
+#[tokio::test]
+async fn a_typed_name_locks_out_its_user_and_no_provider_can_take_one() {
+    let cluster = Cluster::start(1).await;
+    cluster.hospital(&["user:ana treats patient:1"]).await;
+    cluster.inforce("suspend user:ana").run().await.ended(0, "also covers ana");
+    assert!(!cluster.reads("ana", 1).await);
+    let suspended = Timestamp::now();
+    // The trail counts milliseconds, so the next change must come in a later one.
+    tokio::time::sleep(Duration::from_millis(2)).await;
+    cluster.inforce("resume ana").run().await.ended(0, "since user:ana is suspended");
+    cluster.inforce("resume user:ana").run().await.succeeded();
+    assert!(cluster.reads("ana", 1).await);
+    let past = format!("audit explain user:ana reader patient:1 --store h --at {suspended}");
+    cluster.inforce(&past).run().await.ended(1, "user:ana is suspended");
+
+    let namesake = json!({"userName": "user:ana"});
+    assert_eq!(cluster.provider().send(Method::POST, "Users", namesake).await.0, 409);
+}
+
+#[tokio::test]
+async fn a_name_that_two_stores_have_is_an_error_for_checks_queries_and_scopes() {
+    let cluster = Cluster::start(1).await;
+    cluster.hospital(&["user:ana treats patient:1"]).await;
+    let desk = cluster.appoint("desk", "--change-under tuples:h:*").await;
+    let create = cluster.http(0, Method::POST, "/stores").json(&json!({"name": "h"}));
+    let second = reply(create).await.1["id"].as_str().unwrap().to_owned();
+
+    let check = inforce("check user:ana reader patient:1 --store h --wait 30s --cache");
+    let mut commands = vec![check.arg(&cluster.server(0).cache)];
+    let others = [
+        "grant user:ana blocked patient:1 --store h",
+        "explain user:ana reader patient:1 --store h",
+        "audit explain user:ana reader patient:1 --store h --at 0s",
+        "export --store h",
+        "model show h",
+    ];
+    commands.extend(others.map(|it| cluster.inforce(it)));
+    for command in commands {
+        let ran = command.run().await;
+        assert!(ran.code != Some(0) && format!("{ran:?}").contains("several stores"), "{ran:?}");
+    }
+    for store in ["h", &second] {
+        let change = json!({"op": "delete_tuple", "store": store, "user": "user:ana", "relation": "treats", "object": "patient:1"});
+        let request = json!({"id": inforce_api::RequestId::random(), "changes": [change]});
+        let url = format!("{}/v1/changes", cluster.nodes()[0].url);
+        assert_eq!(reply(http(Method::POST, url).bearer_auth(&desk).json(&request)).await.0, 403);
+    }
+
+    cluster.inforce(&format!("store delete {second}")).run().await.succeeded();
+    assert!(cluster.reads("ana", 1).await);
+}

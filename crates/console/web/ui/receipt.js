@@ -53,6 +53,9 @@ export function receipt(reply, changes) {
         `${count(unchecked.length, "change")} not followed to the end`,
         "Access may remain, and more people may be reached, than is said here.",
       ),
+    (reply.also_covered ?? [])
+      .slice(0, LISTED)
+      .map((it) => h("p", subject(it.change), " also covers ", subjectLink(it.subject), ".")),
     tally(reply, tense),
   ];
 }

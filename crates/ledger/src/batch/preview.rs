@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use inforce_index::relate::Terms;
 use inforce_index::{Edge, Id, Relation, Space};
 
-use super::{Batch, Presence, Step};
+use super::{Batch, Presence, Step, UNASKED};
 use crate::Op;
 use crate::expiries::ExpiryByGrant;
 use crate::stores::Stores;
@@ -29,7 +29,7 @@ pub(crate) struct Preview<'a> {
 impl<'a> Batch<'a> {
     /// What the batch would do. `ops` are its changes, and `expiries` those of the state before.
     pub(crate) fn preview(mut self, ops: &[Op<'_>], expiries: &ExpiryByGrant) -> Preview<'a> {
-        let asked = self.steps.clone();
+        let asked = self.steps.iter().filter(|step| step.change != UNASKED).copied().collect();
         let altered = self.altered(ops, expiries);
         let mut last = self.last_steps();
         last.sort_by_key(|step| step.edge);
@@ -50,6 +50,10 @@ impl<'a> Batch<'a> {
             let mut terms = self.terms_before(edge);
             for of_one_change in steps.chunk_by(|one, other| one.change == other.change) {
                 let Step { outcome, change, .. } = of_one_change[of_one_change.len() - 1];
+                if change == UNASKED {
+                    presence = outcome;
+                    continue;
+                }
                 let written =
                     terms_in(&ops[change as usize]).filter(|_| outcome != Presence::Absent);
                 let is_tuple = matches!(edge.relation, Relation::Objects | Relation::Usersets);

@@ -57,7 +57,7 @@ impl Pin {
         let page = self.access(window, is_late);
         let ids = page.covers.iter().filter_map(|name| self.view().id(Space::Subject, name));
         let suspended = ids.filter_map(|id| self.suspension(id)).next();
-        AccessPage { suspended: suspended.map(|id| self.name(Space::Subject, id)), ..page }
+        AccessPage { suspended: suspended.map(|id| self.suspended_as(id)), ..page }
     }
 
     /// Who may do what to a resource. Groups are listed beside their members.

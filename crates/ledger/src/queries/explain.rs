@@ -41,7 +41,7 @@ impl Pin {
         let subject = self.view().id(Space::Subject, subject)?;
         let suspended = self.suspension(subject)?;
         Some(Because::Suspended {
-            suspended: self.name(Space::Subject, suspended),
+            suspended: self.suspended_as(suspended),
             groups: self.chain(Space::Subject, subject, suspended),
         })
     }

@@ -12,6 +12,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 
 use super::upward;
 use crate::Pin;
+use crate::suspensions::covered;
 
 impl Pin {
     /// The facts around one subject, resource or action.
@@ -38,7 +39,7 @@ impl Pin {
         let reach = granted.map(|(granted, onward)| self.reach(&sources, granted, onward));
         Profile {
             position: self.position,
-            suspended: suspended.map(|id| self.name(space, id)),
+            suspended: suspended.map(|id| self.suspended_as(id)),
             also_spelled,
             above: self.sample_names(space, neighbours(upward(space))),
             below: self.sample_names(space, neighbours(downward)),
@@ -68,7 +69,7 @@ impl Pin {
     /// Who would be locked out if some subjects were suspended, and out of what.
     pub fn impact(&self, ImpactRequest { subjects }: &ImpactRequest) -> Impact {
         let ids = |name: &Name| {
-            name.spellings().into_iter().filter_map(|it| self.view().id(Space::Subject, &it))
+            Vec::from_iter(covered(name).filter_map(|it| self.view().id(Space::Subject, &it)))
         };
         let locked_out = self.closure(Members, subjects.iter().flat_map(ids).collect());
         let teams: HashSet<Id> =
@@ -92,7 +93,7 @@ impl Pin {
             tuples: tuples().count(),
             objects: self.sample_names(Space::Subject, Vec::from_iter(objects)),
             teams: self.sample_names(Space::Subject, Vec::from_iter(teams)),
-            unknown: sample(subjects.iter().filter(|name| ids(name).next().is_none()), Name::clone),
+            unknown: sample(subjects.iter().filter(|name| ids(name).is_empty()), Name::clone),
         }
     }
 

@@ -10,6 +10,7 @@ use super::Unchecked;
 use super::above::Above;
 use super::overlay::Overlay;
 use crate::queries::upward;
+use crate::suspensions::suspended_name;
 
 /// The names that one search may spell out, each with [`NAME_OVERHEAD`] added.
 const PATH_BYTES: usize = 256 << 10;
@@ -184,7 +185,8 @@ impl<'a> Paths<'a> {
                 (Some(self.grant(asked)?), because)
             }
             Path::Suspended { subject, suspended } => {
-                let name = self.name(Space::Subject, suspended)?;
+                let is_own = self.state.contains(Edge::suspension(suspended));
+                let name = suspended_name(self.name(Space::Subject, suspended)?, is_own);
                 let groups = self.chain(Space::Subject, subject, suspended)?;
                 (None, Because::Suspended { suspended: name, groups })
             }

@@ -19,7 +19,9 @@ pub(super) fn summary(reply: &ChangesReply, changes: &[Change]) -> Option<String
     let people = people_reached.map(|people| {
         format!("locks out {at_least}{people} {}", if people == 1 { "person" } else { "people" })
     });
-    let parts: Vec<_> = counts.into_iter().chain(people).collect();
+    let covered = reply.receipt.iter().flat_map(|it| &it.also_covered).take(SHOWN);
+    let covered = covered.map(|it| format!("also covers {}", harmless(&it.subject)));
+    let parts: Vec<_> = counts.into_iter().chain(covered).chain(people).collect();
     (!parts.is_empty()).then(|| parts.join("; "))
 }
 

@@ -9,6 +9,7 @@ import { button } from "../../ui/form.js";
 import { card, chips, heading, notice } from "../../ui/layout.js";
 import { loading } from "../../ui/loading.js";
 import { name, resourceLink, roleLink, subjectLink } from "../../ui/name.js";
+import { subjectOf } from "../../ui/tuple.js";
 import * as changes from "./changes.js";
 import { reach } from "./reach.js";
 import { access, accessInStores, grants, tuples } from "./tables.js";
@@ -111,7 +112,8 @@ function alsoSpelled({ show }, other) {
 }
 
 function suspended(own, cause) {
-  const through = cause !== own && ["The group ", subjectLink(cause), " is suspended. "];
+  const what = subjectOf(cause) === own ? "Its other name " : "The group ";
+  const through = cause !== own && [what, subjectLink(cause), " is suspended. "];
   return notice("warn", "Suspended", through, "Every check is denied, whatever is held below.");
 }
 

@@ -125,7 +125,8 @@ fn nobody_has_one_groups_access_without_anothers_block_while_a_view_fills_or_emp
         node.sweeps = 0;
         while node.ledger.needs_sweep() {
             for joiner in joiners.by_ref().take(2) {
-                node.send(json!([join(&joiner, "group/ward")])).unwrap();
+                let changes = json!([leave(&joiner, "group/none"), join(&joiner, "group/ward")]);
+                assert_eq!(node.receipt(changes).unchanged, [0]);
                 let treats = node.check(&format!("user:{joiner} treats patient:1"));
                 assert!(relation.is_none() || treats == Ok(true), "{joiner} joined in vain");
                 assert!(!node.reads(&joiner), "{joiner}");

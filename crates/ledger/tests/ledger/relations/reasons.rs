@@ -44,7 +44,7 @@ fn words(because: &Because) -> String {
 }
 
 impl Node {
-    fn explain(&self, question: &str) -> String {
+    pub(super) fn explain(&self, question: &str) -> String {
         words(&self.ledger.pin().explain_in(Scope::new("s"), tuple(question)).unwrap().because)
     }
 
@@ -66,7 +66,7 @@ impl Node {
         }
     }
 
-    fn receipt(&mut self, changes: Value) -> Receipt {
+    pub(super) fn receipt(&mut self, changes: Value) -> Receipt {
         let request =
             WriteRequest::new(serde_json::from_value::<Vec<Change>>(changes.clone()).unwrap());
         let ops = Request::new(&request, "root").changes;
@@ -232,7 +232,7 @@ fn revoke_all(subject: &str) -> Value {
 }
 
 #[test]
-fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_object() {
+fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_an_unknown_name() {
     let mut node = bound_hospital();
     let firms = ["firm#member: [user]", "chart#owner: [firm]"];
     node.model(&Model::parse(&[&HOSPITAL[..], &firms].concat()).json()).unwrap();
@@ -243,7 +243,8 @@ fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_a_mere_obj
         (membership("leave", "group/nights", "group/agency"), Some(Hazard::LiftsBlock)),
         (membership("leave", "bo", "group/nights"), None),
         (membership("leave", "ana", "group/ward"), None),
-        (suspend("firm/x"), Some(Hazard::MereObject)),
+        (suspend("firm:x"), None),
+        (suspend("user:nobody"), Some(Hazard::UnknownSubject)),
         (suspend("group/ward"), None),
         (suspend("bo"), None),
     ];

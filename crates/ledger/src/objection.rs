@@ -1,0 +1,105 @@
+//! Why the ledger refuses a request. Stores and safeguards each judge their own part.
+
+use inforce_api::Safeguard;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ledger, Op};
+
+/// What is wrong with a change. The order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hazard {
+    // Lock-outs and groups.
+    /// The change would lock out a name that nothing mentions.
+    UnknownSubject,
+    /// The change would end a lock-out as a side effect.
+    LiftsLockout,
+    /// The change might end a lock-out, but there are too many memberships to tell.
+    MayLiftLockout,
+    /// The change would take somebody out of a group through which a block reaches them.
+    LiftsBlock,
+    /// The change would give members to an identity provider's user, who could then lock them out.
+    NotAGroup,
+
+    // Stores and models.
+    /// A change to a store or a model is not the only one of its request.
+    NotAlone,
+    /// No store answers to that id or name.
+    NoStore,
+    /// Several stores have that name.
+    AmbiguousStore,
+    /// Another store answers to that name, or it is spelled like an id.
+    NameTaken,
+    /// The id is in use.
+    IdTaken,
+    /// There would be too many stores, or too many labels in one.
+    Full,
+    /// The store has no such model, or none at all.
+    NoModel,
+    /// Retiring the newest model would put an older one in force.
+    NewestModel,
+    /// The model does not compile.
+    InvalidModel,
+    /// The change must wait for a sweep. This outcome is not remembered.
+    Copying,
+    /// That relation cannot follow the directory, or too many stores do.
+    CannotBind,
+    /// The relation to bind has tuples already.
+    HasTuples,
+
+    // Tuples.
+    /// The tuple is misspelled.
+    MalformedTuple,
+    /// The model does not define the tuple's relation for its object's type.
+    UnknownRelation,
+    /// The relation does not admit that kind of user.
+    UserNotAdmitted,
+    /// The relation admits that kind of user only with a condition.
+    NeedsCondition,
+    /// The tuple puts a userset in itself.
+    ImplicitTuple,
+    /// A strict write found its tuple there.
+    TupleExists,
+    /// A strict deletion did not find its tuple.
+    NoTuple,
+    /// The relation does not admit that kind of user with that condition.
+    ConditionNotAdmitted,
+    /// The tuple's context names something that is no parameter of its condition.
+    UnknownParameter,
+    /// The tuple's context gives a parameter a value of another type.
+    MistypedParameter,
+    /// The request writes too many conditions, or too much context.
+    TooManyConditions,
+    /// The tuple's relation follows the directory.
+    Bound,
+}
+
+/// Why a request is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Objection {
+    /// What is wrong.
+    pub hazard: Hazard,
+    /// With which change, counted from 0.
+    pub change: u32,
+}
+
+impl Ledger {
+    /// Why `changes` must be refused, if they must. `is_user` knows the identity provider's users,
+    /// past and present. `exists` knows the people who exist even while they hold nothing.
+    pub fn objection(
+        &self,
+        changes: &[Op<'_>],
+        safeguards: &[Safeguard],
+        is_user: impl Fn(&str) -> bool,
+        exists: impl Fn(&str) -> bool,
+    ) -> Option<Objection> {
+        let adds_to_a_user = |op: &Op<'_>| match *op {
+            Op::Join { subject, group } => is_user(group) && !self.is_member(subject, group),
+            _ => false,
+        };
+        let joins = changes.iter().position(adds_to_a_user).map(|it| (Hazard::NotAGroup, it));
+        let (hazard, change) = joins
+            .or_else(|| self.first_unfit(changes))
+            .or_else(|| self.first_unsafe(changes, safeguards, exists))?;
+        Some(Objection { hazard, change: change as u32 })
+    }
+}
