@@ -433,8 +433,9 @@ async fn a_store_is_exported_and_imported_whole_and_watched() {
     });
     old.write(many.map(|it| serde_json::from_value(it).unwrap())).await;
     let export = old.inforce("export --store h").run().await.succeeded();
+    assert!(export.lines().nth(3).unwrap().contains("bind_groups"), "the binding precedes tuples");
     assert!(
-        export.lines().nth(3).unwrap().contains(r#""relation":"blocked""#),
+        export.lines().nth(4).unwrap().contains(r#""relation":"blocked""#),
         "blocks come first"
     );
     new.inforce("import -").feed(&format!("{export}{{}}\n")).await.ended(2, "line 25008");
@@ -487,7 +488,7 @@ async fn a_typed_name_locks_out_its_user_and_no_provider_can_take_one() {
     cluster.inforce("resume user:ana").run().await.succeeded();
     assert!(cluster.reads("ana", 1).await);
     let past = format!("audit explain user:ana reader patient:1 --store h --at {suspended}");
-    cluster.inforce(&past).run().await.ended(1, "user:ana is suspended");
+    cluster.inforce(&past).run().await.ended(0, "user:ana is suspended");
 
     let namesake = json!({"userName": "user:ana"});
     assert_eq!(cluster.provider().send(Method::POST, "Users", namesake).await.0, 409);
