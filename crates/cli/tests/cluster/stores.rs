@@ -218,10 +218,12 @@ async fn a_deleted_group_leaves_its_members_its_blocks_and_nothing_else() {
     let clear = cluster.inforce("revoke user:bo member").arg("group:Team bo").arg("--store=h");
     clear.run().await;
     assert!(cluster.reads("bo", 1).await);
-    for (user, patient, code) in [("bo", 1, 1), ("ana", 1, 0), ("ana", 2, 1)] {
+    for (user, patient, answer) in
+        [("bo", 1, "denied at"), ("ana", 1, "allowed at"), ("ana", 2, "denied at")]
+    {
         let past =
             format!("audit explain user:{user} reader patient:{patient} --store h --at {now}");
-        cluster.inforce(&past).run().await.ended(code, "");
+        cluster.inforce(&past).run().await.ended(0, answer);
     }
 }
 

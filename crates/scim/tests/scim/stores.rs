@@ -1,0 +1,114 @@
+//! What the provider's deletions and renames do under a model in which a permission also denies.
+
+use inforce_index::relate::Scope;
+use inforce_model::Tuple;
+use inforce_scim::{Id, Kind, Operation};
+use serde_json::{Value, json};
+
+use crate::harness::Hospital;
+
+/// Whether somebody may prescribe, and whether they may verify.
+const PRESCRIBES: [bool; 2] = [true, false];
+const VERIFIES: [bool; 2] = [false, true];
+const NEITHER: [bool; 2] = [false, false];
+
+/// Everybody may verify, unless they may prescribe. Nobody is a prescriber yet.
+fn pharmacy(is_bound: bool) -> Hospital {
+    let this = json!({"this": {}});
+    let kinds = json!([{"type": "user"}, {"type": "group", "relation": "member"}]);
+    let people = json!({"directly_related_user_types": kinds});
+    let everybody = json!({"directly_related_user_types": [{"type": "user", "wildcard": {}}]});
+    let prescriber = json!({"computedUserset": {"relation": "prescriber"}});
+    let verifier = json!({"difference": {"base": this, "subtract": prescriber}});
+    let model = json!({"schema_version": "1.1", "type_definitions": [
+        {"type": "user"},
+        {"type": "group", "relations": {"member": this}, "metadata": {"relations": {"member": people}}},
+        {"type": "ward",
+         "relations": {"prescriber": this, "verifier": verifier},
+         "metadata": {"relations": {"prescriber": people, "verifier": everybody}}},
+    ]});
+    let mut hospital = Hospital::new();
+    hospital.change(json!({"op": "create_store", "name": "s"}));
+    hospital.change(json!({"op": "write_model", "store": "s", "definition": model}));
+    if is_bound {
+        hospital.change(json!({"op": "bind_groups", "store": "s", "relation": "member"}));
+    }
+    hospital.change(tuple("user:*", "verifier", "ward:4"));
+    hospital
+}
+
+fn tuple(user: &str, relation: &str, object: &str) -> Value {
+    json!({"op": "write_tuple", "store": "s", "user": user, "relation": relation, "object": object})
+}
+
+impl Hospital {
+    fn duties(&self, user: &str) -> [bool; 2] {
+        let user = format!("user:{user}");
+        ["prescriber", "verifier"].map(|relation| {
+            let question = Tuple::parse(&user, relation, "ward:4").unwrap();
+            self.ledger.pin().relates(Scope::new("s"), question, &mut ()).unwrap()
+        })
+    }
+
+    fn group_of(&mut self, name: &str, member: Id) -> Id {
+        let members = json!([{"value": member.to_string()}]);
+        self.create(Kind::Group, json!({"displayName": name, "members": members})).unwrap()
+    }
+
+    fn rename_to(&mut self, id: Id, attribute: &str, name: &str) {
+        self.patch(id, json!([{"op": "replace", "path": attribute, "value": name}])).unwrap();
+    }
+}
+
+#[test]
+fn a_deleted_users_namesake_inherits_the_block_and_not_the_permission() {
+    let mut hospital = pharmacy(false);
+    let doctor = hospital.user("jsmith");
+    hospital.change(tuple("user:jsmith", "prescriber", "ward:4"));
+    assert_eq!(hospital.duties("jsmith"), PRESCRIBES);
+    hospital.apply(&Operation::Delete(doctor)).unwrap();
+    let porter = hospital.user("jsmith");
+    assert_eq!(hospital.duties("jsmith"), NEITHER);
+
+    // A rename neither sheds the tombstone nor revives it.
+    hospital.rename_to(porter, "userName", "john");
+    hospital.user("jsmith");
+    assert_eq!([hospital.duties("john"), hospital.duties("jsmith")], [NEITHER, VERIFIES]);
+}
+
+#[test]
+fn a_deleted_group_gives_nothing_to_its_members_or_to_a_namesakes() {
+    for is_bound in [true, false] {
+        let mut hospital = pharmacy(is_bound);
+        let ana = hospital.user("ana");
+        let locums = hospital.group_of("locums", ana);
+        if !is_bound {
+            hospital.change(tuple("user:ana", "member", "group:locums"));
+        }
+        hospital.change(tuple("group:locums#member", "prescriber", "ward:4"));
+        assert_eq!(hospital.duties("ana"), PRESCRIBES);
+        hospital.apply(&Operation::Delete(locums)).unwrap();
+        assert_eq!([hospital.duties("ana"), hospital.duties("cy")], [NEITHER, VERIFIES]);
+
+        // Nor does a grant to the next group of that name reach the members of the last.
+        let bo = hospital.user("bo");
+        hospital.group_of("locums", bo);
+        assert_eq!(hospital.duties("bo"), if is_bound { NEITHER } else { VERIFIES });
+        hospital.change(tuple("group:locums#member", "prescriber", "ward:4"));
+        assert_eq!(hospital.duties("ana"), NEITHER);
+    }
+}
+
+#[test]
+fn a_renamed_group_keeps_the_tombstone_of_a_removed_member() {
+    let mut hospital = pharmacy(true);
+    let ana = hospital.user("ana");
+    let locums = hospital.group_of("locums", ana);
+    hospital.change(json!({"op": "join", "subject": "group/locums", "group": "group/doctors"}));
+    hospital.change(tuple("group:doctors#member", "prescriber", "ward:4"));
+    hospital.change(json!({"op": "revoke_all", "subject": "ana"}));
+    for name in ["Night locums", "agency"] {
+        hospital.rename_to(locums, "displayName", name);
+        assert_eq!(hospital.duties("ana"), NEITHER, "{name}");
+    }
+}
