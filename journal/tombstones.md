@@ -43,6 +43,13 @@ Both err towards denying, and an administrator can clear them.
 | How is it exported? | As `write_tuple` with a flag. | A write and then a `revoke_all` would grant in between, and would take the person's live tuples too. |
 | What if no imported model subtracts it? | Its kind is marked as able to deny. | The model that did may come back. |
 
+## How it was checked
+
+`inforce-lab verify` has a reference model of its own, which now counts a removed tuple only under an odd number of exclusions. A run of 60 s with 58 faults passed.
+To see that the run had put tombstones to the test, we judged the same records by two wrong models. One that forgets them found 1,194 wrong answers, and one that keeps them live found 2,181.
+
+We did not time bursts. Each write or deletion of a tuple that can deny takes one more step in the batch, and a grant takes none.
+
 ## What we had not foreseen
 
 Groups from a provider often have spaces in their names, which no tuple can spell. Their live tuples need no export, since a binding makes them again from the directory.
