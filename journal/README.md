@@ -58,6 +58,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Relations](relations.md) | How do OpenFGA's models run on the same shared memory, with no new format? |
 | [Tombstones](tombstones.md) | How does removing a person give no access, and leave none? |
 | [OpenFGA's API](openfga.md) | How are clients that retry without an id kept from undoing a revocation, and how is a list made? |
+| [Lists that cover stores](lists-cover-stores.md) | How does a list say "no access" only when that is true, at a bounded cost? |
 | [Conditions](conditions.md) | Where does a tuple's context live, and how is a hostile expression kept from stalling a server? |
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |

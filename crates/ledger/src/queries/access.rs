@@ -89,8 +89,8 @@ impl Pin {
     }
 }
 
-/// Each method returns the next page's cursor, if this page ends within what it adds.
 impl Pager<'_> {
+    /// Returns the next page's cursor if this page ends among the grants. The next 2 do likewise.
     fn add_grants(&mut self) -> Option<Cursor> {
         let Window { about, after, limit, only_stores, .. } = self.window;
         if only_stores || after.is_some_and(|after| after.store.is_some()) {
@@ -148,9 +148,7 @@ impl Pager<'_> {
         }
         cursor(last).filter(|_| found.is_cut)
     }
-}
 
-impl Pager<'_> {
     fn decide(&self, scope: Scope<'_>, check: &Grant) -> Result<bool, Unanswerable> {
         let question = Tuple::parse(&check.subject, &check.action, &check.resource)?;
         self.pin.relates(scope, question, &mut ())

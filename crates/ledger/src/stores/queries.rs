@@ -21,8 +21,7 @@ impl Pin {
 
     /// The name of a store if that finds it, and otherwise its id.
     pub(crate) fn key_of(&self, store: &Store) -> StoreName {
-        let is_named = self.store(&store.name).is_ok_and(|it| it.id == store.id);
-        let key = if is_named { &store.name } else { &store.id };
+        let key = if self.stores.answers_to_name(store) { &store.name } else { &store.id };
         key.parse().expect("names are validated before the log")
     }
 
@@ -172,8 +171,8 @@ impl Pin {
         let StoredTuple {
             user, relation, object, condition, can_deny, can_grant, is_bound, ..
         } = stored;
-        let named = self.stores.find(&stored.store).filter(|it| self.stores.answers_to_name(it));
-        let store = named.map_or(stored.store, |store| store.name.clone());
+        let store = self.stores.find(&stored.store);
+        let store = store.map_or(stored.store, |store| self.key_of(store).to_string());
         let expires_at = stored.expires_unix_ms.map(time);
         let tuple = HeldTuple { user, relation, object, expires_at, condition };
         ListedTuple { store, tuple, can_deny, can_grant, is_bound }

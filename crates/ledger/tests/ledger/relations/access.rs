@@ -34,7 +34,7 @@ fn hospital() -> Node {
     node
 }
 
-fn permissions(
+pub(super) fn permissions(
     node: &Node,
     subject: &str,
     limit: usize,
@@ -52,7 +52,7 @@ fn permissions(
     })
 }
 
-fn holders(node: &Node, resource: &str, action: &str, limit: usize) -> Vec<String> {
+pub(super) fn holders(node: &Node, resource: &str, action: &str, limit: usize) -> Vec<String> {
     lines(|after| {
         let query = HoldersQuery {
             resource: name(resource),

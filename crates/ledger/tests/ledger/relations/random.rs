@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
+use super::access::{holders, permissions};
 use super::naive::{Model, NO, Rule, UNDECIDED, YES, condition};
 use super::{Node, change, given, parts};
 
@@ -392,4 +393,36 @@ fn random_lists_and_pages_agree_with_a_naive_evaluator() {
     }
     println!("{listed} entries of lists, {paged} of pages");
     assert!(listed.min(paged) > 5_000, "too narrow a test");
+}
+
+#[test]
+fn random_permissions_and_holders_agree_with_a_naive_evaluator() {
+    let objects = TYPES.map(|kind| IDS.map(|id| format!("{kind}:{id}"))).concat();
+    let mut compared = 0;
+    for seed in 0..1_000 {
+        let mut history = History::new(seed, false);
+        history.write_model();
+        (0..80).for_each(|_| history.write_or_delete());
+        let user = history.user();
+        let History { node, models, tuples, .. } = &history;
+        let allowed = models[0].1.allowed(tuples, &objects, &user);
+        let of_user = permissions(node, &user, 3, &|| false);
+        for (object, relation) in objects.iter().flat_map(|it| RELATIONS.map(|r| (it, r))) {
+            let row = format!("s: {user} {relation} {object}");
+            let is_own = user.starts_with(&format!("{object}#"));
+            let expected = allowed.contains(&format!("{object}#{relation}")) && !is_own;
+            let says = |lines: &[String], row: &str| {
+                let is_left_out = lines.contains(&format!("{row} is too_complex"));
+                (!is_left_out).then(|| lines.iter().any(|line| line == row))
+            };
+            assert_ne!(says(&of_user, &row), Some(!expected), "seed {seed}: {row}");
+            let of_object = holders(node, object, relation, 3);
+            let wildcard = says(&of_object, &format!("s: user:* {relation} {object}"));
+            let may_stand_in = expected && user.starts_with("user:") && wildcard != Some(false);
+            let is_right = may_stand_in || says(&of_object, &row) != Some(!expected);
+            assert!(is_right, "seed {seed}: {row}");
+            compared += usize::from(expected);
+        }
+    }
+    assert!(compared > 300, "too narrow a test: {compared}");
 }
