@@ -176,6 +176,9 @@ pub struct NamesPage {
     pub position: Position,
     /// The names.
     pub names: Vec<Name>,
+    /// The other spellings of `prefix` and `contains`, which match too: `ana` for `user:ana`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_sought: Vec<String>,
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<Name>,

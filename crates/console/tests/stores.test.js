@@ -244,7 +244,7 @@ test("previews, profiles and the trail cover what tuples give", async ({ page, c
 
   await visit(page, "resource", { name: "patient/1" });
   await expect(section(page, "Who can reach it in stores")).toContainText(
-    "user:corareadercove allows it",
+    "user:corareaderuser:cora has this in cove",
   );
   await visit(page, "subject", { name: "user:cora" });
   await expect(page.getByText("Also spelled cora")).toBeVisible();
@@ -276,7 +276,7 @@ test("previews, profiles and the trail cover what tuples give", async ({ page, c
   await cluster.write([{ op: "bind_groups", store: "cove", relation: "member" }]);
   await addToGroup();
   await expect(preview(page)).toContainText(/The group gives, in the store cove.*hospital:annex/);
-  await expect(preview(page)).not.toContainText("gives nothing");
+  await expect(preview(page)).not.toContainText(/gives nothing|new name/);
   await expectAccessible(page);
   await cluster.write([{ op: "bind_groups", store: "cove" }]);
 });

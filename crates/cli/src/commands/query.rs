@@ -185,6 +185,11 @@ async fn show_names(mut query: NamesQuery, connection: &Connection, output: Outp
     let client = connection.client()?;
     loop {
         let page = client.names(&query).await?;
+        let is_typed = query.prefix.contains(':') || query.contains.contains(':');
+        if is_typed && query.after.is_none() && !page.also_sought.is_empty() {
+            let others = Vec::from_iter(page.also_sought.iter().map(|text| harmless(text)));
+            warn(format_args!("note: this also covers {}", others.join(" ")));
+        }
         if output == Output::Json || !page.names.is_empty() {
             let lines = Vec::from_iter(page.names.iter().map(|name| one_line(name)));
             output.show(&page, lines.join("\n"))?;

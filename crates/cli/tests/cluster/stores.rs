@@ -467,6 +467,10 @@ async fn lists_explanations_and_the_trail_cover_stores_in_either_spelling() {
         says(&format!("{question} --action reader"), "reader  patient:1  in store h").await;
     }
     says("holders patient:1", "note: patient:1 also covers patient/1").await;
+    for search in ["names subject user:an", "names subject --contains user:an"] {
+        says(search, "ana\n").await;
+        says(search, "note: this also covers an").await;
+    }
     says("holders patient:2", "no access").await;
     says("explain ana reader patient/1", "A store may allow it").await;
     says("audit explain ana reader patient/1 --at 0s", "A store may allow it").await;

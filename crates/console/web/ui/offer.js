@@ -52,9 +52,17 @@ export function offer({ foresee, ...question }, requestOf) {
 export async function unfamiliar(kind, value) {
   if (!me.rights.read) return;
   const { names } = await get("names", { kind, prefix: value, limit: 1 });
-  return (
-    names[0] !== value && notice("info", [name(value), " is a new name"], "Check the spelling.")
-  );
+  const isKnown = names[0] === value || (await isInUse(kind, value));
+  return !isKnown && notice("info", [name(value), " is a new name"], "Check the spelling.");
+}
+
+/** A search may put another spelling first, and does not find a group that only tuples name. */
+async function isInUse(kind, value) {
+  if (kind === "action" || kind === "role") return false;
+  const profile = await get("profile", { kind: kind === "group" ? "subject" : kind, name: value });
+  const { above, below, grants, tuples } = profile;
+  if (kind === "group") return below.total > 0 || (value.startsWith("group/") && tuples.total > 0);
+  return [above, below, grants, tuples].some((sample) => sample.total > 0);
 }
 
 /** A change of rights has no dry run. */

@@ -1,8 +1,9 @@
 //! Lists the names of one kind, by how they start and by what they contain.
 
-use inforce_api::{NameKind, NamesPage, NamesQuery};
+use inforce_api::{Name, NameKind, NamesPage, NamesQuery};
 use inforce_index::relate::plan;
 use inforce_index::{Id, Relation, Space};
+use inforce_model::spellings;
 use memchr::memmem::Finder;
 
 use super::lists::cut;
@@ -11,8 +12,27 @@ use crate::Pin;
 use crate::search_cache::fold;
 
 impl Pin {
-    /// One page of the names that match `query`.
+    /// One page of the names that match `query`, with its texts in either spelling.
     pub fn names(&self, query: &NamesQuery) -> NamesPage {
+        let prefixes = Vec::from_iter(spellings(&query.prefix).map(String::from));
+        // Whatever holds `user:ana` holds `ana`, so that needs no second search.
+        let is_needed = |text: &String| *text == query.contains || !text.contains(&query.contains);
+        let texts = Vec::from_iter(spellings(&query.contains).map(String::from).filter(is_needed));
+        let mut names = Vec::new();
+        for (prefix, text) in prefixes.iter().flat_map(|it| std::iter::repeat(it).zip(&texts)) {
+            let spelled =
+                NamesQuery { prefix: prefix.clone(), contains: text.clone(), ..query.clone() };
+            names.extend(self.first_matches(&spelled));
+        }
+        names.sort_unstable();
+        names.dedup();
+        let next = cut(&mut names, query.limit).cloned();
+        let also_sought = prefixes[1..].iter().chain(&texts[1..]).cloned().collect();
+        NamesPage { position: self.position, names, also_sought, next }
+    }
+
+    /// One more than a page holds, if there are that many.
+    fn first_matches(&self, query: &NamesQuery) -> Vec<Name> {
         let (space, first) = match query.kind {
             NameKind::Subject => (Space::Subject, self.among_all(Space::Subject, query)),
             NameKind::Action => (Space::Action, self.among_all(Space::Action, query)),
@@ -20,9 +40,7 @@ impl Pin {
             NameKind::Group => (Space::Subject, self.among_those_with(Relation::Members, query)),
             NameKind::Role => (Space::Action, self.among_those_with(Relation::Actions, query)),
         };
-        let mut names: Vec<_> = first.into_iter().map(|id| self.name(space, id)).collect();
-        let next = cut(&mut names, query.limit).cloned();
-        NamesPage { position: self.position, names, next }
+        first.into_iter().map(|id| self.name(space, id)).collect()
     }
 
     /// Blocks are sorted, so a text that millions of names hold costs no more than a rare one.

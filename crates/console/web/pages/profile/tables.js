@@ -83,7 +83,7 @@ function accessColumns(kind) {
 
 function because({ grant, store, subject, why }) {
   if (why) return ["In ", storeLink(store), ", ", undecided(why)];
-  if (store) return [storeLink(store), " allows it to ", endLink(store, subject)];
+  if (store) return [endLink(store, subject), " has this in ", storeLink(store)];
   const { subject: holder, action: held, resource } = grant;
   return [subjectLink(holder), " holds ", action(held), " on ", resourceLink(resource)];
 }
