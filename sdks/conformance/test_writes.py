@@ -64,12 +64,14 @@ def test_a_dry_run_and_its_write_say_what_happened(sdk, cluster, ana):
     granted = {"kind": "granted", "grant": held, "groups": [team]}
     suspended = {"kind": "suspended", "suspended": firm, "groups": [firm]}
     expected = {
+        "verdict": "access_remains",
         "changed": 3,
         "unchanged": [0],
         "still_allowed": [{"change": 0, "check": check, "because": granted}],
         "still_denied": [{"change": 2, "because": suspended}],
         "people_reached": 2,
         "reached_nobody": [3],
+        "unverified": [3],
     }
     for mode in ("dry", "real"):
         receipt = json.loads(sdk.ask("receipt", mode, cluster.token, cluster.urls[0], ana))

@@ -10,9 +10,11 @@ type Receipt struct {
 	Position uint64 `json:"position"`
 	Token    Token  `json:"token"`
 	WaitedMS uint64 `json:"waited_ms"`
+	// Verdict is the one field that a script needs: anything but Verified calls for a closer look.
+	Verdict WriteVerdict `json:"verdict"`
 	// DryRun says that nothing was applied, and that the rest is what would have happened.
 	DryRun bool `json:"dry_run"`
-	// Unavailable says that the node cannot tell what the write did, so the fields below mean nothing.
+	// Unavailable says that the node cannot or may not tell what the write did, so the fields below mean nothing.
 	Unavailable bool  `json:"receipt_unavailable"`
 	Changed     int   `json:"changed"`
 	Unchanged   []int `json:"unchanged"`
@@ -26,20 +28,35 @@ type Receipt struct {
 	PeopleReached int `json:"people_reached"`
 	// ReachedNobody has each suspension of a name that has no grant, group or member.
 	ReachedNobody []int `json:"reached_nobody"`
-	// Unchecked has the changes that a bound kept the node from following to the end.
+	// Unchecked has the changes that were not followed to their end.
 	Unchecked []int `json:"unchecked"`
-	// Redacted says that the caller may not read, so paths and all that concerns suspensions are left out.
+	// Unverified has the removals and lock-outs that are in Unchecked or ReachedNobody.
+	Unverified []int `json:"unverified"`
+	// Redacted says that the receipt is Unavailable because the caller lacks the right read.
 	Redacted bool `json:"redacted"`
 	// Created is the id of the store or the model that the write made, or empty.
 	Created string `json:"created"`
 }
+
+// WriteVerdict says whether a write's removals and lock-outs did what they say. The write is in
+// force in every case.
+type WriteVerdict string
+
+const (
+	// Verified says that each was followed to its end, and left no access.
+	Verified WriteVerdict = "verified"
+	// AccessRemains says that one left access that it was meant to take: see StillAllowed.
+	AccessRemains WriteVerdict = "access_remains"
+	// Unverified says that one was not followed to its end, or that there is no receipt.
+	Unverified WriteVerdict = "unverified"
+)
 
 // Finding is a change that did not have the effect that it suggests.
 type Finding struct {
 	Change int `json:"change"`
 	// Check is the check that Because is about, or nil.
 	Check *Question `json:"check"`
-	// Because is nil if the receipt is redacted, or past about 1,000 paths.
+	// Because is nil past about 1,000 paths.
 	Because *Path `json:"because"`
 }
 

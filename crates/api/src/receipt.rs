@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Grant, Name, Ulid, WriteReply};
+use crate::{Because, Change, Grant, Name, Timestamp, Ulid, WriteReply};
 
 /// The reply of `POST /v1/changes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -11,6 +11,8 @@ pub struct ChangesReply {
     /// Where the changes are in force. In a dry run, the position that they were tried on.
     #[serde(flatten)]
     pub write: WriteReply,
+    /// The one field that a script needs.
+    pub verdict: WriteVerdict,
     /// Nothing was applied, and the receipt says what would have happened.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dry_run: bool,
@@ -20,10 +22,58 @@ pub struct ChangesReply {
     /// What happened.
     #[serde(flatten)]
     pub receipt: Option<Receipt>,
-    /// The changes are in force, but this node cannot tell what they did, and the receipt's fields
-    /// are absent. The node lags, or has forgotten. Another may answer a retry under the same id.
+    /// The changes are in force, but the receipt's fields are absent. Unless it is `redacted`, this
+    /// node lags or has forgotten, and another may answer a retry under the same id.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub receipt_unavailable: bool,
+    /// The caller lacks the right `read`, and so is told nothing that depends on the state.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub redacted: bool,
+}
+
+impl ChangesReply {
+    /// The reply that gives `receipt`, and its verdict.
+    pub fn with_receipt(write: WriteReply, receipt: Receipt) -> Self {
+        let verdict = receipt.verdict();
+        Self {
+            verdict,
+            receipt: Some(receipt),
+            receipt_unavailable: false,
+            ..Self::without_receipt(write, true)
+        }
+    }
+
+    /// The reply to a request of which nothing is known but whether it [may restrict](Change::may_restrict).
+    pub fn without_receipt(write: WriteReply, may_restrict: bool) -> Self {
+        Self {
+            write,
+            verdict: if may_restrict { WriteVerdict::Unverified } else { WriteVerdict::Verified },
+            dry_run: false,
+            created: None,
+            receipt: None,
+            receipt_unavailable: true,
+            redacted: false,
+        }
+    }
+}
+
+impl Change {
+    /// Whether it could be a removal or a lock-out at the time `now`, whatever the state.
+    pub fn may_restrict(&self, now: Timestamp) -> bool {
+        match self {
+            Self::Grant { expires_at, .. } => expires_at.is_some_and(|end| end <= now),
+            Self::Join { .. }
+            | Self::Resume { .. }
+            | Self::SetParent { .. }
+            | Self::CreateStore { .. }
+            | Self::DeleteStore { .. }
+            | Self::WriteModel { .. }
+            | Self::RetireModel { .. }
+            | Self::BindGroups { .. } => false,
+            // A tuple may be a block, and a role may lose an action.
+            _ => true,
+        }
+    }
 }
 
 /// What a request did, at its own position. Changes are named by their index in the request.
@@ -33,14 +83,14 @@ pub struct Receipt {
     pub changed: u32,
     /// The others, such as the revocation of a grant that did not exist.
     pub unchanged: Vec<u32>,
-    /// Each `revoke`, `leave` or `revoke_all` after which its subject has the access another way.
-    /// Likewise each tuple that was deleted, or written as a block, judged on the tuple's own object.
+    /// Each `revoke`, `leave`, `revoke_all` or `unset_parent` after which the access remains another
+    /// way. Likewise each tuple that was deleted, or written as a block.
     pub still_allowed: Vec<Finding>,
     /// Each `grant`, `join` or `resume` whose subject a suspension still locks out.
     /// Likewise each tuple that was written, or deleted as a block, whose user is still denied.
     pub still_denied: Vec<Finding>,
     /// Each removal of a tuple that gave access, because the tuple was a block. Without a `check`,
-    /// it may have done so on other objects, which are not searched. Likewise a model that ignores blocks.
+    /// it may have done so, and the change is `unchecked` too. Likewise a model that ignores blocks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub now_allowed: Vec<Finding>,
     /// Each `suspend`, `resume` or `revoke_all` of a typed name, which covers a second subject.
@@ -49,18 +99,14 @@ pub struct Receipt {
     /// How many people the request's suspensions lock out, if it has any. Each person counts once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_reached: Option<u32>,
-    /// Each `suspend` of a name that has no grant, group or member, as after a rename.
+    /// Each `suspend` that locks no person out, such as that of a renamed user's old name.
     pub reached_nobody: Vec<u32>,
-    /// The changes whose consequences were not followed to the end, because the work is bounded
-    /// or came to a tuple with a condition, or because they leave a block that may also grant.
-    /// They may belong in the lists above. If a `suspend` is here, `people_reached` is a minimum.
+    /// Every change that was not followed to its end, for whatever reason. It may belong in the
+    /// lists above. If a `suspend` is here, `people_reached` is a minimum.
     pub unchecked: Vec<u32>,
     /// The removals and lock-outs that are in `unchecked` or in `reached_nobody`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified: Vec<u32>,
-    /// The caller lacks the right `read`, so paths and all that concerns suspensions are left out.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub redacted: bool,
 }
 
 /// A subject that a change covers besides the name that it spells, as `user:ana` covers `ana`.
@@ -115,14 +161,5 @@ impl Receipt {
         } else {
             WriteVerdict::Verified
         }
-    }
-
-    /// What a caller without the right `read` is told: whether their own changes took effect. It
-    /// names nothing, and says nothing of who is locked out.
-    #[must_use]
-    pub fn redact(self) -> Self {
-        let Self { changed, unchanged, still_allowed, unchecked, .. } = self;
-        let still_allowed = still_allowed.iter().map(|it| Finding::bare(it.change)).collect();
-        Self { changed, unchanged, still_allowed, unchecked, redacted: true, ..Self::default() }
     }
 }

@@ -10,8 +10,8 @@ use crate::output::{Output, warn};
 
 /// Bad usage or bad input. Trying again will not help.
 pub(crate) const USAGE: u8 = 2;
-/// A revocation is in force, but the access remains another way.
-pub(crate) const STILL_ALLOWED: u8 = 3;
+/// A removal or a lock-out is in force, but access remains, or nothing has verified that none does.
+pub(crate) const NOT_VERIFIED: u8 = 3;
 /// `EX_TEMPFAIL`: refused or unavailable. Trying again may help.
 pub(crate) const TRY_AGAIN: u8 = 75;
 

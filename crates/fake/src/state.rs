@@ -86,13 +86,7 @@ impl State {
     fn reply(&self, position: Position, receipt: Receipt, dry_run: bool) -> ChangesReply {
         let token = Token { origin: self.origin, position };
         let write = WriteReply { position, token, waited_ms: 0, caches: 1, fenced: 0 };
-        ChangesReply {
-            write,
-            dry_run,
-            created: None,
-            receipt: Some(receipt),
-            receipt_unavailable: false,
-        }
+        ChangesReply { dry_run, ..ChangesReply::with_receipt(write, receipt) }
     }
 }
 

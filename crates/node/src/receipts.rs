@@ -125,7 +125,8 @@ impl Slot {
 /// Roughly the memory that keeping `receipt` takes.
 fn footprint(receipt: &Receipt) -> usize {
     let Receipt { unchanged, still_allowed, still_denied, reached_nobody, unchecked, .. } = receipt;
-    let indices = unchanged.len() + reached_nobody.len() + unchecked.len();
+    let indices =
+        unchanged.len() + reached_nobody.len() + unchecked.len() + receipt.unverified.len();
     let path = |finding: &Finding| match finding.because {
         Some(_) => serde_json::to_vec(finding).map_or(0, |json| 2 * json.len()),
         None => 0,

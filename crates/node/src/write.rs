@@ -40,6 +40,8 @@ pub(crate) struct Proposal {
     changes: usize,
     /// Whether it locks somebody out.
     is_urgent: bool,
+    /// Whether it could be a removal or a lock-out, which only a receipt can verify.
+    pub(crate) may_restrict: bool,
     /// Set if the sender has limited rights, and so a quota.
     charge: Option<Charge>,
     /// Whether the request has an idempotency key, so that a retry applies only once.
@@ -63,9 +65,19 @@ impl Proposal {
         let changes = request.weight();
         let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
         let is_urgent = request.changes.iter().any(locks_out);
+        let now = inforce_api::time(writer.leases.wall_clock.unix_ms());
+        let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
         let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
-        Self { command, changes, is_urgent, charge, repeatable: true, since: Version::OLDEST }
+        Self {
+            command,
+            changes,
+            is_urgent,
+            may_restrict,
+            charge,
+            repeatable: true,
+            since: Version::OLDEST,
+        }
     }
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
@@ -87,7 +99,15 @@ impl Proposal {
         let since = act.action.since();
         let command =
             Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
-        Self { command, changes: 0, is_urgent: false, charge: None, repeatable: false, since }
+        Self {
+            command,
+            changes: 0,
+            is_urgent: false,
+            may_restrict: false,
+            charge: None,
+            repeatable: false,
+            since,
+        }
     }
 
     /// The same, for an act that is idempotent and whose sender may have few rights.
@@ -114,6 +134,7 @@ impl Proposal {
             command: command.into(),
             changes: operation.members(),
             is_urgent: false,
+            may_restrict: false,
             charge,
             repeatable: false,
             since: Version::OLDEST,

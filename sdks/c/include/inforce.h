@@ -137,16 +137,24 @@ typedef struct {
     char token[64]; /* What a check can demand with `at_least`. It ends with NUL. */
 } inforce_receipt;
 
+/* Whether a write's removals and lock-outs did what they say. It is in force in every case. */
+typedef enum {
+    INFORCE_UNVERIFIED = 0,    /* One was not followed to its end, or there is no receipt. */
+    INFORCE_VERIFIED = 1,      /* Each was followed to its end, and left no access. */
+    INFORCE_ACCESS_REMAINS = 2 /* One left access that it was meant to take. */
+} inforce_verdict;
+
 /* What a write did. Each list of the reply is counted here, and spelt out in `json`. */
 typedef struct {
-    bool unavailable; /* The node cannot tell what the write did, so the counts mean nothing. */
+    inforce_verdict verdict;
+    bool unavailable; /* The node cannot or may not tell what the write did, so the counts mean nothing. */
     size_t changed, unchanged;
     size_t still_allowed;  /* Revocations after which the subject has the access another way. */
     size_t still_denied;   /* Grants, joins and resumes that a suspension still overrides. */
     size_t now_allowed;    /* Removals of a tuple that gave access, because it was a block. */
     size_t people_reached; /* The people whom the write's suspensions lock out. */
     size_t reached_nobody; /* Suspensions of a name that has no grant, group or member. */
-    size_t unchecked;      /* Changes that a bound kept the node from following to the end. */
+    size_t unchecked;      /* Changes that were not followed to their end. */
     char created[32];      /* The id of a new store or model, or empty. It ends with NUL. */
     char *json;            /* The whole reply, with indices and paths. See inforce_free_findings. */
 } inforce_findings;

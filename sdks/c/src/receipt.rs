@@ -3,13 +3,18 @@
 use std::ffi::{CString, c_char, c_int};
 use std::ptr::null_mut;
 
-use inforce_api::{ChangesReply, Outcome, ProblemKind, WriteReply};
+use inforce_api::{ChangesReply, Outcome, ProblemKind, WriteReply, WriteVerdict};
 use inforce_edge::catch_panic;
 
 use crate::{Error, OK, put, terminated};
 
 pub(crate) const NOT_APPLIED: c_int = 5;
 const UNKNOWN: c_int = 6;
+
+/// Zero, so that findings which were never filled in verify nothing.
+const UNVERIFIED: c_int = 0;
+const VERIFIED: c_int = 1;
+const ACCESS_REMAINS: c_int = 2;
 
 #[repr(C)]
 pub(crate) struct Receipt {
@@ -20,6 +25,7 @@ pub(crate) struct Receipt {
 
 #[repr(C)]
 pub(crate) struct Findings {
+    verdict: c_int,
     unavailable: bool,
     changed: usize,
     unchanged: usize,
@@ -86,6 +92,11 @@ impl Findings {
         let json = CString::new(serde_json::json!(reply).to_string()).unwrap_or_default();
         let receipt = reply.receipt.unwrap_or_default();
         Self {
+            verdict: match reply.verdict {
+                WriteVerdict::Unverified => UNVERIFIED,
+                WriteVerdict::Verified => VERIFIED,
+                WriteVerdict::AccessRemains => ACCESS_REMAINS,
+            },
             unavailable: reply.receipt_unavailable,
             changed: receipt.changed as usize,
             unchanged: receipt.unchanged.len(),

@@ -165,7 +165,8 @@ static void receipt(void) {
     if (INFORCE_OK != (is(words[3], "fake") ? inforce_fake_write(fake, request, NULL, &it, NULL)
                                             : inforce_write_with_findings(&admin, request, NULL, &it, NULL)))
         return;
-    bool counted = !it.unavailable && it.changed == 3 && it.unchanged == 1 && it.still_allowed == 1 &&
+    bool counted = it.verdict == INFORCE_ACCESS_REMAINS &&
+                   !it.unavailable && it.changed == 3 && it.unchanged == 1 && it.still_allowed == 1 &&
                    it.still_denied == 1 && it.people_reached == 2 && it.reached_nobody == 1 && !it.unchecked;
     fputs((*store ? it.now_allowed == 1 : counted) ? it.json : "the counts are wrong", stdout);
     inforce_free_findings(&it);

@@ -151,11 +151,23 @@ export type Receipt = {
   /** What a check can demand with `atLeast`. */
   readonly token: string;
   readonly waitedMs: number;
+  /**
+   * The one field that a script needs: whether each removal and lock-out was followed to its end,
+   * and left no access. The write is in force in every case.
+   */
+  readonly verdict: "verified" | "access_remains" | "unverified";
   /** Nothing was applied, and the rest says what would have happened. */
   readonly dryRun: boolean;
   /** The id of the store or the model that the write made. */
   readonly created?: string;
-} & (Findings | { /** The node cannot tell what the write did. */ readonly receiptUnavailable: true });
+} & (Findings | NoFindings);
+
+/** The node cannot or may not tell what the write did. */
+export interface NoFindings {
+  readonly receiptUnavailable: true;
+  /** That is because the caller lacks the right `read`. */
+  readonly redacted?: true;
+}
 
 /** What a write did. Changes are named by their index in the request. */
 export interface Findings {
@@ -172,10 +184,10 @@ export interface Findings {
   readonly peopleReached?: number;
   /** Each suspension of a name that has no grant, group or member. */
   readonly reachedNobody: readonly number[];
-  /** The changes that a bound kept the node from following to the end. */
+  /** The changes that were not followed to their end. */
   readonly unchecked: readonly number[];
-  /** The caller may not read, so paths and all that concerns suspensions are left out. */
-  readonly redacted?: true;
+  /** The removals and lock-outs that are unchecked, or reached nobody. */
+  readonly unverified?: readonly number[];
 }
 
 /** A change that did not have the effect that it suggests. */
@@ -183,7 +195,7 @@ export interface Finding {
   readonly change: number;
   /** The check that `because` is about. */
   readonly check?: Names;
-  /** The path, unless it is redacted or past about 1,000 paths. Each list is a chain, nearest first. */
+  /** The path, unless it is past about 1,000 paths. Each list is a chain, nearest first. */
   readonly because?:
     | {
         readonly kind: "granted";

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, fields
-from typing import Any
+from typing import Any, Literal
 
 
 @dataclass(frozen=True)
@@ -13,7 +13,7 @@ class Finding:
     check: dict[str, str] | None = None
     """The subject, action and resource of the check that `because` is about."""
     because: dict[str, Any] | None = None
-    """The path, as `/v1/explain` gives it. None if redacted, or past about 1,000 paths."""
+    """The path, as `/v1/explain` gives it. None past about 1,000 paths."""
 
 
 @dataclass(frozen=True)
@@ -23,10 +23,13 @@ class Receipt:
     position: int
     token: str
     waited_ms: int
+    verdict: Literal["verified", "access_remains", "unverified"] = "unverified"
+    """The one field that a script needs: whether each removal and lock-out was followed to its
+    end, and left no access. The write is in force in every case."""
     dry_run: bool = False
     """Nothing was applied, and the rest says what would have happened."""
     receipt_unavailable: bool = False
-    """The node cannot tell what the write did, so the fields below mean nothing."""
+    """The node cannot or may not tell what the write did, so the fields below mean nothing."""
     changed: int = 0
     unchanged: Sequence[int] = ()
     still_allowed: Sequence[Finding] = ()
@@ -40,9 +43,11 @@ class Receipt:
     reached_nobody: Sequence[int] = ()
     """Each suspension of a name that has no grant, group or member."""
     unchecked: Sequence[int] = ()
-    """The changes that a bound kept the node from following to the end."""
+    """The changes that were not followed to their end."""
+    unverified: Sequence[int] = ()
+    """The removals and lock-outs that are unchecked, or reached nobody."""
     redacted: bool = False
-    """The caller may not read, so paths and all that concerns suspensions are left out."""
+    """The receipt is unavailable because the caller lacks the right `read`."""
     created: str | None = None
     """The id of the store or the model that the write made."""
 

@@ -7,11 +7,11 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use inforce_api::{
     Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, StoreName,
-    Timestamp, TupleCondition, WriteReply, WriteRequest, client,
+    Timestamp, TupleCondition, WriteReply, WriteRequest, WriteVerdict, client,
 };
 
 use crate::connection::Connection;
-use crate::failure::STILL_ALLOWED;
+use crate::failure::NOT_VERIFIED;
 use crate::output::{Output, count, warn};
 use crate::times::future;
 
@@ -43,7 +43,8 @@ pub(crate) enum Command {
     },
     /// Take a grant away
     ///
-    /// Exits with 3 if the subject still has that access another way, and says by which path.
+    /// Exits with 3 if the subject still has that access another way, and says by which path. It
+    /// also does if that could not be verified.
     #[command(after_help = "Example:
   inforce revoke ana read ward/4 --reason 'moved to ward 5' --cluster demo")]
     Revoke {
@@ -262,8 +263,10 @@ impl Previewable {
                 warn(format_args!("warning: {warning}"));
             }
         }
-        let remains = reply.receipt.is_some_and(|receipt| !receipt.still_allowed.is_empty());
-        Ok(if remains { STILL_ALLOWED.into() } else { ExitCode::SUCCESS })
+        Ok(match reply.verdict {
+            WriteVerdict::Verified => ExitCode::SUCCESS,
+            WriteVerdict::AccessRemains | WriteVerdict::Unverified => NOT_VERIFIED.into(),
+        })
     }
 }
 

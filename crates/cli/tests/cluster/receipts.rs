@@ -1,6 +1,6 @@
 //! Receipts and dry runs: a write says what it did, and whether the person is really locked out.
 
-use inforce_api::{Change, WriteRequest};
+use inforce_api::{Change, WriteRequest, WriteVerdict};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -50,8 +50,8 @@ async fn the_command_line_says_when_the_person_keeps_the_chart() {
     let rename = cluster.http(0, Method::PUT, &format!("/scim/v2/{user}"));
     assert_eq!(reply(rename.json(&json!({"userName": "bob"}))).await.0, 200);
     let missed = run("suspend bo --allow-unknown").await;
-    missed.ended(0, "locks out 0 people");
-    missed.ended(0, "reached nobody");
+    missed.ended(3, "locks out 0 people");
+    missed.ended(3, "reached nobody");
     assert_eq!(worker.check(&reader("bob")).await, Allow);
 
     cluster
@@ -75,6 +75,7 @@ async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
         "kind": "granted", "grant": reader("nurses"), "groups": ["nurses"], "roles": [], "parents": []
     });
     let expected = json!({
+        "verdict": "access_remains",
         "changed": 1, "unchanged": [1], "still_denied": [], "reached_nobody": [], "unchecked": [],
         "still_allowed": [{"change": 0, "check": reader("ana"), "because": because}],
     });
@@ -98,9 +99,8 @@ async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
         cluster.nodes()[2].start().unwrap();
         cluster.client.only(2).write(&WriteRequest::new(Vec::new())).await.unwrap();
         let (status, receipt) = cluster.receipt(2, &request).await;
-        assert!(
-            status == 200 && [&expected, &json!({"receipt_unavailable": true})].contains(&&receipt)
-        );
+        let forgotten = json!({"verdict": "unverified", "receipt_unavailable": true});
+        assert!(status == 200 && [&expected, &forgotten].contains(&&receipt));
         receipt != expected
     })
     .await;
@@ -134,22 +134,26 @@ async fn a_dry_run_is_refused_as_the_write_is_and_misses_no_acknowledged_write()
 }
 
 #[tokio::test]
-async fn a_receipt_names_nothing_to_an_administrator_who_may_not_read() {
+async fn a_receipt_tells_nothing_to_an_administrator_who_may_not_read() {
     let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
     let setup = ["grant oncology read ward/4", "join ana oncology", "join bo firm", "suspend firm"];
     cluster.run_all(&setup).await;
-    let maria = cluster.client_with(&cluster.appoint("maria", "--change-under ward/4").await);
-    for dry_run in [true, false] {
-        let request = |changes| WriteRequest { dry_run, ..WriteRequest::new(changes) };
-        let changes = vec![reader("ana").revoke(), reader("bo").grant()];
-        let receipt = maria.write_with_receipt(&request(changes)).await.unwrap().receipt;
-        let expected = json!({
-            "changed": 1, "unchanged": [0], "still_allowed": [{"change": 0}], "still_denied": [],
-            "reached_nobody": [], "unchecked": [], "redacted": true,
-        });
-        assert_eq!(json!(receipt), expected);
-        let outside = vec![Change::Suspend { subject: reader("ana").subject }];
-        let refusal = maria.write(&request(outside)).await.unwrap_err().to_string();
-        assert!(refusal.contains("not within the resources"), "{refusal}");
+    let token = cluster.appoint("maria", "--change-under ward/4").await;
+    let maria = cluster.client_with(&token);
+    let cases = [
+        // Ana keeps the access, Cy never had it, and Bo is locked out. No reply may show that.
+        (reader("ana").revoke(), WriteVerdict::Unverified),
+        (reader("cy").revoke(), WriteVerdict::Unverified),
+        (reader("bo").grant(), WriteVerdict::Verified),
+    ];
+    for (change, verdict) in cases {
+        let request = WriteRequest::new(vec![change]);
+        let tried = maria.write(&WriteRequest { dry_run: true, ..request.clone() }).await;
+        assert!(tried.as_ref().unwrap_err().to_string().contains("`read`"), "{tried:?}");
+        let reply = maria.write_with_receipt(&request).await.unwrap();
+        assert_eq!((reply.verdict, reply.receipt, reply.redacted), (verdict, None, true));
     }
+    let outside = vec![Change::Suspend { subject: reader("ana").subject }];
+    let refusal = maria.write(&WriteRequest::new(outside)).await.unwrap_err().to_string();
+    assert!(refusal.contains("not within the resources"), "{refusal}");
 }

@@ -320,8 +320,8 @@ async fn a_scoped_administrator_changes_only_their_relations_and_learns_nothing_
         change["user"] = user.into();
         let (status, receipt) = post(&maria, change).await;
         assert_eq!(
-            (status, &receipt["redacted"], &receipt["still_denied"]),
-            (200, &json!(true), &json!([]))
+            (status, &receipt["redacted"], receipt.get("changed")),
+            (200, &json!(true), None)
         );
         assert!(!receipt.to_string().contains("patient"), "{receipt}");
     }

@@ -67,6 +67,7 @@ async function isInUse(kind, value) {
 
 /** A change of rights has no dry run. */
 async function tried(request) {
+  if (request.changes && !me.rights.read) return h("p.muted", "A preview needs the right to read.");
   return request.changes && receipt(await dryRun(request), request.changes);
 }
 

@@ -12,6 +12,7 @@ const LISTED = 5;
 
 /** Whether a change may have left somebody's access other than it suggests. */
 export const fellShort = (reply) =>
+  (reply.verdict ?? "verified") !== "verified" ||
   reply.changed === 0 ||
   [
     reply.still_allowed,
@@ -23,14 +24,15 @@ export const fellShort = (reply) =>
 
 /** Nothing, for a reply that has no receipt because it is not about grants. */
 export function receipt(reply, changes) {
-  if (reply.receipt_unavailable) {
-    return notice("warn", "No receipt", "This node cannot tell what changed. Try a check to see.");
-  }
+  if (reply.receipt_unavailable) return noReceipt(reply);
   if (reply.changed === undefined) return;
   const { still_allowed: allowed, still_denied: denied, reached_nobody: nobody, unchecked } = reply;
   const tense = (real, dry) => (reply.dry_run ? dry : real);
   const warn = (title, items, line) => items.length > 0 && notice("warn", title, list(items, line));
-  const subject = (index) => name(changes[index].subject ?? changes[index].user);
+  const subject = (index) => {
+    const change = changes[index];
+    return name(change.subject ?? change.user ?? change.resource ?? change.store);
+  };
   const finding = (verb, otherwise) => (it) =>
     it.check && it.because?.model
       ? underModel(changes[it.change].store, it, verb)
@@ -45,19 +47,27 @@ export function receipt(reply, changes) {
     warn(isLockOut ? "Still locked out" : "Still denied", denied, finding(" still lacks ", barred)),
     warn(tense("Reached nobody", "Would reach nobody"), nobody, (index) => [
       subject(index),
-      " has no grant, group or member. Look for a misspelling, or a new name.",
+      " is no person with a grant or a group, and has no member. Look for a misspelling, or a new name.",
     ]),
     unchecked.length > 0 &&
       notice(
         "warn",
-        `${count(unchecked.length, "change")} not followed to the end`,
-        "Access may remain, and more people may be reached, than is said here.",
+        reply.unverified ? "Not verified" : "Not checked",
+        `${count(unchecked.length, "change")} could not be followed to the end. `,
+        "Access may remain, or may be given, beyond what is said here.",
       ),
     (reply.also_covered ?? [])
       .slice(0, LISTED)
       .map((it) => h("p", subject(it.change), " also covers ", subjectLink(it.subject), ".")),
     tally(reply, tense),
   ];
+}
+
+function noReceipt({ verdict, redacted }) {
+  const title = verdict === "verified" ? "No receipt" : "Not verified";
+  if (!redacted) return notice("warn", title, "This node cannot tell what changed. Try a check.");
+  if (verdict === "verified") return;
+  return notice("warn", title, "Only somebody who may read can see whether access remains.");
 }
 
 function tally({ changed, unchanged, people_reached: reached }, tense) {

@@ -30,7 +30,8 @@ const COPY_PAUSES_MS: [u64; 6] = [75, 150, 300, 600, 1_000, 1_000];
 ///
 /// The reply comes once they are in force: from then on, every check on every server reflects them
 /// or is refused. After a failure whose `outcome` is `unknown`, send the same request again.
-/// The reply is a receipt that says what the changes did. `dry_run` gives the receipt alone.
+/// The reply is a receipt that says what the changes did, and its `verdict` says whether they took
+/// away all that they were meant to. `dry_run` gives the receipt alone. Both need the right `read`.
 #[utoipa::path(
     post,
     path = "/v1/changes",
@@ -120,40 +121,47 @@ impl Api {
         };
         let write = self.commit(proposal.clone(), arrived, note).await?;
         // Through a retry's own position, so that the caller's rights are no older than that.
-        let receipt = match timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest)).await {
-            Ok(Ok(())) => self.node.receipts.get(write.position).await,
+        let caught_up = timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest)).await;
+        let redacted = self.judge(caller, Need::Read).is_err();
+        let receipt = match caught_up {
+            Ok(Ok(())) if !redacted => self.node.receipts.get(write.position).await,
             _ => None,
         };
         let waited_ms = arrived.elapsed().as_millis() as u64;
-        let reply = self.reply(caller, WriteReply { waited_ms, ..write }, receipt);
-        Ok(ChangesReply { created: proposal.created(write.position), ..reply })
+        let reply = reply(WriteReply { waited_ms, ..write }, receipt, &proposal);
+        Ok(ChangesReply { created: proposal.created(write.position), redacted, ..reply })
     }
 
+    /// A dry run is a question, and even its refusal is an answer. So it needs the right `read`.
     async fn dry_run(
         &self,
         caller: &Caller,
         proposal: Proposal,
         arrived: Instant,
     ) -> Result<ChangesReply, Problem> {
+        self.admit(caller, Need::Read).await?;
         let tried = self.node.writer.dry_run(proposal.clone(), &self.node.reader).await;
         let Trial { outcome, baseline, unix_ms, token, census } = tried.map_err(unavailable)?;
+        // The trial has brought this node's rights up to date.
+        self.judge(caller, Need::Read)?;
         let outcome = outcome?;
         accept(outcome, proposal.clone()).await?;
         let receipt = if let Outcome::Repeated { first } = outcome {
             self.node.receipts.get(first).await
         } else {
-            let work = move || baseline.receipt(&proposal.decode().1.0.changes, unix_ms);
+            let tried = proposal.clone();
+            let work = move || baseline.receipt(&tried.decode().1.0.changes, unix_ms);
             Some(self.questions.run(work).await?)
         };
-        let reply = self.reply(caller, in_force(token, census, arrived), receipt);
+        let reply = reply(in_force(token, census, arrived), receipt, &proposal);
         Ok(ChangesReply { dry_run: true, ..reply })
     }
+}
 
-    fn reply(&self, caller: &Caller, write: WriteReply, receipt: Option<Receipt>) -> ChangesReply {
-        let may_read = self.judge(caller, Need::Read).is_ok();
-        let receipt = receipt.map(|receipt| if may_read { receipt } else { receipt.redact() });
-        let receipt_unavailable = receipt.is_none();
-        ChangesReply { write, dry_run: false, created: None, receipt_unavailable, receipt }
+fn reply(write: WriteReply, receipt: Option<Receipt>, proposal: &Proposal) -> ChangesReply {
+    match receipt {
+        Some(receipt) => ChangesReply::with_receipt(write, receipt),
+        None => ChangesReply::without_receipt(write, proposal.may_restrict),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
 
-use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Receipt};
+use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Receipt, WriteVerdict};
 
 use crate::output::{count, harmless};
 use crate::wording::{self, chains, held_grant};
@@ -28,7 +28,7 @@ pub(super) fn summary(reply: &ChangesReply, changes: &[Change]) -> Option<String
 /// All that the administrator may not have expected.
 pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     let Some(receipt) = &reply.receipt else {
-        return vec!["this node cannot tell what changed; check with `inforce explain`".to_owned()];
+        return Vec::from_iter(no_receipt(reply).map(str::to_owned));
     };
     let removes = |&&index: &&u32| {
         use Change::{DeleteTuple, Leave, Revoke, RevokeAll, UnsetParent};
@@ -58,13 +58,28 @@ pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> 
         |is_found| receipt.now_allowed.iter().filter(move |it| it.check.is_some() == is_found);
     warnings.add("this lifted a block, and so gave access", lifted(true).cloned());
     warnings.add("this may have lifted a block", lifted(false).cloned());
-    let nobody = "reached nobody: that name has no grant, group or member";
+    let nobody =
+        "reached nobody: that name is no person with a grant or a group, and has no member";
     warnings.add(nobody, receipt.reached_nobody.iter().map(bare));
-    warnings.add(
-        "too large to follow to the end, or it depends on a condition, or leaves a tuple that blocks and may also grant",
-        receipt.unchecked.iter().map(bare),
-    );
+    let unchecked = |restricts| {
+        let is_wanted =
+            move |index: &&u32| receipt.unverified.binary_search(index).is_ok() == restricts;
+        receipt.unchecked.iter().filter(is_wanted).map(bare)
+    };
+    warnings.add("not verified: access may remain, or may have been given", unchecked(true));
+    warnings.add("its effect on people's access was not checked", unchecked(false));
     warnings.lines
+}
+
+fn no_receipt(reply: &ChangesReply) -> Option<&'static str> {
+    match (reply.redacted, reply.verdict) {
+        (true, WriteVerdict::Verified) => None,
+        (true, _) => Some("not verified: only the right `read` shows whether access remains"),
+        (false, WriteVerdict::Verified) => Some("this node cannot tell what changed"),
+        (false, _) => {
+            Some("not verified: this node cannot tell what changed; check with `inforce explain`")
+        }
+    }
 }
 
 struct Warnings<'a> {

@@ -6,21 +6,24 @@ import java.util.List;
  * A write is in force: every check that starts from now on reflects it, or is refused. Changes are
  * named by their index in the request.
  *
+ * @param verdict "verified", "access_remains" or "unverified": see {@link #verified}
  * @param dryRun nothing was applied, and the rest says what would have happened
- * @param receiptUnavailable the node cannot tell what the write did, and the lists are null
+ * @param receiptUnavailable the node cannot or may not tell what the write did, and the lists are null
  * @param stillAllowed each revocation after which its subject has the access another way
  * @param stillDenied each grant, join or resume whose subject a suspension still locks out
  * @param nowAllowed each removal of a tuple that gave access, because the tuple was a block
  * @param peopleReached how many people the write's suspensions lock out
  * @param reachedNobody each suspension of a name that has no grant, group or member
- * @param unchecked the changes that a bound kept the node from following to the end
- * @param redacted the caller may not read, so paths and all that concerns suspensions are left out
+ * @param unchecked the changes that were not followed to their end
+ * @param unverified the removals and lock-outs that are unchecked, or reached nobody
+ * @param redacted the receipt is unavailable because the caller lacks the right {@code read}
  * @param created the id of the store or the model that the write made, or null
  */
 public record Receipt(
     long position,
     String token,
     long waitedMs,
+    String verdict,
     boolean dryRun,
     boolean receiptUnavailable,
     int changed,
@@ -31,19 +34,29 @@ public record Receipt(
     int peopleReached,
     List<Integer> reachedNobody,
     List<Integer> unchecked,
+    List<Integer> unverified,
     boolean redacted,
     String created) {
 
-  /** A node leaves {@code nowAllowed} out if it is empty. */
+  /** A node leaves {@code nowAllowed} and {@code unverified} out if they are empty. */
   public Receipt {
     nowAllowed = nowAllowed == null && !receiptUnavailable ? List.of() : nowAllowed;
+    unverified = unverified == null && !receiptUnavailable ? List.of() : unverified;
+  }
+
+  /**
+   * The one answer that a script needs: whether each removal and lock-out was followed to its end,
+   * and left no access. The write is in force either way.
+   */
+  public boolean verified() {
+    return "verified".equals(verdict);
   }
 
   /**
    * A change that did not have the effect that it suggests.
    *
    * @param check the check that {@code because} is about, or null
-   * @param because null if the receipt is redacted, or past about 1,000 paths
+   * @param because null past about 1,000 paths
    */
   public record Finding(int change, Question check, Path because) {}
 
