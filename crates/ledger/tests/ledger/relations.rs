@@ -11,6 +11,7 @@ mod names;
 mod random;
 mod reasons;
 mod tombstones;
+mod verdicts;
 
 use inforce_api::{Change, Given, Ulid, WriteRequest};
 use inforce_index::relate::{Scope, Unanswerable};
