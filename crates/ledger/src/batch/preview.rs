@@ -54,6 +54,12 @@ impl<'a> Batch<'a> {
                     presence = outcome;
                     continue;
                 }
+                if edge.relation == Relation::Tombstones
+                    && outcome != Presence::Absent
+                    && !self.exists_after(self.stores.tuple_of(edge), change)
+                {
+                    continue;
+                }
                 let written =
                     terms_in(&ops[change as usize]).filter(|_| outcome != Presence::Absent);
                 let is_tuple = matches!(edge.relation, Relation::Objects | Relation::Usersets);
@@ -63,6 +69,13 @@ impl<'a> Batch<'a> {
             }
         }
         altered
+    }
+
+    /// Whether `edge` is there once that change has had its turn. The steps are sorted by edge.
+    fn exists_after(&self, edge: Edge, change: u32) -> bool {
+        let end = self.steps.partition_point(|step| (step.edge, step.change) <= (edge, change));
+        let last = self.steps[..end].last().filter(|step| step.edge == edge);
+        last.map_or_else(|| self.view.contains(edge), |step| step.outcome != Presence::Absent)
     }
 
     fn terms_before(&self, edge: Edge) -> Option<Terms> {

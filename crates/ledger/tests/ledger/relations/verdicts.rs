@@ -133,3 +133,10 @@ fn only_a_removal_or_a_lock_out_that_is_unchecked_spoils_the_verdict() {
         assert_eq!(receipt.verdict(), verdict, "{op} {relation}");
     }
 }
+
+#[test]
+fn revoke_all_changes_nothing_if_an_earlier_change_has_removed_the_only_block() {
+    let block = "user:ana blocked patient:1";
+    let changes = json!([change("delete_tuple", block), {"op": "revoke_all", "subject": "ana"}]);
+    assert_eq!(hospital(&[block]).receipt(changes).unchanged, [1]);
+}
