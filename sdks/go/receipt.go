@@ -24,6 +24,8 @@ type Receipt struct {
 	StillDenied []Finding `json:"still_denied"`
 	// NowAllowed has each removal of a tuple that gave access, because the tuple was a block.
 	NowAllowed []Finding `json:"now_allowed"`
+	// AlsoCovered has each lock-out or resume of a typed name, which covers a second subject.
+	AlsoCovered []Covered `json:"also_covered"`
 	// PeopleReached is how many people the write's suspensions lock out.
 	PeopleReached int `json:"people_reached"`
 	// ReachedNobody has each suspension of a name that has no grant, group or member.
@@ -50,6 +52,12 @@ const (
 	// Unverified says that one was not followed to its end, or that there is no receipt.
 	Unverified WriteVerdict = "unverified"
 )
+
+// Covered is a subject that a change covers besides the name that it spells, as user:ana covers ana.
+type Covered struct {
+	Change  int    `json:"change"`
+	Subject string `json:"subject"`
+}
 
 // Finding is a change that did not have the effect that it suggests.
 type Finding struct {

@@ -15,6 +15,7 @@ mod tuples;
 
 use std::sync::mpsc::Receiver;
 
+use foldhash::HashSet;
 use inforce_api::{Covered, Finding, Receipt};
 use inforce_index::relate::{self, Scope};
 use inforce_index::{Id, Pinned, Relation};
@@ -27,6 +28,7 @@ use crate::batch::Batch;
 use crate::expiries::ExpiryByGrant;
 use crate::names::Names;
 use crate::stores::{Store, Stores};
+use crate::suspensions::covered;
 use crate::{Ledger, Op, also_covered};
 
 /// The edges that each of a receipt's searches may read: some tens of milliseconds.
@@ -51,6 +53,8 @@ pub struct Baseline {
     labels_in_use: Vec<u32>,
     /// Only if the receipt [needs it](Ledger::looks_down).
     reverse: Option<Receiver<Pinned>>,
+    /// The suspended names that are people even while they hold nothing.
+    people: HashSet<String>,
 }
 
 impl Ledger {
@@ -64,6 +68,7 @@ impl Ledger {
             stores: self.stores.clone(),
             labels_in_use: labels.filter(|&it| self.names.has_tuples(Id(it))).collect(),
             reverse: self.looks_down(changes).then(|| self.reverse.pin_later()),
+            people: HashSet::default(),
         }
     }
 
@@ -104,6 +109,17 @@ impl Ledger {
 }
 
 impl Baseline {
+    /// Notes whom `changes` suspend among the people who exist even while they hold nothing, such as
+    /// administrators. Suspending one of those reaches somebody.
+    #[must_use]
+    pub fn with_people(mut self, changes: &[Op<'_>], exists: impl Fn(&str) -> bool) -> Self {
+        for op in changes {
+            let Op::Suspend { subject } = *op else { continue };
+            self.people.extend(covered(subject).filter(|name| exists(name)).map(String::from));
+        }
+        self
+    }
+
     /// What `changes` do to this state, if the leader's clock reads `unix_ms`.
     pub fn receipt(mut self, changes: &[Op<'_>], unix_ms: u64) -> Receipt {
         if let Some(op) = changes.iter().find(|op| op.stands_alone()) {
@@ -126,7 +142,7 @@ impl Baseline {
         let mut claims = claims::claims(&after, &batch, changes);
         follow_paths(&after, &mut claims, &mut receipt);
         find_parts(&after, &mut claims, &mut receipt);
-        people::count_people(&after, &mut claims, &mut receipt);
+        people::count_people(&after, &self.people, &mut claims, &mut receipt);
         tuples::follow_tuples([&before, &after], changes, &mut claims, &mut receipt);
         close(receipt, &claims)
     }

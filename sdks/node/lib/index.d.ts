@@ -180,6 +180,8 @@ export interface Findings {
   readonly stillDenied: readonly Finding[];
   /** Each removal of a tuple that gave access, because the tuple was a block. */
   readonly nowAllowed?: readonly Finding[];
+  /** Each lock-out or resume of a typed name, which covers a second subject. */
+  readonly alsoCovered?: readonly { readonly change: number; readonly subject: string }[];
   /** How many people the write's suspensions lock out, if it has any. */
   readonly peopleReached?: number;
   /** Each suspension of a name that has no grant, group or member. */

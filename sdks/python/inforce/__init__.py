@@ -11,12 +11,13 @@ from inforce._cache import Cache
 from inforce._errors import BadArgument, InforceError, NotCurrent, Unanswerable, WriteError
 from inforce._fake import Fake
 from inforce._native import Decision, flush
-from inforce._receipt import Finding, Receipt
+from inforce._receipt import Covered, Finding, Receipt
 
 __all__ = [
     "Admin",
     "BadArgument",
     "Cache",
+    "Covered",
     "Decision",
     "Fake",
     "Finding",

@@ -17,6 +17,14 @@ class Finding:
 
 
 @dataclass(frozen=True)
+class Covered:
+    """A subject that a change covers besides the name it spells, as `user:ana` covers `ana`."""
+
+    change: int
+    subject: str
+
+
+@dataclass(frozen=True)
 class Receipt:
     """A write is in force: every check that starts from now on reflects it, or is refused."""
 
@@ -38,6 +46,8 @@ class Receipt:
     """Each grant, join or resume whose subject a suspension still locks out."""
     now_allowed: Sequence[Finding] = ()
     """Each removal of a tuple that gave access, because the tuple was a block."""
+    also_covered: Sequence[Covered] = ()
+    """Each lock-out or resume of a typed name, which covers a second subject."""
     people_reached: int = 0
     """How many people the write's suspensions lock out."""
     reached_nobody: Sequence[int] = ()
@@ -56,6 +66,8 @@ def read_receipt(reply: dict[str, Any]) -> Receipt:
     known = _known(Receipt, reply)
     for name in ("still_allowed", "still_denied", "now_allowed"):
         known[name] = [Finding(**_known(Finding, it)) for it in reply.get(name, ())]
+    covered = reply.get("also_covered", ())
+    known["also_covered"] = [Covered(**_known(Covered, it)) for it in covered]
     return Receipt(**known)
 
 

@@ -28,7 +28,10 @@ impl Cluster {
 
     pub(crate) async fn run_all(&self, lines: &[&str]) {
         for line in lines {
-            self.inforce(line).run().await.succeeded();
+            let ran = self.inforce(line).run().await;
+            // No receipt verifies a role that loses its actions.
+            let empties_role = line.starts_with("define-role") && line.split(' ').count() == 2;
+            _ = if empties_role { ran.unverified() } else { ran.succeeded() };
         }
     }
 
@@ -79,8 +82,10 @@ async fn an_entry_says_who_when_why_and_what_really_changed() {
     let offboard = || {
         cluster.inforce("revoke-all ana --reason left --id 7 --json").env("INFORCE_TOKEN", &token)
     };
-    let reply = offboard().run().await.json();
-    offboard().run().await.succeeded();
+    // Maria may not read, and so gets no receipt.
+    let reply: serde_json::Value =
+        serde_json::from_str(&offboard().run().await.unverified()).unwrap();
+    offboard().run().await.unverified();
 
     cluster.last_stamped(0).await;
     let [entry] = cluster.audit("--actor maria").await.try_into().unwrap();

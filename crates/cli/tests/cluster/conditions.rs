@@ -40,7 +40,9 @@ async fn admit_ana(cluster: &Cluster, network: &str) {
 }
 
 async fn change(cluster: &Cluster, tuple: &str) {
-    cluster.inforce(&format!("grant {tuple} --store hospital")).run().await.succeeded();
+    let ran = cluster.inforce(&format!("grant {tuple} --store hospital")).run().await;
+    // A receipt has no context, so it cannot verify a block that has a condition.
+    _ = if tuple.contains(" blocked ") { ran.unverified() } else { ran.succeeded() };
 }
 
 async fn hospital() -> Cluster {

@@ -15,7 +15,8 @@ async fn a_command_that_would_miss_or_lift_a_lockout_needs_a_flag() {
     for line in ["suspend frim", "revoke-all frim"] {
         cluster.inforce(line).run().await.ended(1, r#"nothing mentions "frim""#);
     }
-    cluster.run_all(&["suspend firm", "suspend starts-monday --allow-unknown"]).await;
+    cluster.run_all(&["suspend firm"]).await;
+    cluster.inforce("suspend starts-monday --allow-unknown").run().await.ended(3, "reached nobody");
 
     for line in ["revoke-all days", "leave pat days --allow-unknown", "apply -"] {
         let change = r#"{"op": "leave", "subject": "days", "group": "firm"}"#;

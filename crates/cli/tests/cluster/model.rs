@@ -43,9 +43,7 @@ const STORY: &[(&[&str], [&[&str]; 3])] = &[
 async fn checks_lists_and_explanations_agree_after_every_kind_of_change() {
     let cluster = Cluster::start(2).await;
     for (step, (commands, readable)) in STORY.iter().enumerate() {
-        for command in *commands {
-            cluster.inforce(command).run().await.succeeded();
-        }
+        cluster.run_all(commands).await;
         let allowed = allowed_by_checks(&cluster, step % 2).await;
         for (subject, expected) in SUBJECTS.into_iter().zip(readable) {
             let reads =

@@ -119,9 +119,10 @@ async fn a_ward_manager_changes_only_what_is_under_the_ward() {
     let token = cluster.appoint("maria", "--change-under ward/4").await;
     let maria = async |line| cluster.inforce(line).env("INFORCE_TOKEN", &token).run().await;
 
-    for line in ["grant ana read ward/4", "grant bo read chart/1", "revoke ana read ward/4"] {
+    for line in ["grant ana read ward/4", "grant bo read chart/1"] {
         maria(line).await.succeeded();
     }
+    maria("revoke ana read ward/4").await.ended(3, "only the right `read`");
     let beyond = [
         "grant ana read chart/2",
         "grant ana read ward/40",

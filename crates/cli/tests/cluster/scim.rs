@@ -131,7 +131,7 @@ async fn a_deactivation_that_is_repeated_by_hand_shows_and_outlasts_other_update
     let (provider, mut worker) = (cluster.provider(), cluster.worker(0));
     let (ana, _) = provider.create("Users", json!({"userName": "ana", "active": true})).await;
     cluster.write([reader("ana").grant()]).await;
-    cluster.run_all(&["suspend scim/deactivated", "join ana scim/deactivated"]).await;
+    cluster.run_all(&["join ana scim/deactivated", "suspend scim/deactivated"]).await;
 
     let (_, read) = provider.get(&ana).await;
     assert_eq!(read["active"], false);

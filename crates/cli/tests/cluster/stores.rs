@@ -236,13 +236,13 @@ async fn a_condition_moves_with_its_tuple_and_is_never_guessed_at() {
         "hour": {"type_name": "TYPE_NAME_INT"}, "from": {"type_name": "TYPE_NAME_INT"}}}});
     definition["type_definitions"][2]["metadata"]["relations"]["blocked"] =
         json!({"directly_related_user_types": [{"type": "user", "condition": "late"}]});
-    let apply = async |change: Value| {
-        cluster.inforce("apply - --json").feed(&change.to_string()).await.json()
-    };
-    apply(json!({"op": "write_model", "store": "h", "definition": definition})).await;
+    let apply =
+        async |change: Value| cluster.inforce("apply - --json").feed(&change.to_string()).await;
+    apply(json!({"op": "write_model", "store": "h", "definition": definition})).await.succeeded();
     for from in [17, 18] {
         let receipt = apply(json!({"op": "write_tuple", "store": "h", "user": "user:ana", "relation": "blocked", "object": "patient:1",
                                    "condition": {"name": "late", "context": {"from": from}}})).await;
+        let receipt: Value = serde_json::from_str(&receipt.unverified()).unwrap();
         assert_eq!((&receipt["changed"], &receipt["unchecked"]), (&json!(1), &json!([0])));
     }
     let (ana, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
@@ -342,8 +342,8 @@ async fn a_scoped_administrator_changes_only_their_relations_and_learns_nothing_
     }
     let (status, receipt) = post(&owner, tuple("delete_tuple", "h", "blocked")).await;
     assert_eq!(
-        (status, &receipt["changed"], &receipt["now_allowed"]),
-        (200, &json!(1), &Value::Null)
+        (status, &receipt["verdict"], &receipt["now_allowed"]),
+        (200, &json!("unverified"), &Value::Null)
     );
     for path in [
         "/v1/export?store=h",

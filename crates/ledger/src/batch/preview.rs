@@ -73,8 +73,11 @@ impl<'a> Batch<'a> {
 
     /// Whether `edge` is there once that change has had its turn. The steps are sorted by edge.
     fn exists_after(&self, edge: Edge, change: u32) -> bool {
-        let end = self.steps.partition_point(|step| (step.edge, step.change) <= (edge, change));
-        let last = self.steps[..end].last().filter(|step| step.edge == edge);
+        let from = &self.steps[self.steps.partition_point(|step| step.edge < edge)..];
+        let on_edge = &from[..from.partition_point(|step| step.edge == edge)];
+        let last = on_edge
+            [..on_edge.partition_point(|it| it.change == UNASKED || it.change <= change)]
+            .last();
         last.map_or_else(|| self.view.contains(edge), |step| step.outcome != Presence::Absent)
     }
 

@@ -19,8 +19,14 @@ struct Census<'a> {
     has_met_team: bool,
 }
 
-/// Settles each suspension that was followed down to people, and to nothing but people.
-pub(super) fn count_people(state: &Overlay<'_>, claims: &mut [Claim], receipt: &mut Receipt) {
+/// Settles each suspension that was followed down to people, and to nothing but people. The `known`
+/// names are people whatever they hold.
+pub(super) fn count_people(
+    state: &Overlay<'_>,
+    known: &HashSet<String>,
+    claims: &mut [Claim],
+    receipt: &mut Receipt,
+) {
     state.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len());
     let mut census = Census { state, seen: HashSet::default(), people: 0, has_met_team: false };
     let mut reached_somebody = HashSet::default();
@@ -28,8 +34,10 @@ pub(super) fn count_people(state: &Overlay<'_>, claims: &mut [Claim], receipt: &
         let Intent::Suspend(subject) = claim.intent else { continue };
         let is_suspended = state.is_suspended(subject);
         let has_members = state.edges(Relation::Members, subject).next().is_some();
-        let is_somebody =
-            has_members || (state.holds_anything(subject) && !is_team(state, subject));
+        let is_known = || !known.is_empty() && known.contains(&state.name(Space::Subject, subject));
+        let is_person =
+            || (state.holds_anything(subject) || is_known()) && !is_team(state, subject);
+        let is_somebody = has_members || is_person();
         let is_complete = match is_suspended && is_somebody {
             true => census.count_under(subject),
             false => !is_team(state, subject),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::{Administration, AuditOutcome, Safeguard};
 use inforce_audit::{Event, EventKind, TrailInput};
-use inforce_ledger::{Objection, Outcome, Request};
+use inforce_ledger::{Baseline, Objection, Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
@@ -135,7 +135,7 @@ impl State {
             Ok(None) => {}
         }
         if let Some(receipts) = receipts {
-            let baseline = || self.ledger.baseline(&request.changes);
+            let baseline = || self.baseline(&request.changes);
             receipts.begin((position, unix_ms), encoded.clone(), baseline);
         }
         let (outcome, effect) =
@@ -172,8 +172,17 @@ impl State {
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_change()?;
         let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
-        let exists = |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
-        Ok(self.ledger.objection(&request.changes, refuse, is_no_group, exists))
+        Ok(self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it)))
+    }
+
+    /// What the receipt of `changes` needs of this state.
+    pub(crate) fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
+        self.ledger.baseline(changes).with_people(changes, |it| self.is_person(it))
+    }
+
+    /// Whether somebody has this name even while they hold nothing.
+    fn is_person(&self, name: &str) -> bool {
+        self.directory.has_user(name) || self.administrators.contains(name)
     }
 
     /// The right may have been lost since an attempt that applied, even by that attempt.

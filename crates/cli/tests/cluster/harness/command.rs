@@ -84,6 +84,13 @@ impl Ran {
         self.stdout
     }
 
+    /// Its output, after it has exited with 3: in force, but not verified.
+    #[track_caller]
+    pub(crate) fn unverified(self) -> String {
+        assert_eq!(self.code, Some(3), "{self:#?}");
+        self.stdout
+    }
+
     /// Its output as JSON, after it has exited with 0.
     #[track_caller]
     pub(crate) fn json(self) -> Value {

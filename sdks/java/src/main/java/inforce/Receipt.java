@@ -12,6 +12,7 @@ import java.util.List;
  * @param stillAllowed each revocation after which its subject has the access another way
  * @param stillDenied each grant, join or resume whose subject a suspension still locks out
  * @param nowAllowed each removal of a tuple that gave access, because the tuple was a block
+ * @param alsoCovered each lock-out or resume of a typed name, which covers a second subject
  * @param peopleReached how many people the write's suspensions lock out
  * @param reachedNobody each suspension of a name that has no grant, group or member
  * @param unchecked the changes that were not followed to their end
@@ -31,6 +32,7 @@ public record Receipt(
     List<Finding> stillAllowed,
     List<Finding> stillDenied,
     List<Finding> nowAllowed,
+    List<Covered> alsoCovered,
     int peopleReached,
     List<Integer> reachedNobody,
     List<Integer> unchecked,
@@ -38,9 +40,10 @@ public record Receipt(
     boolean redacted,
     String created) {
 
-  /** A node leaves {@code nowAllowed} and {@code unverified} out if they are empty. */
+  /** A node leaves these lists out if they are empty. */
   public Receipt {
     nowAllowed = nowAllowed == null && !receiptUnavailable ? List.of() : nowAllowed;
+    alsoCovered = alsoCovered == null && !receiptUnavailable ? List.of() : alsoCovered;
     unverified = unverified == null && !receiptUnavailable ? List.of() : unverified;
   }
 
@@ -80,6 +83,9 @@ public record Receipt(
       List<HeldTuple> tuples,
       String by,
       List<String> lacks) {}
+
+  /** A subject that a change covers besides the name that it spells, as user:ana covers ana. */
+  public record Covered(int change, String subject) {}
 
   /** A tuple as it was written. Its condition and its expiry may be null. */
   public record HeldTuple(
