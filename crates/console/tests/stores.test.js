@@ -40,6 +40,13 @@ async function ward(cluster, store, nurse) {
   return write;
 }
 
+/** Binds a ward's groups to the directory, which needs the store's own membership gone. */
+async function bind(cluster, store, nurse) {
+  const tuple = { user: `user:${nurse}`, relation: "member", object: `group:${store}` };
+  await cluster.write([{ op: "delete_tuple", store, ...tuple }]);
+  await cluster.write([{ op: "bind_groups", store, relation: "member" }]);
+}
+
 test("a store shows its rules in words, and its tuples page by page", async ({ page, cluster }) => {
   const write = await ward(cluster, "east", "eva");
   await write(Array.from({ length: 30 }, (_, bed) => `user:eva treats patient:bed-${bed}`));
@@ -129,7 +136,7 @@ test("a receipt says when a tuple's access remains, or is still denied", async (
 
 test("a tuple that follows the directory is changed there", async ({ page, cluster }) => {
   await ward(cluster, "wing", "win");
-  await cluster.write([{ op: "bind_groups", store: "wing", relation: "member" }]);
+  await bind(cluster, "wing", "win");
   const groups = [member("win", "group/day"), member("group/day", "group/all")];
   await cluster.write([...groups, member("win", "group/all")]);
   await visit(page, "subject", { name: "win" });
@@ -188,12 +195,12 @@ test("a condition is spelled out, and a check takes its context", async ({ page,
 
 test("the trail tells of stores, models, tuples and their expiry", async ({ page, cluster }) => {
   const write = await ward(cluster, "annex", "abe");
-  await cluster.write([{ op: "bind_groups", store: "annex", relation: "member" }]);
+  await bind(cluster, "annex", "abe");
   await cluster.write([{ op: "bind_groups", store: "annex" }]);
   const soon = { expires_at: new Date(Date.now() + 2_000) };
   await write(["group:a/b#member treats patient:1", "user:* sensitive chart:1"], soon);
   const listed = async () => (await cluster.api("tuples?store=annex")).tuples.length;
-  await expect.poll(listed).toBe(4);
+  await expect.poll(listed).toBe(3);
   await cluster.write([{ op: "delete_store", store: "annex" }]);
   await visit(page, "audit");
   for (const line of [
