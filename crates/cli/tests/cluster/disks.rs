@@ -258,6 +258,30 @@ async fn an_excuse_that_would_lose_what_a_cache_has_seen_must_be_forced() {
     assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
 }
 
+#[tokio::test]
+async fn a_running_worker_answers_again_once_a_forced_excuse_has_shortened_the_log() {
+    let cluster = Cluster::start(1).await;
+    let nodes = cluster.nodes();
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.wait_for_node(1).await.unwrap();
+    nodes[1].kill();
+    // Far more positions than the shortened log gains by itself.
+    for _ in 0..200 {
+        cluster.write([reader("ana").revoke()]).await;
+    }
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Deny);
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].wipe().unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+
+    waits_for(&cluster, 0, "node-3").await;
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let line = format!("excuse node-3 --force --peer {} --tls", peers.join(","));
+    cluster.inforce(&line).arg(cluster.operator_tls()).run().await.succeeded();
+    eventually("it answers", async || worker.check(&reader("ana")).await == Answer::Allow).await;
+}
+
 /// A limit on the size of files stands in for a full disk, and needs no root.
 #[tokio::test]
 async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there_is_room() {
