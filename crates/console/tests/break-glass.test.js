@@ -39,3 +39,26 @@ test("a nurse breaks the glass once, despite a lost reply, and an auditor review
   await expect(page.getByText("Review the emergency access")).toBeVisible();
   await expect(page.getByText("Break the glass: read on chart/911 for 60 min")).toBeVisible();
 });
+
+test("in a store, a nurse breaks the glass by the model's relation for it", async ({
+  page,
+  cluster,
+}) => {
+  const users = { directly_related_user_types: [{ type: "user" }] };
+  const room = {
+    type: "room",
+    relations: { urgent: { this: {} }, enters: { computedUserset: { relation: "urgent" } } },
+    metadata: { relations: { urgent: users } },
+  };
+  const definition = { schema_version: "1.1", type_definitions: [{ type: "user" }, room] };
+  await cluster.write([{ op: "create_store", name: "theatres" }]);
+  await cluster.write([{ op: "write_model", store: "theatres", definition }]);
+  await cluster.write([grant("nils", "break-glass:urgent", "room:*")]);
+  await page.goto(await cluster.appoint("nils", { read: true }));
+  await page.getByRole("link", { name: "Break the glass" }).click();
+  await enter(page, { Action: "enters", Resource: "room:2", Via: "urgent", Reason: "Bleeding" });
+  await press(page, "Break the glass");
+  await expect(page.getByText("nils may enters room:2 in theatres until")).toBeVisible();
+  await page.getByRole("link", { name: "Emergency reviews" }).click();
+  await expect(page.getByText("nils took enters on room:2 in theatres, as urgent")).toBeVisible();
+});
