@@ -59,6 +59,9 @@ The same scene can make an honest neighbour look false, which [the guarantees](.
 
 The mark is lost if the agent restarts before it meets the shortened log. A new origin after every `excuse` that loses entries would cover that too, and would void the lost writes' tokens. But the nodes cannot always tell that they lost any.
 
+An ordinary check reads one more word. We measured it in a release build with one grant, as the best of 5,000 batches, on a machine with a load average of about 50. Over 20 alternating runs the median was
+207 ns before and 209 ns after, and the runs spread from 196 to 246 ns. The first version was about 8 ns slower. We blamed the extra word, but the cause was a second call of the reader, which kept the compiler from inlining it.
+
 ## Figures
 
 All are rough: they were measured on a 32-core machine with a load average of 120 to 150.

@@ -187,18 +187,28 @@ impl Cache {
         allowed: &mut [bool],
         at_least: Option<Token>,
     ) -> Result<Reply, Refusal> {
-        let mut ask = |source: &Option<Arc<Source>>| {
-            let source = source.as_ref().ok_or(Refusal::NoCache)?;
-            match source.answer(questions, allowed, at_least) {
-                Err(Refusal::Behind { position, .. }) if self.overrule(source, position) => {
-                    source.answer(questions, allowed, at_least)
-                }
-                outcome => outcome,
-            }
-        };
         let source = self.source.load();
-        match ask(&source) {
-            Err(_) if self.follow(&source)? => ask(&self.source.load()),
+        Source::ask(&source, questions, allowed, at_least).or_else(|refusal| {
+            self.reconsider(&source, refusal, |source| {
+                Source::ask(source, questions, allowed, at_least)
+            })
+        })
+    }
+
+    /// Asks again if `source`, which gave `refusal`, has a successor or was behind a false claim.
+    #[cold]
+    fn reconsider(
+        &self,
+        source: &Option<Arc<Source>>,
+        refusal: Refusal,
+        mut ask: impl FnMut(&Option<Arc<Source>>) -> Result<Reply, Refusal>,
+    ) -> Result<Reply, Refusal> {
+        let has_moved = self.follow(source)?;
+        let successor = has_moved.then(|| self.source.load());
+        let source = successor.as_deref().unwrap_or(source);
+        let outcome = if has_moved { ask(source) } else { Err(refusal) };
+        match outcome {
+            Err(Refusal::Behind { position, .. }) if self.overrule(source, position) => ask(source),
             // A dead agent could not say why its lease would lapse.
             Err(Refusal::Lapsed(reason))
                 if reason != Reason::Closed && self.path.as_deref().is_some_and(is_abandoned) =>
@@ -210,14 +220,18 @@ impl Cache {
     }
 
     /// K4: notes that `source` has a lease at `position`. If it has been behind a neighbour's claim
-    /// for longer than a true one allows, drops the claim and the neighbour, and returns true.
-    #[cold]
-    fn overrule(&self, source: &Source, position: Position) -> bool {
-        let overdue = source.floor.note_leased(position).filter(|lag| lag.is_overdue());
+    /// for longer than a true one allows, drops the claim and the neighbour. Returns whether the
+    /// refusal is out of date.
+    fn overrule(&self, source: &Option<Arc<Source>>, position: Position) -> bool {
+        let Some(Source { floor, .. }) = source.as_deref() else { return false };
+        let Some(lag) = floor.note_leased(position).filter(|lag| lag.is_overdue()) else {
+            return false;
+        };
         // Read again after the clock: this thread may have been paused since it read `position`.
-        let claim = overdue
-            .and_then(|lag| source.floor.overrule(lag, source.reader.check(&[], &mut []).ok()?));
-        claim.inspect(|&claim| self.neighbours.distrust(claim)).is_some()
+        let Err(Refusal::Behind { position, .. }) = Source::ask(source, &[], &mut [], None) else {
+            return true;
+        };
+        floor.overrule(lag, position).inspect(|&claim| self.neighbours.distrust(claim)).is_some()
     }
 
     /// The source that reads `reader` in place of `old`.
@@ -249,15 +263,17 @@ impl Cache {
 }
 
 impl Source {
-    fn answer(
-        &self,
+    /// The handle reads a region only here, so that the compiler inlines the whole read.
+    fn ask(
+        source: &Option<Arc<Self>>,
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
     ) -> Result<Reply, Refusal> {
-        let level = self.floor.level();
+        let Self { reader, floor } = source.as_deref().ok_or(Refusal::NoCache)?;
+        let level = floor.level();
         // "No such store" from before a token would be as stale as a denial.
-        let (position, unanswerable) = unless_refused(self.reader.check(questions, allowed))?;
-        Ok(Reply { token: self.floor.admit(position, level, at_least)?, unanswerable })
+        let (position, unanswerable) = unless_refused(reader.check(questions, allowed))?;
+        Ok(Reply { token: floor.admit(position, level, at_least)?, unanswerable })
     }
 }
