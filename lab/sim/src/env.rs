@@ -1,7 +1,10 @@
 //! What surrounds every party: time, chance, the network, the committed log and the judge.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
+
+use inforce_protocol::Incarnation;
 
 use crate::agenda::Agenda;
 use crate::clock::Time;
@@ -29,6 +32,8 @@ pub(crate) struct Env {
     pub(crate) window: usize,
     pub(crate) agenda: Agenda,
     pub(crate) network: Network,
+    /// Each server's newest incarnation, which owns that server's end of every wire.
+    pub(crate) newest: BTreeMap<ServerId, Incarnation>,
     pub(crate) log: Log,
     pub(crate) judge: Judge,
     pub(crate) tally: Tally,

@@ -64,6 +64,7 @@ impl<M: Model> World<M> {
         let servers = plan.leases.iter().enumerate();
         let servers = servers.map(|(id, &it)| Server::new(ServerId(id), it, &mut dice)).collect();
         let env = Env {
+            newest: Default::default(),
             now: Time::ZERO,
             dice,
             regime: plan.regime,

@@ -50,6 +50,13 @@ impl Feed {
         sent: Position,
         relayed: bool,
     ) {
+        // A late message of an earlier incarnation came on a connection of its own, so on a real
+        // node it cannot take over its successor's.
+        let newest = env.newest[&server];
+        let is_taken = self.subscribers.get(&server).is_some_and(|it| it.incarnation == newest);
+        if is_taken && incarnation != newest {
+            return;
+        }
         let relay = relayed.then(Relay::default);
         self.subscribers.insert(server, Subscriber { incarnation, sent, relay });
         self.serve(env);

@@ -61,7 +61,9 @@ impl<I: Index> Process<I> {
     ) -> Result<Self, Violation> {
         // The first byte lets a trace say whose incarnation it is.
         let name = u128::from(env.dice.word()) << 8 | host.id.0 as u128;
-        let (incarnation, entry) = (Incarnation(name.to_le_bytes()), &from.entry);
+        let incarnation = Incarnation(name.to_le_bytes());
+        env.newest.insert(host.id, incarnation);
+        let entry = &from.entry;
         let now = host.clock.read(env.now);
         let mut process = Self {
             replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone()),
