@@ -45,11 +45,13 @@ pub(crate) const OPENFGA: Stage = Stage {
     build: || {
         sh("go -C lab/openfga test -c -buildvcs=false -o $GOBIN/openfga-suites
             go -C lab/openfga install -buildvcs=false tool
+            go -C lab/openfga build -buildvcs=false -o $GOBIN/openfga-conditions ./conditions
             go install github.com/openfga/cli/cmd/fga@v0.7.8
             npm install --prefix target/openfga --silent --no-audit --no-fund @openfga/sdk@0.9.7")?;
         build()
     },
     ..Stage::new("openfga", || {
+        sh("cargo test -p inforce-condition --test conditions -- --include-ignored --nocapture")?;
         ["its_own_suites_pass", "its_cli_and_sdks_work_unchanged", "a_running_store_is_migrated"]
             .into_iter()
             .try_for_each(|test| run(&format!("openfga::{test}")))

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use cel::ExecutionError;
-use cel::common::types::{CelBytes, CelList, CelMap, CelString};
+use cel::common::types::{CelList, CelMap, CelString};
 use cel::common::value::Val;
 
 /// The units of one check. A unit is about one node of an expression, or one item of a list.
@@ -51,7 +51,6 @@ pub(crate) fn weigh(value: &dyn Val) -> Result<(), Spent> {
     } else if let Some(map) = value.downcast_ref::<CelMap>() {
         map.iter().try_for_each(|(key, item)| weigh(key.inner()).and_then(|()| weigh(&**item)))?;
     }
-    let text = value.downcast_ref::<CelString>().map(|it| it.inner().len());
-    let bytes = text.or_else(|| value.downcast_ref::<CelBytes>().map(|it| it.inner().len()));
-    spend(1 + bytes.unwrap_or(0) / BYTES_PER_UNIT)
+    let bytes = value.downcast_ref::<CelString>().map_or(0, |it| it.inner().len());
+    spend(1 + bytes / BYTES_PER_UNIT)
 }

@@ -2,13 +2,17 @@
 //!
 //! This runs before the log and never in it, so its verdicts may change between releases.
 
+mod rules;
+
 use std::thread;
 
 use cel_core::parser::{MacroRegistry, ParseOptions, parse_with_options};
 use cel_core::{CelType, Env, Expr, FunctionDecl, OverloadDecl, SpannedExpr};
 use inforce_model::{Condition, Kind, Type};
 
+use self::rules::{Types, has_only_literal_keys};
 use crate::program::Program;
+use crate::{constants, panics};
 
 /// The checker's parser has no limit on depth. This holds an expression that is all parentheses.
 const STACK_BYTES: usize = 64 << 20;
@@ -34,7 +38,8 @@ pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> Result<(), String> 
     }
     let each = || {
         conditions.iter().try_for_each(|&(name, condition)| {
-            check_one(condition).map_err(|why| {
+            let outcome = panics::contain(|| check_one(condition));
+            outcome.unwrap_or_else(|| Err("it could not be checked".to_owned())).map_err(|why| {
                 let why = &why[..why.floor_char_boundary(MAX_MESSAGE_BYTES)];
                 format!("the condition `{name}` is invalid: {why}")
             })
@@ -43,7 +48,7 @@ pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> Result<(), String> 
     thread::scope(|scope| {
         let thread = thread::Builder::new().name("conditions".into()).stack_size(STACK_BYTES);
         let thread = thread.spawn_scoped(scope, each).map_err(|error| error.to_string())?;
-        thread.join().unwrap_or_else(|_| Err("a condition could not be checked".to_owned()))
+        thread.join().expect("panics are contained")
     })
 }
 
@@ -57,15 +62,20 @@ fn check_one(condition: Condition<'_>) -> Result<(), String> {
         .with_function(FunctionDecl::new("in_cidr").with_overload(in_cidr));
     condition.parameters().for_each(|(name, kind)| env.add_variable(name, cel_type(kind)));
     let tree = parse_tree(condition.expression())?;
-    if !has_only_literal_keys(&tree) {
+    if !nodes(&tree).all(has_only_literal_keys) {
         return Err("the keys of a map must be literals".to_owned());
     }
     let checked = env.check(&tree);
-    match (checked.errors.first(), checked.get_type(tree.id)) {
-        (Some(error), _) => Err(error.to_string()),
-        (None, Some(CelType::Bool)) => Ok(()),
-        (None, _) => Err("it must yield a bool".to_owned()),
+    if let Some(error) = checked.errors.first() {
+        return Err(error.to_string());
     }
+    if checked.get_type(tree.id) != Some(&CelType::Bool) {
+        return Err("it must yield a bool".to_owned());
+    }
+    if let Some(objection) = nodes(&tree).find_map(|node| Types(&checked).objection(node)) {
+        return Err(objection.to_owned());
+    }
+    constants::check(condition.expression())
 }
 
 fn parse_tree(expression: &str) -> Result<SpannedExpr, String> {
@@ -77,15 +87,14 @@ fn parse_tree(expression: &str) -> Result<SpannedExpr, String> {
     parsed.map_err(|errors| errors.first().map(ToString::to_string).unwrap_or_default())
 }
 
-/// With a variable as a key, each `map` could double the size of a type, and the time to check it.
-fn has_only_literal_keys(tree: &SpannedExpr) -> bool {
-    let is_literal =
-        |it: &Expr| matches!(it, Expr::String(_) | Expr::Int(_) | Expr::UInt(_) | Expr::Bool(_));
-    let operands: Vec<&SpannedExpr> = match &tree.node {
-        Expr::Map(entries) if entries.iter().all(|it| is_literal(&it.key.node)) => {
-            entries.iter().map(|it| &it.value).collect()
-        }
-        Expr::Map(_) | Expr::Struct { .. } => return false,
+fn nodes(tree: &SpannedExpr) -> impl Iterator<Item = &SpannedExpr> {
+    let mut pending = vec![tree];
+    std::iter::from_fn(move || pending.pop().inspect(|node| pending.extend(operands(node))))
+}
+
+fn operands(node: &SpannedExpr) -> Vec<&SpannedExpr> {
+    match &node.node {
+        Expr::Map(entries) => entries.iter().map(|it| &it.value).collect(),
         Expr::List(items) => items.iter().map(|it| &it.expr).collect(),
         Expr::Unary { expr, .. }
         | Expr::Member { expr, .. }
@@ -97,8 +106,7 @@ fn has_only_literal_keys(tree: &SpannedExpr) -> bool {
         Expr::Call { expr, args } => args.iter().chain([&**expr]).collect(),
         Expr::Comprehension(it) => vec![&it.iter_range, &it.loop_step],
         _ => Vec::new(),
-    };
-    operands.into_iter().all(has_only_literal_keys)
+    }
 }
 
 fn cel_type(kind: Type<'_>) -> CelType {

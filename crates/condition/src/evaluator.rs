@@ -1,7 +1,6 @@
 //! Evaluates the conditions that one check meets.
 
 use std::cell::RefCell;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use cel::{Context, Env, Value};
@@ -10,6 +9,7 @@ use inforce_model::{Condition, Failure, Parameter};
 
 use crate::budget::{self, BYTES_PER_UNIT, Spent, spend};
 use crate::functions::environment;
+use crate::panics;
 use crate::program::{Program, with_stack};
 use crate::values::{Values, convert};
 
@@ -49,8 +49,7 @@ impl<'a> Evaluator<'a> {
     pub fn holds(&mut self, condition: Condition<'_>, own: &str) -> Result<bool, Failure> {
         let mut left = self.left;
         let evaluate = || with_stack(|| self.evaluate(condition, own));
-        let guarded = || catch_unwind(AssertUnwindSafe(evaluate));
-        let outcome = budget::draw_on(&mut left, guarded);
+        let outcome = budget::draw_on(&mut left, || panics::contain(evaluate));
         self.left = left;
         left.ok_or(Failure::TooCostly)?;
         outcome.unwrap_or(Err(Failure::Failed))
@@ -70,6 +69,11 @@ impl<'a> Evaluator<'a> {
             Some(given) => (read(own)?, given),
             unread => (read(own)?, unread.insert(read(self.context)?)),
         };
+        // A newer model may have renamed the parameter, and the caller must not get to choose it.
+        let is_declared = |key: &&String| condition.parameters().any(|(name, _)| name == *key);
+        if let Some(stray) = own.keys().find(|key| !is_declared(key)) {
+            return Err(Failure::Undeclared(Parameter::new(stray)));
+        }
         PROGRAMS.with_borrow_mut(|programs| {
             let mut variables = Context::with_env(Arc::clone(&programs.env));
             for (name, kind) in condition.parameters() {
@@ -92,8 +96,7 @@ impl<'a> Evaluator<'a> {
 
 impl Programs {
     fn new() -> Self {
-        let env = environment().expect("the functions have distinct names");
-        Self { env: Arc::new(env), compiled: HashMap::default() }
+        Self { env: Arc::new(environment()), compiled: HashMap::default() }
     }
 
     fn of(&mut self, expression: &str) -> Option<&Program> {

@@ -1,4 +1,4 @@
-//! Parses an expression, and rewrites it to pay the [`budget`](crate::budget) as it runs.
+//! Parses an expression, binds its calls to the functions that we admit, and rewrites it to pay the [`budget`](crate::budget) as it runs.
 //!
 //! An operator takes time in proportion to its operands. Those come from variables, from literals
 //! and from `+`. So a program pays for what the first and the last yield, and a loop pays in advance
@@ -9,9 +9,7 @@ use cel::common::ast::{CallExpr, EntryExpr, Expr, LiteralValue, operators};
 use cel::parser::PrattParser;
 
 use crate::budget::BYTES_PER_UNIT;
-use crate::functions::{LOOP, WEIGH};
-
-const NO_MESSAGES: &str = "there are no message types";
+use crate::functions::{self, GETTERS, LOOP, WEIGH, ZONED};
 
 /// The library parses and evaluates recursively, on the caller's stack.
 const MAX_DEPTH: u16 = 32;
@@ -32,12 +30,45 @@ pub(crate) struct Program {
 
 impl Program {
     pub(crate) fn compile(expression: &str) -> Result<Self, String> {
-        let parser = PrattParser::new().max_recursion_depth(MAX_DEPTH).error_recovery_limit(1);
-        let mut tree = parser.parse(expression).map_err(|errors| {
-            let first = errors.errors.first();
-            first.map(|it| format!("{} at {}:{}", it.msg, it.pos.0, it.pos.1)).unwrap_or_default()
-        })?;
+        Self::of(parse(expression)?)
+    }
+
+    pub(crate) fn of(mut tree: IdedExpr) -> Result<Self, String> {
         Ok(Self { cost: meter(&mut tree, MAX_DEPTH)?, tree })
+    }
+}
+
+pub(crate) fn parse(expression: &str) -> Result<IdedExpr, String> {
+    let parser = PrattParser::new().max_recursion_depth(MAX_DEPTH).error_recovery_limit(1);
+    parser.parse(expression).map_err(|errors| {
+        let first = errors.errors.first();
+        first.map(|it| format!("{} at {}:{}", it.msg, it.pos.0, it.pos.1)).unwrap_or_default()
+    })
+}
+
+/// The nodes right below `node`. A method's subject comes before its arguments.
+pub(crate) fn operands(node: &mut IdedExpr) -> Vec<&mut IdedExpr> {
+    match &mut node.expr {
+        Expr::Select(it) => vec![&mut it.operand],
+        Expr::Call(it) => it.target.as_deref_mut().into_iter().chain(&mut it.args).collect(),
+        Expr::List(it) => it.elements.iter_mut().collect(),
+        Expr::Map(it) => {
+            let entries = it.entries.iter_mut().flat_map(|entry| match &mut entry.expr {
+                EntryExpr::MapEntry(it) => vec![&mut it.key, &mut it.value],
+                EntryExpr::StructField(it) => vec![&mut it.value],
+            });
+            entries.collect()
+        }
+        Expr::Comprehension(it) => {
+            vec![
+                &mut it.iter_range,
+                &mut it.accu_init,
+                &mut it.loop_cond,
+                &mut it.loop_step,
+                &mut it.result,
+            ]
+        }
+        Expr::Literal(_) | Expr::Ident(_) | Expr::Struct(_) | Expr::Unspecified => Vec::new(),
     }
 }
 
@@ -46,26 +77,28 @@ fn meter(node: &mut IdedExpr, depth: u16) -> Result<usize, String> {
     let depth = depth.checked_sub(1).ok_or_else(|| format!("it nests over {MAX_DEPTH} deep"))?;
     let is_weighed = match &node.expr {
         Expr::Ident(_) => !is_accumulator(node),
-        Expr::Call(call) => call.func_name == operators::ADD && !is_accumulator(&call.args[0]),
+        Expr::Call(call) => {
+            matches!(&*call.func_name, operators::ADD | operators::SUBSTRACT)
+                && !is_accumulator(&call.args[0])
+        }
         _ => false,
     };
     let below = match &mut node.expr {
         Expr::Literal(LiteralValue::String(text)) => text.inner().len() / BYTES_PER_UNIT,
-        Expr::Literal(LiteralValue::Bytes(bytes)) => bytes.inner().len() / BYTES_PER_UNIT,
+        Expr::Literal(LiteralValue::Bytes(_)) => return Err("there are no bytes".to_owned()),
         Expr::Literal(_) => 0,
         Expr::Ident(name) => name.len() / BYTES_PER_UNIT,
         Expr::Select(it) => it.field.len() / BYTES_PER_UNIT + meter(&mut it.operand, depth)?,
         Expr::Call(it) => {
-            meter_all(it.target.as_deref_mut().into_iter().chain(&mut it.args), depth)?
+            functions::bind(&mut it.func_name)?;
+            let cost = meter_all(it.target.as_deref_mut().into_iter().chain(&mut it.args), depth)?;
+            let has_zone = GETTERS.contains(&&*it.func_name) && !it.args.is_empty();
+            if has_zone && let Some(time) = &mut it.target {
+                wrap(time, ZONED, None);
+            }
+            cost
         }
-        Expr::List(list) => meter_all(&mut list.elements, depth)?,
-        Expr::Map(map) => {
-            let values = map.entries.iter_mut().map(|entry| match &mut entry.expr {
-                EntryExpr::MapEntry(it) => meter_all([&mut it.key, &mut it.value], depth),
-                EntryExpr::StructField(_) => Err(NO_MESSAGES.to_owned()),
-            });
-            values.sum::<Result<_, _>>()?
-        }
+        Expr::List(_) | Expr::Map(_) => meter_all(operands(node), depth)?,
         Expr::Comprehension(it) => {
             let body = meter_all([&mut it.loop_cond, &mut it.loop_step], depth)?;
             let rest = meter_all([&mut it.iter_range, &mut it.accu_init, &mut it.result], depth)?;
@@ -73,7 +106,7 @@ fn meter(node: &mut IdedExpr, depth: u16) -> Result<usize, String> {
             wrap(&mut it.iter_range, LOOP, Some(IdedExpr { id: 0, expr: each }));
             rest
         }
-        Expr::Struct(_) | Expr::Unspecified => return Err(NO_MESSAGES.to_owned()),
+        Expr::Struct(_) | Expr::Unspecified => return Err("there are no message types".to_owned()),
     };
     if is_weighed {
         wrap(node, WEIGH, None);

@@ -9,7 +9,7 @@ use cel::common::types::{
     CelTimestamp, CelUInt,
 };
 use cel::common::value::Val;
-use chrono::{DateTime, FixedOffset, TimeDelta};
+use chrono::{DateTime, Datelike, FixedOffset, TimeDelta, Utc};
 use inforce_model::{Condition, Kind, Type};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
@@ -98,29 +98,41 @@ fn map<'v>(kind: Type<'_>, entries: &'v Values) -> Option<Boxed<'v>> {
     Some(Box::new(CelMap::from(entries.collect::<Option<HashMap<_, _>>>()?)))
 }
 
-/// A number may come as a string, since many writers of JSON have only 53 bits.
+/// A number may come as a string, which must spell a double exactly: `0.5` does, and `0.1` does not.
 fn double(json: &Value) -> Option<f64> {
-    json.as_f64().or_else(|| json.as_str()?.parse().ok()).filter(|it| it.is_finite())
+    let Some(text) = json.as_str() else { return json.as_f64() };
+    let double = text.parse().ok().filter(|it: &f64| it.is_finite())?;
+    // OpenFGA reads 64 bits of the text, and these digits hold more.
+    significant_digits(text).eq(significant_digits(&format!("{double:.24e}"))).then_some(double)
 }
 
+fn significant_digits(number: &str) -> impl Iterator<Item = char> {
+    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+    mantissa.trim_matches(['+', '-', '0', '.']).chars().filter(char::is_ascii_digit)
+}
+
+/// OpenFGA rounds every number of JSON to a double, so a larger integer must come as a string.
 fn integer(json: &Value) -> Option<i128> {
     const EXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
-    let whole = json.as_number().map_or_else(|| json.as_str()?.parse().ok(), |it| it.as_i128());
-    whole.or_else(|| {
+    json.as_str().and_then(|text| text.parse().ok()).or_else(|| {
         double(json).filter(|it| it.fract() == 0.0 && it.abs() < EXACT).map(|it| it as i128)
     })
 }
 
 /// RFC 3339, without the lower case, the space and the leap second that Go refuses.
-fn timestamp(text: &str) -> Option<DateTime<FixedOffset>> {
+pub(crate) fn timestamp(text: &str) -> Option<DateTime<FixedOffset>> {
     let time = DateTime::parse_from_rfc3339(text).ok()?;
     let is_strict = text.is_ascii() && !text.contains([' ', 't', 'z']);
-    // CEL reads hours and days in UTC, whatever zone the time was spelled in.
-    (is_strict && time.timestamp_subsec_nanos() < 1_000_000_000).then(|| time.to_utc().into())
+    instant(time.to_utc()).filter(|_| is_strict && time.timestamp_subsec_nanos() < 1_000_000_000)
+}
+
+/// A time within CEL's range. Its hours and days are UTC's, whatever zone it was spelled in.
+pub(crate) fn instant(time: DateTime<Utc>) -> Option<DateTime<FixedOffset>> {
+    (1..=9_999).contains(&time.year()).then(|| time.into())
 }
 
 /// Go's spelling, such as `-1h30m` or `0.5s`.
-fn duration(text: &str) -> Option<TimeDelta> {
+pub(crate) fn duration(text: &str) -> Option<TimeDelta> {
     let is_number = |it: char| it.is_ascii_digit() || it == '.';
     let (mut rest, mut nanos) = (text.strip_prefix(['-', '+']).unwrap_or(text), 0_i128);
     if rest == "0" {
@@ -138,10 +150,14 @@ fn duration(text: &str) -> Option<TimeDelta> {
     }
 }
 
-/// A decimal number times `unit`, rounded down.
+/// A decimal number times `unit`. Go multiplies the fraction as a double, so we round as that does.
 fn scaled(number: &str, unit: i128) -> Option<i128> {
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
-    let kept = &fraction[..fraction.len().min(18)];
-    let digits: i128 = [whole, kept].concat().parse().ok().filter(|_| !fraction.contains('.'))?;
-    Some(digits.checked_mul(unit)? / 10_i128.pow(kept.len() as u32))
+    if fraction.contains('.') || whole.len() + fraction.len() == 0 || fraction.len() > 18 {
+        return None;
+    }
+    let read = |digits: &str| if digits.is_empty() { Some(0) } else { digits.parse::<i128>().ok() };
+    let scale = 10_i128.pow(fraction.len() as u32) as f64;
+    let part = read(fraction)? as f64 * (unit as f64 / scale);
+    read(whole)?.checked_mul(unit)?.checked_add(part as i128)
 }

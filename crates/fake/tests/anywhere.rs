@@ -125,7 +125,7 @@ fn it_evaluates_conditions_and_one_call_cannot_spend_without_end() {
     };
     change("1", json!({"op": "create_store", "name": "docs"})).unwrap();
     assert_eq!(change("2", model("y")).unwrap_err().kind, ProblemKind::InvalidModel);
-    change("3", model("x.all(it, it == 1)")).unwrap();
+    change("3", model("dyn(x).all(it, it == 1)")).unwrap();
     let tuple = json!({"op": "write_tuple", "store": "docs", "user": "user:ana", "relation": "viewer",
                        "object": "doc:1", "condition": {"name": "c"}});
     change("4", tuple).unwrap();

@@ -90,6 +90,8 @@ pub enum Failure {
     Missing(Parameter),
     /// Its value is of another type.
     Mistyped(Parameter),
+    /// The tuple gives it a value, but the model has renamed or dropped it.
+    Undeclared(Parameter),
     /// The expression yields an error.
     Failed,
     /// The check's budget is spent.

@@ -31,6 +31,10 @@ pub enum Unanswerable {
     MissingParameter(Parameter),
     #[error("the context's `{0}` is not of the type that a condition declares")]
     MistypedParameter(Parameter),
+    #[error(
+        "a tuple's context has `{0}`, which its condition no longer declares; write the tuple again"
+    )]
+    UndeclaredParameter(Parameter),
     #[error("a condition failed, as on a missing key, an overflow or a malformed argument")]
     ConditionFailed,
     #[error("there are over 100 contextual tuples, or the model would not admit one in a write")]
@@ -56,6 +60,7 @@ impl Unanswerable {
             Self::TooComplex => "too_complex",
             Self::MissingParameter(_) => "missing_parameter",
             Self::MistypedParameter(_) => "mistyped_parameter",
+            Self::UndeclaredParameter(_) => "undeclared_parameter",
             Self::ConditionFailed => "condition_failed",
             Self::InvalidTuple => "invalid_tuple",
             Self::NoConditions => "no_conditions",
@@ -65,7 +70,9 @@ impl Unanswerable {
     /// Its code and, after a space, any parameter that it names.
     pub fn spelled(self) -> String {
         match self {
-            Self::MissingParameter(it) | Self::MistypedParameter(it) => {
+            Self::MissingParameter(it)
+            | Self::MistypedParameter(it)
+            | Self::UndeclaredParameter(it) => {
                 format!("{} {it}", self.code())
             }
             _ => self.code().to_owned(),
@@ -87,6 +94,7 @@ impl Unanswerable {
             Self::TooComplex,
             Self::MissingParameter(Parameter::new(parameter)),
             Self::MistypedParameter(Parameter::new(parameter)),
+            Self::UndeclaredParameter(Parameter::new(parameter)),
             Self::ConditionFailed,
             Self::InvalidTuple,
             Self::NoConditions,
@@ -100,6 +108,7 @@ impl From<Failure> for Unanswerable {
         match failure {
             Failure::Missing(parameter) => Self::MissingParameter(parameter),
             Failure::Mistyped(parameter) => Self::MistypedParameter(parameter),
+            Failure::Undeclared(parameter) => Self::UndeclaredParameter(parameter),
             Failure::Failed => Self::ConditionFailed,
             Failure::TooCostly => Self::TooComplex,
         }

@@ -1,9 +1,13 @@
 //! What conditions come to, and what hostile ones cost.
 
+mod grammar;
+mod openfga;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Instant;
 
-use inforce_condition::{ContextError, Evaluator, check, fits};
+use inforce_condition::{ContextError, Evaluator, check, fits, panics};
 use inforce_model::{Condition, Context, Failure, Parameter};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -36,6 +40,9 @@ fn every_type_takes_its_values() {
         ("bool", json!(true), "x"),
         ("string", json!("ward 4"), "x.startsWith('ward') && size(x) == 6 && x.contains(' ')"),
         ("string", json!("W-17"), r"x.matches('^(?i)w-\\d+$') && !matches(x, '^\\d')"),
+        ("string", json!("ward-4.example"), r"x.matches(r'^[\w-.]+$') && x.matches('^[w&&a]{2}')"),
+        ("string", json!("2027-01-04T11:00:00+09:00"), "timestamp(x).getHours() == 2"),
+        ("string", json!("z"), "x.matches('(?i)[Z-a]') && !x.matches('(?i:a)|Z')"),
         ("int", json!(-3), "x == -3"),
         ("int", json!(3.0), "x == 3"),
         ("int", json!("9223372036854775807"), "x == 9223372036854775807"),
@@ -88,9 +95,9 @@ fn a_value_of_another_type_is_an_error() {
     for (kind, values) in [
         ("bool", json!(["true", 1, null])),
         ("string", json!([1, ["a"]])),
-        ("int", json!([1.5, "x", true, "9223372036854775808", 1e300, "NaN"])),
+        ("int", json!([1.5, "x", true, "9223372036854775808", 1e300, "NaN", 1_i64 << 53])),
         ("uint", json!([-1, "18446744073709551616"])),
-        ("double", json!(["1.8e309", "inf", "NaN", false])),
+        ("double", json!(["1.8e309", "inf", "NaN", "0.1", false])),
         (
             "duration",
             json!([
@@ -140,14 +147,17 @@ fn an_error_is_neither_true_nor_false() {
     for expression in [
         "m.b == 1",
         "has(dyn(m).b.c)",
-        "[1][-1] == 1",
+        "[1][-m.a] == 1",
         "m.a / 0 == 1",
         "9223372036854775807 + m.a > 0",
         "ip.in_cidr(s)",
         "timestamp(s) > timestamp(0)",
-        "s.matches('(')",
-        "s.matches('(?i)é')",
-        r"s.matches('\\pL')",
+        "s.matches(s + '(')",
+        "s.matches('(?i)e')",
+        r"s.matches(s + '\\pL')",
+        "duration(string(m.a) + 'months') > duration('0s')",
+        "duration(string(m.a) + 'h') + duration('2562047h') > duration('0s')",
+        "timestamp(m.a * 5000000000).getHours('Europe/Oslo') == 1",
     ] {
         for expression in [expression, &format!("!({expression})")] {
             let outcome = holds("m:map<int s:string ip:ipaddress", expression, &context);
@@ -168,6 +178,15 @@ fn an_invalid_expression_is_refused_with_a_reason() {
         ("dyn(x)", "bool"),
         ("x.in_cidr('10.0.0.0/8')", "in_cidr"),
         ("[x].map(a, {a: a}) == []", "literals"),
+        ("x == 1.5", "one type"),
+        ("size(bytes(string(x))) == 1", "`bytes` is not supported"),
+        ("string(double(x)) == '1'", "`string` takes no"),
+        ("[ipaddress('::')] == [dyn(x)]", "mixed"),
+        ("x < 1 || duration('6months') > duration('0s')", "6months"),
+        (r"string(x).matches('\\pL')", "unsupported"),
+        ("string(x).matches('(?i)é')", "ASCII"),
+        ("ipaddress(string(x)).in_cidr('10.0.0.0/33')", "malformed"),
+        ("timestamp(x).getHours('Europe/Olso') == 1", "Olso"),
     ] {
         let why = checked("x:int", expression).unwrap_err();
         assert!(why.contains("`c`") && why.contains(words), "{expression}: {why}");
@@ -229,7 +248,7 @@ fn hostile_work_runs_out_of_budget_and_no_operator_hides_that() {
         format!("size([l]{}) > 0", ".map(a, [a, a, a, a])".repeat(14)),
         "s.matches('(a?){300}b')".to_owned(),
         "l.all(a, 'a'.matches('a{500}|a'))".to_owned(),
-        "l.all(a, 'a'.matches('((a{99}){99}){99}') || true)".to_owned(),
+        "l.all(a, 'a'.matches(string(a) + '((a{99}){99}){99}') || true)".to_owned(),
         "l.all(a, l.all(b, timestamp(b).getHours('Asia/Tokyo') >= 0))".to_owned(),
         "l.all(a, l.all(b, b / 0 == 1 || true))".to_owned(),
     ] {
@@ -242,6 +261,31 @@ fn hostile_work_runs_out_of_budget_and_no_operator_hides_that() {
 }
 
 #[test]
+fn a_tuples_value_is_never_replaced_by_the_callers() {
+    let renamed = Condition("hour:int end:int\nhour < end");
+    let outcome = Evaluator::new(r#"{"hour":9,"end":99}"#).holds(renamed, r#"{"until":5}"#);
+    assert_eq!(outcome, Err(Failure::Undeclared(Parameter::new("until"))));
+}
+
+/// To the engine, each capture group would cost memory for each state.
+#[test]
+fn a_pattern_takes_memory_in_proportion_to_what_it_pays() {
+    let condition = Condition("s:string p:string\ns.matches(p)");
+    for pattern in [
+        format!("(?:{}){{0}}()a{{1000}}", "()".repeat(400)),
+        format!("(?:{}){{0}}()a{{1000}}", "()".repeat(4_000)),
+        format!("{}a{{1000}}", "(b?)".repeat(500)),
+        format!("[{}]{{1000}}", r"\W".repeat(2_000)),
+        "(((){10}){10}){10}".repeat(400),
+    ] {
+        let context = json!({"s": "x", "p": pattern}).to_string();
+        let mut evaluator = Evaluator::new(&context);
+        let heap = allocation_counter::measure(|| _ = evaluator.holds(condition, Context::EMPTY));
+        assert!(heap.bytes_max < 100 * evaluator.spent() as u64, "{pattern:.40}: {heap:?}");
+    }
+}
+
+#[test]
 fn the_conditions_of_a_check_share_one_budget() {
     let (mut evaluator, condition) = (Evaluator::new(Context::EMPTY), Condition("x:int\nx < 2"));
     let outcomes = std::iter::repeat_with(|| evaluator.holds(condition, r#"{"x":1}"#));
@@ -251,8 +295,11 @@ fn the_conditions_of_a_check_share_one_budget() {
 }
 
 /// Random expressions, mostly ill typed and with values at the edges, must end in some outcome.
+/// A panic would be contained, so a hook counts them.
 #[test]
 fn random_expressions_end_without_a_crash() {
+    static PANICS: AtomicUsize = AtomicUsize::new(0);
+
     fn expression(random: &mut StdRng, depth: u32) -> String {
         const LEAVES: &str = "x y l m s t d ip 0 -9223372036854775808 18446744073709551615u 1e308 '' 'é' b'a' null true";
         const FORMS: &str = "($+$) ($-$) ($*$) ($/$) ($%$) ($<$) ($==$) ($||$) ($&&$) ($?$:$) -$ !$ [$,$] {'a':$} $[$] $.a \
@@ -266,8 +313,13 @@ fn random_expressions_end_without_a_crash() {
     }
     let parameters =
         "x:any y:int l:list<any m:map<any s:string t:timestamp d:duration ip:ipaddress";
-    let context = json!({"x": -0.0, "y": i64::MAX, "l": [1, "a", []], "m": {"a": {"a": 1}}, "s": "+99:99",
+    let context = json!({"x": -0.0, "y": i64::MAX.to_string(), "l": [1, "a", []], "m": {"a": {"a": 1}}, "s": "+99:99",
                          "t": "9999-12-31T23:59:59Z", "d": "2562047h", "ip": "::"});
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        PANICS.fetch_add(usize::from(panics::is_contained()), Ordering::Relaxed);
+        print(panic);
+    }));
     let (mut random, mut answered) = (StdRng::seed_from_u64(0), 0);
     for _ in 0..5_000 {
         let expression = format!("{} == x", expression(&mut random, 3));
@@ -276,4 +328,8 @@ fn random_expressions_end_without_a_crash() {
             usize::from(unchecked(parameters, &expression, &context).is_ok() && verdict.is_ok());
     }
     assert!(answered > 500, "too narrow a test: {answered}");
+    for _ in 0..5_000 {
+        openfga::Case::random(&mut random).our_verdicts();
+    }
+    assert_eq!(PANICS.load(Ordering::Relaxed), 0);
 }
