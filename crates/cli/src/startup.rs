@@ -19,13 +19,7 @@ const DEFAULT_LOG_FILTER: &str = "warn,inforce=info,openraft=error";
 /// Prepares this process to be a node or an agent.
 #[expect(clippy::disallowed_methods, reason = "a log is no command's output")]
 pub(crate) fn become_member(output: Output) -> Result<()> {
-    // A member that has lost a thread may go on making promises that nothing keeps any more. A
-    // dead one is a fault that the protocol is built for.
-    let print = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        print(panic);
-        std::process::abort();
-    }));
+    abort_on_panic();
     let filter = std::env::var("INFORCE_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.to_owned());
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter)?)
@@ -38,6 +32,19 @@ pub(crate) fn become_member(output: Output) -> Result<()> {
     Ok(inforce_files::raise_open_file_limit()?)
 }
 
+/// A member that has lost a thread may go on making promises that nothing keeps any more. A dead one
+/// is a fault that the protocol is built for. But a panic in a condition loses no thread, and a
+/// caller who could provoke one could otherwise end every member.
+fn abort_on_panic() {
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        if !inforce_condition::panics::is_contained() {
+            std::process::abort();
+        }
+    }));
+}
+
 /// A killed process keeps its ports until the kernel has freed its memory, and whoever killed it
 /// may not wait for that. If a port stays taken, the real attempt to listen says so.
 pub(crate) async fn wait_for_port(endpoint: &Endpoint) {
@@ -46,5 +53,28 @@ pub(crate) async fn wait_for_port(endpoint: &Endpoint) {
     let started = Instant::now();
     while is_taken() && started.elapsed() < PORT_TIMEOUT {
         tokio::time::sleep(PORT_POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use inforce_condition::panics::contain;
+
+    /// The hook belongs to the whole process, so the test runs itself as a child.
+    #[test]
+    fn only_a_panic_in_a_condition_is_survived() {
+        const CHILD: &str = "INFORCE_TEST_PANICS";
+        if std::env::var_os(CHILD).is_some() {
+            super::abort_on_panic();
+            contain(|| panic!("in a condition"));
+            panic!("anywhere else");
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.args(["only_a_panic_in_a_condition", "--nocapture"]).env(CHILD, "1");
+        let child = child.output().unwrap();
+        assert!(String::from_utf8_lossy(&child.stderr).contains("anywhere else"));
+        assert_eq!(child.status.code(), None, "a signal ends it");
     }
 }
