@@ -103,8 +103,9 @@ pub enum Change {
     RetireModel { store: StoreName, model: Ulid },
     /// Gives `user` the `relation` on `object`, until `expires_at` as for a grant. The store's newest
     /// model, or else `model`, must admit it. If `strict`, the store must not have had it. With a
-    /// `condition`, it counts only while that holds. Writing a tuple again replaces its condition,
-    /// and revives its tombstone. With `tombstone`, it is written as one, as by an export.
+    /// `condition`, it counts only while that holds. Writing a tuple again revives its tombstone,
+    /// and changes its condition as far as `old_condition` allows. With `tombstone`, it is written
+    /// as one, as by an export.
     WriteTuple {
         store: StoreName,
         user: Name,
@@ -119,6 +120,8 @@ pub enum Change {
         strict: bool,
         #[serde(skip_serializing_if = "Option::is_none")]
         condition: Option<TupleCondition>,
+        #[serde(default, skip_serializing_if = "OldCondition::is_default")]
+        old_condition: OldCondition,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         tombstone: bool,
     },
@@ -161,6 +164,25 @@ impl Change {
     }
 }
 
+/// What writing a tuple that is there already may do to its condition. Anything more is a conflict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OldCondition {
+    /// Nothing: the write must have the same condition and context, if any, and the same expiry.
+    Keep,
+    /// Give it a condition, another one, or another context.
+    #[default]
+    Replace,
+    /// That, or leave it with no condition.
+    Remove,
+}
+
+impl OldCondition {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A change as JSON spells it. Serde's own reading of a tagged enum first copies the whole object,
 /// whatever it holds, which lets a hostile body take many times its size in memory.
 #[derive(Deserialize)]
@@ -187,6 +209,7 @@ struct Fields {
     object: Option<Name>,
     strict: Option<bool>,
     condition: Option<TupleCondition>,
+    old_condition: Option<OldCondition>,
     tombstone: Option<bool>,
 }
 
@@ -240,6 +263,7 @@ impl Fields {
             ("object", self.object.is_some()),
             ("strict", self.strict.is_some()),
             ("condition", self.condition.is_some()),
+            ("old_condition", self.old_condition.is_some()),
             ("tombstone", self.tombstone.is_some()),
         ];
         fields.into_iter().find_map(|(name, given)| given.then_some(name))
@@ -257,7 +281,7 @@ impl TryFrom<Fields> for Change {
                         .ok_or(concat!("missing field `", stringify!($field), "`"))?,)+
                     $(
                         $($optional: fields.$optional.take(),)*
-                        $($($flag: fields.$flag.take().unwrap_or(false),)+)?
+                        $($($flag: fields.$flag.take().unwrap_or_default(),)+)?
                     )?
                 }
             };
@@ -279,7 +303,8 @@ impl TryFrom<Fields> for Change {
             Op::RetireModel => take!(RetireModel { store, model }),
             Op::WriteTuple => {
                 take!(WriteTuple {
-                    store, user, relation, object; model, expires_at, condition; strict, tombstone
+                    store, user, relation, object; model, expires_at, condition;
+                    strict, old_condition, tombstone
                 })
             }
             Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),

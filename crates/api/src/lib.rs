@@ -40,7 +40,7 @@ pub use break_glass::{
     BREAK_GLASS_PREFIX, BreakGlassReply, BreakGlassRequest, DEFAULT_BREAK_GLASS_SECONDS,
     MAX_BREAK_GLASS_SECONDS, ReviewPage, ReviewQuery, ReviewRequest,
 };
-pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, Precondition};
+pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, OldCondition, Precondition};
 pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};

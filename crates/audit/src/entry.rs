@@ -205,7 +205,15 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         Op::RetireModel { store, model } => {
             Change::RetireModel { store: valid(store), model: valid(model) }
         }
-        Op::WriteTuple { tuple, model, expires_unix_ms, strict, condition, tombstone } => {
+        Op::WriteTuple {
+            tuple,
+            model,
+            expires_unix_ms,
+            strict,
+            condition,
+            old_condition,
+            tombstone,
+        } => {
             let (store, [user, relation, object]) = spelled(tuple);
             let (model, expires_at) = (model.map(valid), expires_unix_ms.map(time));
             let condition = condition.map(|(name, context)| TupleCondition {
@@ -221,6 +229,7 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
                 expires_at,
                 strict,
                 condition,
+                old_condition,
                 tombstone,
             }
         }

@@ -2,14 +2,16 @@
 //!
 //! It only ever adds a grant or a tuple, or makes one last longer.
 
-use inforce_api::{BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, StoreName, unix_ms};
+use inforce_api::{
+    BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, OldCondition, StoreName, unix_ms,
+};
+use inforce_index::relate::Scope;
 use inforce_index::relate::plan::{self, ModelNumber};
-use inforce_index::relate::{Scope, Terms};
 use inforce_index::{Edge, Space};
 use inforce_model::{Object, Tuple, WILDCARD, spellings};
 
 use crate::ledger::edge_of;
-use crate::{Ledger, Op, Store, Triple, TupleKey};
+use crate::{Hazard, Ledger, Op, Store, Triple, TupleKey};
 
 /// How an emergency access is given.
 #[derive(Debug)]
@@ -131,10 +133,13 @@ impl Ledger {
             expires_at: Some(access.expires_at),
             strict: false,
             condition: None,
+            old_condition: OldCondition::Replace,
             tombstone: false,
         };
-        if self.first_unfit(&[Op::from(&write)]).is_some() {
-            return Err(Obstacle::NotAdmitted);
+        match self.first_unfit(&[Op::from(&write)]) {
+            Some((Hazard::DropsCondition, _)) => return Err(Obstacle::Conditional),
+            Some(_) => return Err(Obstacle::NotAdmitted),
+            None => {}
         }
         let view = self.index.view();
         let key = TupleKey { store, user, relation: access.written(), object: &access.resource };
@@ -145,9 +150,6 @@ impl Ledger {
         }
         let held = home.edge(|end| view.id(Space::Subject, end)).filter(|&it| view.contains(it));
         let Some(held) = held else { return Ok(Some(write)) };
-        if Terms::read(&view, held).expect("the index is intact").is_some() {
-            return Err(Obstacle::Conditional);
-        }
         Ok((!self.outlasts(held, access)).then_some(write))
     }
 

@@ -71,6 +71,10 @@ pub enum Hazard {
     TooManyConditions,
     /// The tuple's relation follows the directory.
     Bound,
+    /// The tuple exists with a condition, and the write has none.
+    DropsCondition,
+    /// The tuple exists with another condition, context or expiry, which was to be kept.
+    OtherCondition,
 }
 
 /// Why a request is refused.

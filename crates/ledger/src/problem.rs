@@ -147,6 +147,13 @@ fn of_tuple(hazard: Hazard, key: TupleKey<'_>) -> (ProblemKind, String) {
     let (kind, why) = match (hazard, key.parse()) {
         (_, Err(malformed)) => (InvalidTuple, &*malformed.to_string()),
         (Hazard::TupleExists, _) => (Conflict, "it exists already"),
+        (Hazard::DropsCondition, _) => (
+            Conflict,
+            "it exists with a condition, which this would remove; if that is meant, send `\"old_condition\": \"remove\"` (`grant --remove-condition`)",
+        ),
+        (Hazard::OtherCondition, _) => {
+            (Conflict, "it exists already, with another condition, context or expiry")
+        }
         (Hazard::NoTuple, _) => (Conflict, "it does not exist"),
         (Hazard::UnknownRelation, _) => {
             (InvalidTuple, "the model does not define this relation for the object's type")

@@ -2,7 +2,9 @@
 //!
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
-use inforce_api::{Change, Must, Name, Precondition, Safeguard, WriteRequest, unix_ms};
+use inforce_api::{
+    Change, Must, Name, OldCondition, Precondition, Safeguard, WriteRequest, unix_ms,
+};
 use inforce_index::{Space, View};
 use inforce_model::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
 use serde::{Deserialize, Serialize};
@@ -144,6 +146,7 @@ pub enum Op<'a> {
         strict: bool,
         /// Its name, and the JSON of its context.
         condition: Option<(&'a str, &'a str)>,
+        old_condition: OldCondition,
         tombstone: bool,
     },
     DeleteTuple {
@@ -318,6 +321,7 @@ impl<'a> From<&'a Change> for Op<'a> {
                 expires_at,
                 strict,
                 condition,
+                old_condition,
                 tombstone,
             } => Self::WriteTuple {
                 tuple: TupleKey { store, user, relation, object },
@@ -325,6 +329,7 @@ impl<'a> From<&'a Change> for Op<'a> {
                 expires_unix_ms: expires_at.map(unix_ms),
                 strict: *strict,
                 condition: condition.as_ref().map(|it| (&*it.name, &*it.context)),
+                old_condition: *old_condition,
                 tombstone: *tombstone,
             },
             Change::DeleteTuple { store, user, relation, object, strict } => Self::DeleteTuple {

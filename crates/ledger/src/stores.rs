@@ -10,6 +10,7 @@ mod lists;
 mod pages;
 pub(crate) mod proof;
 mod queries;
+mod rewrites;
 mod sweep;
 mod tuple;
 

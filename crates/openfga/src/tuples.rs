@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use inforce_api::{BadText, Change, MAX_CHANGES, PageSize, StoreName, Timestamp, Ulid};
+use inforce_api::{
+    BadText, Change, MAX_CHANGES, OldCondition, PageSize, StoreName, Timestamp, Ulid,
+};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +63,9 @@ impl Write {
         let parts = [(Operation::Delete, self.deletes), (Operation::Write, self.writes)];
         let changes = parts.into_iter().flat_map(|(operation, part)| {
             let strict = part.on_duplicate == OnClash::Error;
-            part.tuple_keys.into_iter().map(move |key| operation.on(key, store, model, strict))
+            part.tuple_keys
+                .into_iter()
+                .map(move |key| operation.on(key, store, model, strict, OldCondition::Keep))
         });
         Ok(changes.collect::<Result<_, _>>()?)
     }
@@ -104,6 +108,7 @@ impl Operation {
         store: &StoreName,
         model: Option<&Ulid>,
         strict: bool,
+        old_condition: OldCondition,
     ) -> Result<Change, BadText> {
         let (user, relation, object) = (user.try_into()?, relation.try_into()?, object.try_into()?);
         let (store, model, expires_at) = (store.clone(), model.cloned(), None);
@@ -117,6 +122,7 @@ impl Operation {
                 expires_at,
                 strict,
                 condition,
+                old_condition,
                 tombstone: false,
             },
             Self::Delete => Change::DeleteTuple { store, user, relation, object, strict },

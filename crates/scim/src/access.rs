@@ -182,7 +182,14 @@ impl<'a> Access<'a> {
                 Some(existing) if !moved.covers(&existing) => {
                     return Err(Error::Taken("name".to_owned()));
                 }
-                _ => self.push(moved.write(None).ok_or_else(unspellable)?)?,
+                existing => {
+                    // What the new name had gives way, with any condition that it has.
+                    let changes =
+                        existing.iter().map(StoredTuple::delete).chain([moved.write(None)]);
+                    for change in changes {
+                        self.push(change.ok_or_else(unspellable)?)?;
+                    }
+                }
             }
             self.push(tuple.delete().ok_or_else(unspellable)?)?;
         }

@@ -96,6 +96,7 @@ pub(crate) fn write(store: StoreName, tuple: [String; 3]) -> Change {
         model: None,
         expires_at: None,
         strict: false,
+        old_condition: inforce_api::OldCondition::Replace,
         tombstone: false,
     }
 }

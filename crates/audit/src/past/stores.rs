@@ -178,6 +178,7 @@ fn write_tuples(
         expires_unix_ms: None,
         strict: false,
         condition: None,
+        old_condition: inforce_api::OldCondition::Replace,
         tombstone: fact.kind == FactKind::Tombstone,
     });
     apply(ledger, writes.collect())

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Change, Name, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard, StoreName,
-    Timestamp, TupleCondition, WriteReply, WriteRequest, WriteVerdict, client,
+    Change, Name, OldCondition, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard,
+    StoreName, Timestamp, TupleCondition, WriteReply, WriteRequest, WriteVerdict, client,
 };
 
 use crate::connection::Connection;
@@ -38,6 +38,9 @@ pub(crate) enum Command {
         /// Values for some of that condition's parameters, which override a check's.
         #[arg(long, value_name = "JSON", requires = "condition")]
         context: Option<inforce_api::Context>,
+        /// If the tuple exists with a condition, let it count without one. Otherwise that is refused.
+        #[arg(long, requires = "store", conflicts_with = "condition")]
+        remove_condition: bool,
         #[command(flatten)]
         write: Previewable,
     },
@@ -171,11 +174,14 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             expires: expires_at,
             condition,
             context,
+            remove_condition,
             write,
         } => {
             let Names { subject: user, action: relation, resource: object } = grant;
             let (model, strict, context) = (None, false, context.unwrap_or_default());
             let condition = condition.map(|name| TupleCondition { name, context });
+            let old_condition =
+                if remove_condition { OldCondition::Remove } else { OldCondition::Replace };
             (
                 Change::WriteTuple {
                     store,
@@ -186,6 +192,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
                     expires_at,
                     strict,
                     condition,
+                    old_condition,
                     tombstone: false,
                 },
                 write.into(),

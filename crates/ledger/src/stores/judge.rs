@@ -10,6 +10,7 @@ use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::{Edge, Id, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
 
+use super::rewrites::Rewrites;
 use super::{
     Binding, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror, Model, Store,
     condition_bytes,
@@ -30,10 +31,11 @@ pub fn type_check(changes: &[Change]) -> Result<(), Problem> {
 
 impl Ledger {
     /// The first of `changes` that its store cannot take, and why.
-    pub(crate) fn first_unfit(&self, changes: &[Op<'_>]) -> Option<(Hazard, usize)> {
+    pub(crate) fn first_unfit<'a>(&self, changes: &[Op<'a>]) -> Option<(Hazard, usize)> {
         let has_joins = changes.iter().any(|op| matches!(op, Op::Join { .. }));
         let mut bytes = 0;
-        let mut judge = |op: &Op<'_>| match *op {
+        let mut rewrites = Rewrites::new(self, changes);
+        let mut judge = |op: &Op<'a>| match *op {
             Op::WriteTuple { tuple, model, strict, condition, tombstone, .. } => {
                 bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
@@ -42,14 +44,16 @@ impl Ledger {
                 unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
                 // No read shows a tombstone, so it is no duplicate.
                 let is_duplicate = strict && self.has(tuple) && !self.has_tombstone(tuple);
-                unless(is_duplicate, Hazard::TupleExists)
+                unless(is_duplicate, Hazard::TupleExists)?;
+                rewrites.judge(op)
             }
             Op::DeleteTuple { tuple, strict } => {
                 self.store(tuple.store)?;
                 let is_malformed = tuple.parse().is_err() && !self.has_tombstone(tuple);
                 unless(is_malformed, Hazard::MalformedTuple)?;
                 self.may_touch(op, has_joins)?;
-                unless(strict && !self.has(tuple), Hazard::NoTuple)
+                unless(strict && !self.has(tuple), Hazard::NoTuple)?;
+                rewrites.judge(op)
             }
             _ if op.stands_alone() && changes.len() > 1 => Err(Hazard::NotAlone),
             Op::CreateStore { id: Some(id), .. } | Op::WriteModel { id: Some(id), .. }

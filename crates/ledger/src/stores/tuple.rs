@@ -1,6 +1,6 @@
 //! A stored tuple by its names, and the changes that write, delete and rename it.
 
-use inforce_api::{Change, Name, StoreName, Ulid, time};
+use inforce_api::{Change, Name, OldCondition, StoreName, Ulid, time};
 use inforce_model::{Object, Tuple, TupleCondition};
 
 use crate::TupleKey;
@@ -40,6 +40,7 @@ impl StoredTuple {
             expires_at,
             strict: false,
             condition,
+            old_condition: OldCondition::Replace,
             tombstone: self.is_tombstone,
         })
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use inforce_api::client::Client;
-use inforce_api::{Change, ProblemKind, StoreName, Timestamp, Ulid, WriteRequest};
+use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Timestamp, Ulid, WriteRequest};
 use inforce_model::{Plan, Tuple};
 use inforce_openfga::{Model, Operation, TupleKey};
 use serde::Serialize;
@@ -194,7 +194,8 @@ impl Migration {
             self.tally.left_out += 1;
             return Ok(false);
         }
-        self.batch.push(operation.on(key, &self.store, model, false)?);
+        // The copy follows the source, whatever that has done to a condition.
+        self.batch.push(operation.on(key, &self.store, model, false, OldCondition::Remove)?);
         if self.batch.len() == BATCH {
             self.flush().await?;
         }

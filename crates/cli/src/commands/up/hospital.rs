@@ -197,6 +197,7 @@ fn tuple(user: &str, relation: &str, object: &str) -> Change {
         expires_at,
         strict,
         condition,
+        old_condition: inforce_api::OldCondition::Replace,
         tombstone: false,
     }
 }

@@ -89,6 +89,58 @@ fn a_tuple_whose_condition_does_not_fit_changes_nothing() {
 }
 
 #[test]
+fn renaming_a_parameter_neither_widens_a_grant_nor_lifts_a_block() {
+    let mut node = node(&[
+        r#"user:ana reads doc:1+low+{"x":9}"#,
+        "user:bo reads doc:1",
+        r#"user:bo blocked doc:1+low+{"x":0}"#,
+    ]);
+    let mut model = model();
+    let parameters = json!({"z": {"type_name": "TYPE_NAME_INT"}});
+    model["conditions"]["low"] =
+        json!({"name": "low", "expression": "z < 2", "parameters": parameters});
+    node.model(&model).unwrap();
+    let undeclared = Err(Unanswerable::UndeclaredParameter(Parameter::new("x")));
+    assert_eq!(ask(&node, "user:ana sees doc:1", json!({"z": 0})), undeclared);
+    assert_eq!(ask(&node, "user:bo sees doc:1", json!({"z": 9})), undeclared);
+    node.write([r#"user:ana reads doc:1+low+{"z":9}"#]).unwrap();
+    assert_eq!(ask(&node, "user:ana sees doc:1", json!({"z": 0})), Ok(false));
+}
+
+#[test]
+fn a_rewritten_tuple_never_loses_its_condition_unasked() {
+    let bare = "user:ana reads doc:1";
+    let low = "user:ana reads doc:1+low";
+    let lower = r#"user:ana reads doc:1+low+{"x":0}"#;
+    for (old, new, old_condition, expected) in [
+        (low, bare, None, Err(Hazard::DropsCondition)),
+        (low, bare, Some("remove"), Ok(())),
+        (low, lower, None, Ok(())),
+        (bare, low, None, Ok(())),
+        (low, low, Some("keep"), Ok(())),
+        (bare, bare, Some("keep"), Ok(())),
+        (low, bare, Some("keep"), Err(Hazard::OtherCondition)),
+        (low, lower, Some("keep"), Err(Hazard::OtherCondition)),
+        (bare, low, Some("keep"), Err(Hazard::OtherCondition)),
+    ] {
+        let mut write = change("write_tuple", new);
+        write["old_condition"] = json!(old_condition);
+        let apart = node(&[old]).send(json!([write]));
+        let together = node(&[]).send(json!([change("write_tuple", old), write]));
+        assert_eq!([apart.map(drop), together.map(drop)], [expected; 2], "{write} over {old}");
+        node(&[old]).send(json!([change("delete_tuple", bare), write])).unwrap();
+    }
+
+    let mut node = node(&[]);
+    let mut expiring = change("write_tuple", "user:ana member team:1");
+    let mut duplicate = expiring.clone();
+    expiring["expires_at"] = json!(time(5));
+    duplicate["old_condition"] = "keep".into();
+    node.send(json!([expiring])).unwrap();
+    assert_eq!(node.send(json!([duplicate])).map(drop), Err(Hazard::OtherCondition));
+}
+
+#[test]
 fn contextual_tuples_count_once_and_lift_no_suspension() {
     let mut node = node(&[r#"team:1#member reads doc:1+low+{"x":0}"#, "user:ana member team:9"]);
     let joins = given(&json!({}), ["user:ana member team:2", "team:2#member member team:1"]);

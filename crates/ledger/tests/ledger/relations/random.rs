@@ -260,7 +260,9 @@ impl History {
             } else if self.models.last().unwrap().1.admits(&tuple)
                 && user != format!("{object}#{relation}")
             {
-                changes.push(change("write_tuple", &tuple));
+                let mut write = change("write_tuple", &tuple);
+                write["old_condition"] = "remove".into();
+                changes.push(write);
                 self.tuples.retain(|it| key(it) != key(&tuple));
                 self.tuples.insert(tuple);
             } else {
