@@ -97,7 +97,7 @@ pub enum Stage {
     /// It is durable, but some servers may still answer from before it.
     Committed(Spread),
     /// It has succeeded.
-    InForce(ChangesReply),
+    InForce(Box<ChangesReply>),
     /// It has not, and the problem says whether it may have been applied.
     Failed(Problem),
 }

@@ -99,5 +99,5 @@ impl ProgressStream {
 
 fn outcome(ended: Result<Result<ChangesReply, Problem>, tokio::task::JoinError>) -> Stage {
     let ended = ended.unwrap_or_else(|error| Err(Problem::unknown(ProblemKind::Internal, error)));
-    ended.map_or_else(Stage::Failed, Stage::InForce)
+    ended.map(Box::new).map_or_else(Stage::Failed, Stage::InForce)
 }
