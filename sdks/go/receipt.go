@@ -81,6 +81,8 @@ type Path struct {
 	Parents []string    `json:"parents"`
 	Model   string      `json:"model"`
 	Tuples  []HeldTuple `json:"tuples"`
+	// Tombstones are removed tuples that still block.
+	Tombstones []HeldTuple `json:"tombstones"`
 	// By is the relation that excludes, and Lacks is where a tuple was sought, as object#relation.
 	By    string   `json:"by"`
 	Lacks []string `json:"lacks"`

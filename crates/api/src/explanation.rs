@@ -103,6 +103,9 @@ pub enum Because {
         by: String,
         /// The tuples that prove what it subtracts, and then those that lead to it. At most 256.
         tuples: Vec<HeldTuple>,
+        /// The removed tuples that complete that proof. They grant nothing, and still block.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        tombstones: Vec<HeldTuple>,
     },
     /// Under a model, no tuples prove it.
     NotRelated {

@@ -175,8 +175,11 @@ pub(crate) fn chains(check: &Grant, because: &Because) -> String {
         Because::Granted { groups, roles, parents, .. }
         | Because::NotGranted { groups, roles, parents } => vec![groups, roles, parents],
         Because::Suspended { groups, .. } => vec![groups],
-        Because::Related { tuples, .. } | Because::Excluded { tuples, .. } => {
-            return tuples.iter().map(tuple_line).collect();
+        Because::Related { tuples, .. } => return tuples.iter().map(tuple_line).collect(),
+        Because::Excluded { tuples, tombstones, .. } => {
+            let removed =
+                tombstones.iter().map(|it| tuple_line(it) + " (removed, and still blocks)");
+            return removed.chain(tuples.iter().map(tuple_line)).collect();
         }
         Because::NotRelated { lacks, .. } => {
             return lacks

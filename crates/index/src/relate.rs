@@ -2,18 +2,21 @@
 //!
 //! 1. A suspension of the user, or of a directory group above it, denies. That is decided outside
 //!    the model, so that no exclusion can invert it.
-//! 2. The [`machine`] walks down from the object, by the steps of the model's [`plan`].
+//! 2. The [`machine`] walks down from the object, by the steps of the model's [`plan`], and builds a
+//!    [`circuit`] in which each relation on each object is evaluated once.
 //! 3. Plain [`groups`] are collected once, upwards from the user, and intersected.
-//! 4. A tuple that is found counts only if its [`conditions`] hold.
+//! 4. A tuple that is found counts only as far as its [`conditions`] hold, and it is no tombstone.
 //!
-//! It does not recurse, and allocates only for a condition or for contextual tuples. It reads
-//! only through a [`Source`], and tells a [`Recorder`] what it does.
+//! It does not recurse, and allocates only for a condition, for contextual tuples, or for a circuit
+//! of hundreds of gates. It reads only through a [`Source`], and tells a [`Recorder`] what it does.
 
+mod circuit;
 mod conditions;
 mod groups;
 mod machine;
 mod overlay;
 pub mod plan;
+mod records;
 mod source;
 pub mod text;
 mod truth;
@@ -21,6 +24,7 @@ mod truth;
 pub use inforce_model::Unanswerable;
 use inforce_model::{ContextualTuple, Given, Step, Tuple};
 
+pub use self::circuit::GateId;
 pub use self::conditions::{Conditions, Terms};
 pub use self::machine::MAX_WORK;
 use self::machine::{Asker, Machine};
@@ -32,6 +36,9 @@ use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// The work that a check does not count towards its call's, so that any number of ordinary ones fit.
 const FREE_WORK: usize = 256;
+
+/// The id of an object that nothing mentions, and that so has no record.
+const UNKNOWN_OBJECT: Id = Id(u32::MAX);
 
 /// Which tuples and which model answer a check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,26 +84,42 @@ impl From<Unanswerable> for Stop {
     }
 }
 
-/// Watches an evaluation. Calls to `enter` and `leave` nest, and so describe a proof tree.
-#[expect(unused_variables, reason = "by default nothing is recorded")]
-pub trait Recorder {
-    /// The check is denied, because this subject or group is suspended. Nothing else is recorded.
-    fn suspended(&mut self, subject: Id) {}
-    /// Begins a `step` of `definition` on `object`.
-    fn enter(&mut self, object: Id, definition: Id, step: Step) {}
-    /// Ends the step that began last.
-    fn leave(&mut self, truth: Truth) {}
-    /// The current step has found this tuple, given at its home.
-    fn tuple(&mut self, tuple: Edge) {}
-    /// It has found this one too, but the condition is not admitted, is false, or has failed.
-    fn unmet(&mut self, tuple: Edge, truth: Truth) {}
-    /// This tuple puts the user in a plain group, directly or through a group recorded earlier.
-    fn membership(&mut self, tuple: Edge) {}
-    /// An operand is settled without a step: it is known, or a cycle, or the user's own userset.
-    fn recall(&mut self, object: Id, definition: Id, truth: Truth) {}
+/// A relation on an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Goal {
+    /// The object.
+    pub object: Id,
+    /// The record of the relation in the model's [`plan`].
+    pub definition: Id,
 }
 
-impl Recorder for () {}
+/// Watches an evaluation build its circuit. Tuples are given at their homes.
+#[expect(unused_variables, reason = "by default nothing is recorded")]
+pub trait Recorder {
+    /// Whether it must be told of a tombstone even on a way that leads nowhere for the user.
+    const JUDGES_DEAD_ENDS: bool = true;
+
+    /// The check is denied, because this subject or group is suspended. Nothing else is recorded.
+    fn suspended(&mut self, subject: Id) {}
+    /// The next gate is for an `operator` of `goal`. The first for a goal gives that its value.
+    fn open(&mut self, goal: Goal, operator: Step) {}
+    /// The next operand of `gate` is on the same object.
+    fn operand(&mut self, gate: GateId, operand: GateId) {}
+    /// A userset or a link, which itself counts as `truth`, leads from `gate` to `operand`.
+    fn follow(&mut self, gate: GateId, tuple: Edge, truth: Truth, operand: GateId) {}
+    /// This tuple counts as `truth`, by its condition and by whether it is a tombstone.
+    fn judge(&mut self, tuple: Edge, truth: Truth) {}
+    /// A tuple that named the user would be an input of `gate`.
+    fn seek_user(&mut self, gate: GateId) {}
+    /// These tuples lead from `gate` all the way down to the user, and count as `truth`.
+    fn found(&mut self, gate: GateId, tuples: impl Iterator<Item = Edge>, truth: Truth) {}
+    /// `gate` has its value for good, even if some of its operands have none.
+    fn settle(&mut self, gate: GateId, truth: Truth) {}
+}
+
+impl Recorder for () {
+    const JUDGES_DEAD_ENDS: bool = false;
+}
 
 /// Whether `question` holds in `scope`. An unknown name is no denial, since wildcards cover it.
 pub fn check<S: Source>(
@@ -153,7 +176,7 @@ fn evaluate<S: Source>(
         return Ok(false);
     }
     // Names that the source lacks get ids that nothing has, so that they can still be compared.
-    let object_id = target.map_or(Id(u32::MAX), |it| it.0);
+    let object_id = target.map_or(UNKNOWN_OBJECT, |it| it.0);
     let stranger = || if user.object == object { object_id } else { Id(u32::MAX - 1) };
     let (id, record) = (holder.map_or_else(stranger, |it| it.0), holder.map(|it| it.1));
     let mut conditions = Conditions::under(chosen, scope);

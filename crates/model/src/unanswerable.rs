@@ -4,7 +4,7 @@ use crate::{Failure, Malformed, Parameter};
 
 /// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
 pub const MAX_DEPTH: u8 = 25;
-/// The most times that one check may turn to a relation on an object.
+/// The most relations on objects that one check may visit. It visits each only once.
 pub const MAX_VISITS: usize = 1_024;
 
 /// Why a check under a model is neither allowed nor denied. Asking again will not help.

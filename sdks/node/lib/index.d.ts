@@ -208,7 +208,13 @@ export interface Finding {
       }
     | { readonly kind: "suspended"; readonly suspended: string; readonly groups: readonly string[] }
     | { readonly kind: "related"; readonly model: string; readonly tuples: readonly HeldTuple[] }
-    | { readonly kind: "excluded"; readonly model: string; readonly by: string; readonly tuples: readonly HeldTuple[] }
+    | {
+        readonly kind: "excluded";
+        readonly model: string;
+        readonly by: string;
+        readonly tuples: readonly HeldTuple[];
+        readonly tombstones?: readonly HeldTuple[];
+      }
     | { readonly kind: "not_related"; readonly model: string; readonly lacks: readonly string[] };
 }
 

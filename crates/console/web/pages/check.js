@@ -91,7 +91,8 @@ function underModel({ store, subject }, because) {
     related: () => [["One proof", tuples(store, because.tuples)]],
     excluded: () => [
       ["Blocked", "The rule for ", relationOn(store, because.by), " excludes them."],
-      ["By", tuples(store, because.tuples)],
+      ...(because.tuples.length ? [["By", tuples(store, because.tuples)]] : []),
+      ...(because.tombstones ? [["By tombstones", tuples(store, because.tombstones)]] : []),
     ],
     not_related: () => [["Lacks", h("ul.lines", because.lacks.map(lacked))]],
   }[because.kind]();

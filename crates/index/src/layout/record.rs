@@ -28,7 +28,7 @@ pub(crate) struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read(
         region: &'a Region,
         at: Address,

@@ -1,4 +1,5 @@
-//! Whether a tuple counts in a check: the model must admit its condition, and that must hold.
+//! What a tuple counts as in a check: the model must admit its condition, and that must hold.
+//! A tombstone counts as at most `Undecided`, so it grants nothing and still blocks.
 //!
 //! A tuple is the same edge with a condition as without. Its [`Terms`] lie in a record apart, which
 //! a check looks for only in a store whose models have admitted a condition.
@@ -57,11 +58,21 @@ impl<'a> Conditions<'a> {
         Self { model, evaluator: engine::Evaluator::new(context), failure: None }
     }
 
-    /// Whether a tuple that exists counts. It is given at its home.
+    /// What a tuple that exists counts as, apart from what it leads to. It is given at its `home`.
     #[inline]
-    pub fn holds(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
-        let truth = if self.model.has_conditions { self.judge(source, tuple)? } else { Truth::Yes };
-        Ok(if source.is_tombstone(tuple)? { truth.and(Truth::Undecided) } else { truth })
+    pub fn holds<S: Source>(
+        &mut self,
+        source: &S,
+        home: S::Record,
+        tuple: Edge,
+    ) -> Result<Truth, Damaged> {
+        Ok(self.are_met(source, tuple)?.and(liveness(source, home, tuple)?))
+    }
+
+    /// The same, whether or not it is a tombstone.
+    #[inline]
+    pub(super) fn are_met(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
+        if self.model.has_conditions { self.judge(source, tuple) } else { Ok(Truth::Yes) }
     }
 
     /// Why a condition was last [`Truth::Failed`].
@@ -73,12 +84,6 @@ impl<'a> Conditions<'a> {
     #[inline]
     pub(super) fn spent(&self) -> usize {
         self.evaluator.spent()
-    }
-
-    /// Whether any tuple of the store can have a condition.
-    #[inline]
-    pub(super) fn are_possible(&self) -> bool {
-        self.model.has_conditions
     }
 
     #[inline(never)]
@@ -110,6 +115,16 @@ impl<'a> Conditions<'a> {
         self.failure = outcome.err().or(self.failure);
         Ok(outcome.map_or(Truth::Failed, Truth::of))
     }
+}
+
+/// The most that a tuple can count as, whatever its condition.
+#[inline]
+pub(super) fn liveness<S: Source>(
+    source: &S,
+    home: S::Record,
+    tuple: Edge,
+) -> Result<Truth, Damaged> {
+    Ok(if source.is_tombstone(home, tuple)? { Truth::Undecided } else { Truth::Yes })
 }
 
 /// Whether `model` admits a contextual tuple with these terms, given that it has the label.

@@ -1,6 +1,8 @@
-//! The plain groups that the user is in, collected upwards from the user.
+//! The plain groups that the user may be in, collected upwards from the user.
 //!
 //! A person is in few groups, while a group has many below it and a document may name thousands.
+//! Collecting takes every membership at face value, and remembers the way to each group. So a
+//! condition or a tombstone costs nothing, until a check needs a group that lies beyond it.
 
 use std::ops::Range;
 
@@ -8,7 +10,7 @@ use arrayvec::ArrayVec;
 use inforce_model::Step;
 
 use super::machine::Asker;
-use super::{Recorder, Source, plan};
+use super::{Goal, Source, plan};
 use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// Past either limit, groups are walked downwards like any other relation.
@@ -23,58 +25,97 @@ const PREFETCH: usize = 16;
 
 pub(super) struct Groups {
     ids: ArrayVec<Id, MAX_GROUPS>,
-    /// Where each definition's groups are in `ids`, unless they did not fit.
-    collected: ArrayVec<(Id, Option<Range<usize>>), MAX_DEFINITIONS>,
+    /// The edge that first led to each group, in the order of finding. A userset is in itself by none.
+    ways_in: ArrayVec<Option<Edge>, MAX_GROUPS>,
+    collections: ArrayVec<Collection, MAX_DEFINITIONS>,
     pub(super) reads: usize,
-    /// Whether another model may have put conditions on memberships, which then do not count.
-    skips_conditional: bool,
+}
+
+/// The groups of one definition.
+struct Collection {
+    definition: Id,
+    /// Where they are in both lists, unless they did not fit.
+    range: Option<Range<usize>>,
+    is_doubted: bool,
 }
 
 impl Groups {
     #[inline]
-    pub(super) fn new(skips_conditional: bool) -> Self {
-        Self { ids: ArrayVec::new(), collected: ArrayVec::new(), reads: 0, skips_conditional }
+    pub(super) fn new() -> Self {
+        Self {
+            ids: ArrayVec::new(),
+            ways_in: ArrayVec::new(),
+            collections: ArrayVec::new(),
+            reads: 0,
+        }
     }
 
-    /// The objects on which `user` has `definition`, sorted, unless there are too many.
+    /// The objects on which `user` may have `definition`, sorted, unless there are too many.
     pub(super) fn of<S: Source>(
         &mut self,
-        (source, recorder): (&S, &mut impl Recorder),
+        source: &S,
         user: Asker<S::Record>,
         definition: Id,
     ) -> Result<Option<&[Id]>, Damaged> {
-        let known = self.collected.iter().find(|it| it.0 == definition);
-        let range = match known {
-            Some((_, range)) => range.clone(),
-            None if self.collected.is_full() => None,
+        let range = match self.collection(definition) {
+            Some(known) => known.range.clone(),
+            None if self.collections.is_full() => None,
             None => {
                 let start = self.ids.len();
-                let fits =
-                    Collector { source, recorder, groups: self, start }.run(user, definition)?;
-                self.ids.truncate(if fits { self.ids.len() } else { start });
+                let fits = Collector { source, groups: self, start }.run(user, definition)?;
+                let end = if fits { self.ids.len() } else { start };
+                self.ids.truncate(end);
+                self.ways_in.truncate(end);
                 self.ids[start..].sort_unstable();
-                let range = fits.then_some(start..self.ids.len());
-                self.collected.push((definition, range.clone()));
+                let range = fits.then_some(start..end);
+                self.collections.push(Collection {
+                    definition,
+                    range: range.clone(),
+                    is_doubted: false,
+                });
                 range
             }
         };
         Ok(range.map(|range| &self.ids[range]))
     }
+
+    /// The tuples of a shortest way to one of the groups that [`of`](Self::of) gave, at their homes,
+    /// from the group down to the user. There is none if they did not fit, or are in doubt.
+    pub(super) fn way_to(&self, group: Goal) -> Option<impl Iterator<Item = Edge> + Clone> {
+        let range = self.collection(group.definition).filter(|it| !it.is_doubted)?.range.clone()?;
+        let mut wanted = Some(group.object);
+        // Each group was found before those that it leads to, so one pass finds them all.
+        Some(self.ways_in[range].iter().rev().flatten().filter_map(move |edge| {
+            wanted.take_if(|group| *group == edge.action)?;
+            wanted = (edge.relation == Relation::Nestings).then_some(edge.from);
+            Some(edge.at_home())
+        }))
+    }
+
+    /// Stops offering ways, once one has not counted in full. A walk down would otherwise judge the
+    /// same tuples again from every group that it passes.
+    pub(super) fn doubt(&mut self, definition: Id) {
+        let collections = self.collections.iter_mut();
+        collections.filter(|it| it.definition == definition).for_each(|it| it.is_doubted = true);
+    }
+
+    fn collection(&self, definition: Id) -> Option<&Collection> {
+        self.collections.iter().find(|it| it.definition == definition)
+    }
 }
 
 /// Appends one definition's groups, from `start` on. Its methods say whether they all fit.
-struct Collector<'a, S, R> {
+struct Collector<'a, S> {
     source: &'a S,
-    recorder: &'a mut R,
     groups: &'a mut Groups,
     start: usize,
 }
 
-impl<S: Source, R: Recorder> Collector<'_, S, R> {
+impl<S: Source> Collector<'_, S> {
     fn run(mut self, user: Asker<S::Record>, definition: Id) -> Result<bool, Damaged> {
         let Some(record) = user.record else { return Ok(true) };
         let steps = (definition, self.source.record(Space::Action, definition)?);
-        let (mut fits, mut nesting) = (user.kind != definition || self.add(user.id), None);
+        let (mut fits, mut nesting) = (user.kind != definition || self.add(user.id, None), None);
         for nth in 1..plan::step(self.source, steps, 0)?.end().ok_or(Damaged)? {
             self.groups.reads += 1;
             fits &= self.groups.reads <= MAX_READS;
@@ -107,27 +148,18 @@ impl<S: Source, R: Recorder> Collector<'_, S, R> {
     fn add_all(&mut self, record: S::Record, mut from: Edge) -> Result<bool, Damaged> {
         while let Some(edge) = self.source.seek(record, from)?.filter(|it| it.to == from.to) {
             from.action = Id(edge.action.0 + 1);
-            if self.source.is_tombstone(edge.at_home())? {
-                return Ok(false);
-            }
-            let fits =
-                if self.groups.skips_conditional && self.source.terms(edge.at_home())?.is_some() {
-                    self.groups.reads += 1;
-                    self.groups.reads <= MAX_READS
-                } else {
-                    self.recorder.membership(edge.at_home());
-                    self.add(edge.action)
-                };
-            if !fits {
+            if !self.add(edge.action, Some(edge)) {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    fn add(&mut self, group: Id) -> bool {
-        let Groups { ids, reads, .. } = self.groups;
+    fn add(&mut self, group: Id, way_in: Option<Edge>) -> bool {
+        let Groups { ids, ways_in, reads, .. } = self.groups;
         *reads += 1;
-        *reads <= MAX_READS && (ids[self.start..].contains(&group) || ids.try_push(group).is_ok())
+        *reads <= MAX_READS
+            && (ids[self.start..].contains(&group)
+                || (ids.try_push(group).is_ok() && ways_in.try_push(way_in).is_ok()))
     }
 }

@@ -1,16 +1,26 @@
-//! Runs a plan's steps on a stack of its own, so that no model or graph can overflow the thread's.
+//! Explores the tuples below an object, and builds the [`Circuit`] that they make with the plan.
+//!
+//! All that a relation needs of its own object is evaluated at once, on a stack of the machine's own.
+//! Usersets and links wait in a queue, so the search is breadth-first. What is near is therefore
+//! found whatever lies farther off, and an object's depth is that of the shortest way to it.
 
 use arrayvec::ArrayVec;
 use inforce_model::{MAX_DEPTH, MAX_VISITS, Step};
+use smallvec::SmallVec;
 
+use super::circuit::{Circuit, GateId, Reading};
+use super::conditions::liveness;
 use super::groups::Groups;
-use super::{Conditions, Recorder, Source, Stop, Truth, Unanswerable, plan};
-use crate::{Damaged, Edge, Id, Relation, Space};
+use super::records::Records;
+use super::{Conditions, Goal, Recorder, Source, Stop, Truth, Unanswerable};
+use crate::{Damaged, Edge, Id, Relation};
 
 /// The most steps and seeks of one check. A visit alone can take 20,000 steps.
 pub const MAX_WORK: usize = 50_000;
-/// The most steps that may be open at once.
+/// The most operators that may be open at once, on one object.
 const MAX_FRAMES: usize = 256;
+/// The work after which a check first drops what it no longer needs. Ordinary ones end sooner.
+const FIRST_SURVEY: usize = 128;
 
 /// The user of a check.
 #[derive(Clone, Copy)]
@@ -22,64 +32,55 @@ pub(super) struct Asker<Record> {
     pub(super) kind: Id,
 }
 
-/// A relation on an object.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Goal {
-    object: Id,
-    definition: Id,
-}
-
-/// A step that is waiting for its operands.
+/// An operator whose operands are being read.
 #[derive(Clone, Copy)]
 struct Frame {
     goal: Goal,
-    step: Step,
-    /// The number of the next operand or, for a step that follows tuples, the least id of the next.
+    operator: Step,
+    gate: GateId,
+    /// The numbers of the steps of its first operand, of its current one, and of its next.
+    first: u32,
+    current: u32,
     next: u32,
-    so_far: Truth,
-    /// What the tuple that leads to the current operand counts as.
-    via: Truth,
-    operands: u16,
-    depth: u8,
-    /// Whether this is the goal's first step, and so settles it.
-    is_root: bool,
 }
 
 impl Frame {
-    fn new(goal: Goal, step: Step, next: u32, depth: u8) -> Self {
-        let so_far = Truth::of(matches!(step, Step::All { .. } | Step::But { .. }));
-        Self { goal, step, next, so_far, via: Truth::Yes, operands: 0, depth, is_root: false }
+    fn new(goal: Goal, operator: Step, gate: GateId, first: u32) -> Self {
+        Self { goal, operator, gate, first, current: first, next: first }
     }
 
-    /// Takes an operand's value, and says whether the others no longer matter.
-    fn absorb(&mut self, truth: Truth) -> bool {
-        let truth = truth.and(self.via);
-        self.operands = self.operands.saturating_add(1);
-        let (so_far, decisive) = match self.step {
-            Step::But { .. } if self.operands > 1 => (self.so_far.and(truth.not()), Truth::No),
-            Step::But { .. } | Step::All { .. } => (self.so_far.and(truth), Truth::No),
-            _ => (self.so_far.or(truth), Truth::Yes),
-        };
-        self.so_far = so_far;
-        so_far == decisive
+    /// How it reads its current operand.
+    fn reading(&self) -> Reading {
+        let subtracts = matches!(self.operator, Step::But { .. }) && self.current > self.first;
+        if subtracts { Reading::Negated } else { Reading::Through(Truth::Yes) }
     }
 }
 
-/// A method that returns no [`Truth`] has pushed a frame, which will yield one.
+/// The usersets or the links of one label on one object, which have yet to be followed.
+#[derive(Clone, Copy)]
+struct Lead {
+    /// The union that they are inputs of. The lead has a hold on it, until it runs out.
+    gate: GateId,
+    next: Option<Edge>,
+    /// The definition that they lead to, and whether that is a plain group.
+    target: Id,
+    is_to_groups: bool,
+    /// That of the objects that they lead to.
+    depth: u8,
+}
+
 pub(super) struct Machine<'a, 'c, S: Source, R> {
     source: &'a S,
-    recorder: &'a mut R,
     conditions: &'a mut Conditions<'c>,
     user: Asker<S::Record>,
+    circuit: Circuit<'a, R>,
+    /// Sorted.
+    visited: ArrayVec<(Goal, GateId), MAX_VISITS>,
     frames: ArrayVec<Frame, MAX_FRAMES>,
-    /// Goals that are `Yes` or `No`. The other values depend on the way by which a goal is reached.
-    settled: ArrayVec<(Goal, Truth), MAX_VISITS>,
-    visits: usize,
+    leads: SmallVec<[Lead; 128]>,
     work: usize,
     groups: Groups,
-    /// The records that were read last. Keeping them in every frame would take 5 times the stack.
-    object: (Id, Option<S::Record>),
-    definition: Option<(Id, S::Record)>,
+    records: Records<'a, S>,
 }
 
 impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
@@ -92,16 +93,15 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     ) -> Self {
         Self {
             source,
-            recorder,
-            groups: Groups::new(conditions.are_possible()),
             conditions,
             user,
+            circuit: Circuit::new(recorder),
+            visited: ArrayVec::new(),
             frames: ArrayVec::new(),
-            settled: ArrayVec::new(),
-            visits: 0,
+            leads: SmallVec::new(),
             work: 0,
-            object: (Id(u32::MAX), None),
-            definition: None,
+            groups: Groups::new(),
+            records: Records::new(source),
         }
     }
 
@@ -111,17 +111,25 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         object: (Id, Option<S::Record>),
         definition: (Id, S::Record),
     ) -> Result<Truth, Stop> {
-        (self.object, self.definition) = (object, Some(definition));
-        let mut yielded = self.visit(Goal { object: object.0, definition: definition.0 }, 0)?;
-        while let Some(frame) = self.frames.last_mut() {
-            let is_settled = yielded.is_some_and(|truth| frame.absorb(truth));
-            yielded = if is_settled { Some(self.close()) } else { self.advance()? };
-            self.work += 1;
-            if self.work > MAX_WORK {
-                return Err(Unanswerable::TooComplex.into());
+        self.records.start(self.user, object, definition);
+        let root = self.visit(Goal { object: object.0, definition: definition.0 }, 0)?;
+        let mut turn = 0;
+        let mut next_survey = FIRST_SURVEY;
+        loop {
+            if let Some(truth) = self.circuit.truth(root) {
+                return Ok(truth);
+            }
+            match self.leads.get(turn).filter(|_| self.work < next_survey) {
+                Some(&lead) if self.is_worth_following(lead) => self.follow(turn)?,
+                Some(_) => turn += 1,
+                None => {
+                    self.survey()?;
+                    turn = 0;
+                    // Doubling keeps the cost of all surveys in proportion to the rest.
+                    next_survey = 2 * self.work;
+                }
             }
         }
-        Ok(yielded.expect("the last frame has closed"))
     }
 
     /// The steps and seeks that it has made. Reading a membership costs far less than those.
@@ -129,120 +137,212 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         self.work + self.groups.reads / 8
     }
 
-    fn visit(&mut self, goal: Goal, depth: u8) -> Result<Option<Truth>, Stop> {
-        self.count_visit()?;
-        if let Some(truth) = self.recall(goal, depth) {
-            self.recorder.recall(goal.object, goal.definition, truth);
-            return Ok(Some(truth));
-        }
-        let step = self.step(goal.definition, 0)?;
-        self.recorder.enter(goal.object, goal.definition, step);
-        if let Step::Group { .. } = step
-            && let Some(groups) =
-                self.groups.of((self.source, self.recorder), self.user, goal.definition)?
-        {
-            let truth = Truth::of(groups.binary_search(&goal.object).is_ok());
-            self.recorder.leave(truth);
-            return Ok(Some(truth));
-        }
-        self.push(Frame { is_root: true, ..Frame::new(goal, step, 1, depth) })
+    fn spend(&mut self, work: usize) -> Result<(), Stop> {
+        self.work += work;
+        if self.work > MAX_WORK { Err(Unanswerable::TooComplex.into()) } else { Ok(()) }
     }
 
-    fn count_visit(&mut self) -> Result<(), Stop> {
-        self.visits += 1;
-        if self.visits > MAX_VISITS { Err(Unanswerable::TooComplex.into()) } else { Ok(()) }
+    fn is_worth_following(&self, lead: Lead) -> bool {
+        lead.next.is_some() && self.circuit.is_needed(lead.gate)
     }
 
-    /// Whether a tuple that has been found counts.
-    fn judge(&mut self, tuple: Edge) -> Result<Truth, Damaged> {
-        let truth = self.conditions.holds(self.source, tuple)?;
-        match truth {
-            Truth::Yes => self.recorder.tuple(tuple),
-            _ => self.recorder.unmet(tuple, truth),
+    /// Sets aside the leads that cannot change the answer. If no other is left, only cycles are.
+    #[inline(never)]
+    fn survey(&mut self) -> Result<(), Stop> {
+        self.circuit.survey();
+        if !self.leads.iter().any(|&lead| self.is_worth_following(lead)) {
+            self.circuit.break_cycles();
         }
-        Ok(truth)
+        self.spend(1 + (self.circuit.size() + self.leads.len()) / 8)
     }
 
-    fn recall(&self, goal: Goal, depth: u8) -> Option<Truth> {
-        if goal == (Goal { object: self.user.id, definition: self.user.kind }) {
-            Some(Truth::Yes)
-        } else if let Some(&(_, truth)) = self.settled.iter().find(|it| it.0 == goal) {
-            Some(truth)
-        } else if self.frames.iter().any(|frame| frame.goal == goal) {
-            Some(Truth::Undecided)
-        } else {
-            (depth >= MAX_DEPTH).then_some(Truth::TooDeep)
-        }
-    }
-
-    /// Begins the next operand of the top frame, or closes the frame if it has no more.
-    fn advance(&mut self) -> Result<Option<Truth>, Stop> {
-        let top = self.frames.len() - 1;
-        let Frame { goal, step, next, depth, .. } = self.frames[top];
-        let (relation, label, target) = match step {
-            Step::From { label, target } => (Relation::Links, label, target),
-            Step::Userset { label, target } | Step::Groups { label, target } => {
-                (Relation::Usersets, label, target)
+    /// Follows the next tuple of the `nth` lead.
+    fn follow(&mut self, nth: usize) -> Result<(), Stop> {
+        self.spend(1)?;
+        let lead @ Lead { gate, next, target, depth, .. } = self.leads[nth];
+        let found = next.expect("it is worth following");
+        let tuple = found.at_home();
+        let met = self.conditions.are_met(self.source, tuple)?;
+        if met != Truth::No {
+            let operand = self.visit(Goal { object: found.action, definition: target }, depth)?;
+            // A link's tombstone is in a record that a check may have no other reason to read.
+            let mut truth = met;
+            if R::JUDGES_DEAD_ENDS || self.circuit.truth(operand) != Some(Truth::No) {
+                truth = met.and(liveness(self.source, self.records.home_of(tuple)?, tuple)?);
             }
-            _ if step.end().is_some_and(|end| next < end) => {
-                let operand = self.step(goal.definition, next)?;
-                self.frames[top].next = operand.end().unwrap_or(next + 1);
-                return self.begin(Frame::new(goal, operand, next + 1, depth));
+            self.circuit.recorder.judge(tuple, truth);
+            self.circuit.recorder.follow(gate, tuple, truth, operand);
+            self.circuit.connect(operand, gate, Reading::Through(truth));
+        }
+        if self.circuit.truth(gate).is_none() {
+            let next = self.next_of(lead, Edge { action: Id(found.action.0 + 1), ..found })?;
+            self.leads[nth].next = next;
+            if next.is_none() {
+                self.circuit.release(gate);
             }
-            _ => return Ok(Some(self.close())),
+        }
+        Ok(())
+    }
+
+    /// The gate of `goal`, with all that its own object gives it.
+    fn visit(&mut self, goal: Goal, depth: u8) -> Result<GateId, Stop> {
+        let gate = self.enter(goal, depth)?;
+        while let Some(&frame) = self.frames.last() {
+            self.spend(1)?;
+            let has_more = frame.operator.end().is_some_and(|end| frame.next < end);
+            if has_more && self.circuit.truth(frame.gate).is_none() {
+                self.begin_operand(frame, depth)?;
+            } else {
+                self.frames.pop();
+                self.circuit.release(frame.gate);
+                self.hand_up(frame.gate);
+            }
+        }
+        Ok(gate)
+    }
+
+    /// The gate of `goal`. If that has operands to read, then this pushes a frame for it.
+    fn enter(&mut self, goal: Goal, depth: u8) -> Result<GateId, Stop> {
+        let place = match self.visited.binary_search_by_key(&goal, |it| it.0) {
+            Ok(place) => return Ok(self.visited[place].1),
+            Err(place) => place,
         };
-        let first = Edge { relation, from: goal.object, to: Id(label), action: Id(next) };
-        let Some(tuple) = self.tuple_from(first)? else { return Ok(Some(self.close())) };
-        self.frames[top].next = tuple.action.0 + 1;
-        match self.judge(tuple.at_home())? {
-            via @ (Truth::Yes | Truth::Undecided) => {
-                self.frames[top].via = via;
-                self.visit(Goal { object: tuple.action, definition: Id(target) }, depth + 1)
-            }
-            unmet => {
-                self.frames[top].via = Truth::Yes;
-                self.count_visit().map(|()| Some(unmet))
-            }
+        let is_user = goal == Goal { object: self.user.id, definition: self.user.kind };
+        // A union of nothing, for a goal whose own steps are not read.
+        let is_cut_short = is_user || depth >= MAX_DEPTH;
+        let operator = if is_cut_short {
+            Step::Any { end: 1 }
+        } else {
+            self.records.step(goal.definition, 0)?
+        };
+        let gate = self.circuit.open(goal, operator);
+        self.visited.try_insert(place, (goal, gate)).map_err(|_| Unanswerable::TooComplex)?;
+        if is_cut_short {
+            self.found(gate, None, if is_user { Truth::Yes } else { Truth::TooDeep });
+        } else if !(matches!(operator, Step::Group { .. }) && self.decide_group(goal, gate)?) {
+            return self.push(Frame::new(goal, operator, gate, 1)).map(|()| gate);
+        }
+        self.circuit.release(gate);
+        Ok(gate)
+    }
+
+    /// Makes `operand` an input of the top frame, if there is one.
+    fn hand_up(&mut self, operand: GateId) {
+        if let Some(frame) = self.frames.last() {
+            self.circuit.recorder.operand(frame.gate, operand);
+            self.circuit.connect(operand, frame.gate, frame.reading());
         }
     }
 
-    /// Settles an operand at once, if it needs no frame.
-    fn begin(
-        &mut self,
-        frame @ Frame { goal, step, depth, .. }: Frame,
-    ) -> Result<Option<Truth>, Stop> {
-        if let Step::Computed { target } = step {
-            return self.visit(Goal { definition: Id(target), ..goal }, depth);
-        }
-        self.recorder.enter(goal.object, goal.definition, step);
-        let usersets = |label| Edge::link(Relation::Usersets, goal.object, Id(label));
-        let found = match step {
-            Step::Direct { kind, .. } | Step::Wildcard { kind, .. }
-                if Id(kind) != self.user.kind =>
-            {
-                None
+    /// Begins the next operand of the top frame. Only a union has operands that read tuples.
+    fn begin_operand(&mut self, frame: Frame, depth: u8) -> Result<(), Stop> {
+        let Frame { goal, gate, next: current, .. } = frame;
+        let step = self.records.step(goal.definition, current)?;
+        let height = self.frames.len();
+        self.frames[height - 1] =
+            Frame { current, next: step.end().unwrap_or(current + 1), ..frame };
+        let first = |relation, label| Edge::link(relation, goal.object, Id(label));
+        let lead = |target| Lead {
+            gate,
+            next: None,
+            target: Id(target),
+            is_to_groups: false,
+            depth: depth + 1,
+        };
+        // The visits bound a walk among plain groups, so that they may nest to any depth.
+        let to_groups = |target| Lead { is_to_groups: true, depth: 0, ..lead(target) };
+        match step {
+            Step::Any { .. } | Step::All { .. } | Step::But { .. } | Step::Group { .. } => {
+                let operand = self.circuit.open(goal, step);
+                self.push(Frame::new(goal, step, operand, current + 1))?;
             }
-            Step::Direct { label, .. } => self.direct(Id(label), goal.object)?,
-            Step::Wildcard { label, .. } => self.tuple_from(usersets(label))?,
-            Step::Groups { label, target } => {
-                match self.shared_group(usersets(label), Id(target))? {
-                    Some(None) => None,
-                    Some(Some(tuple))
-                        if self.conditions.holds(self.source, tuple)? == Truth::Yes =>
-                    {
-                        Some(tuple)
-                    }
-                    _ => return self.push(Frame { next: 0, ..frame }),
+            Step::Computed { target } => {
+                let operand = self.enter(Goal { definition: Id(target), ..goal }, depth)?;
+                if self.frames.len() == height {
+                    self.hand_up(operand);
                 }
             }
-            Step::Userset { .. } | Step::From { .. } => {
-                return self.push(Frame { next: 0, ..frame });
+            Step::Direct { label, kind } => {
+                let is_of_kind = Id(kind) == self.user.kind;
+                let tuple = if is_of_kind { self.direct(Id(label), goal.object)? } else { None };
+                self.circuit.recorder.seek_user(gate);
+                self.judge(gate, tuple)?;
             }
-            _ => return self.push(frame),
-        };
-        let truth = found.map_or(Ok(Truth::No), |tuple| self.judge(tuple))?;
-        self.recorder.leave(truth);
-        Ok(Some(truth))
+            Step::Wildcard { label, kind } if Id(kind) == self.user.kind => {
+                let tuple = self.records.tuple_from(first(Relation::Usersets, label))?;
+                self.judge(gate, tuple)?;
+            }
+            Step::Wildcard { .. } => {}
+            Step::From { label, target } => {
+                self.queue(lead(target), first(Relation::Links, label))?
+            }
+            Step::Userset { label, target } if !matches!(frame.operator, Step::Group { .. }) => {
+                self.queue(lead(target), first(Relation::Usersets, label))?;
+            }
+            Step::Userset { label, target } | Step::Groups { label, target } => {
+                self.queue(to_groups(target), first(Relation::Usersets, label))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues the tuples from `first` on, unless there are none, or the first already decides.
+    fn queue(&mut self, lead: Lead, first: Edge) -> Result<(), Damaged> {
+        let Some(tuple) = self.next_of(lead, first)? else { return Ok(()) };
+        let group = Goal { object: tuple.action, definition: lead.target };
+        if !(lead.is_to_groups && self.prove_membership(group, lead.gate, Some(tuple))?) {
+            self.circuit.hold(lead.gate);
+            self.leads.push(Lead { next: Some(tuple), ..lead });
+        }
+        Ok(())
+    }
+
+    /// Gives a plain group's gate its only input, if the user's groups tell that without a walk.
+    fn decide_group(&mut self, group: Goal, gate: GateId) -> Result<bool, Damaged> {
+        match self.groups.of(self.source, self.user, group.definition)? {
+            Some(groups) if groups.binary_search(&group.object).is_err() => Ok(true),
+            _ => self.prove_membership(group, gate, None),
+        }
+    }
+
+    /// Feeds `gate` the shortest way up to one of the user's groups, and `onward` from there.
+    /// Unless that counts in full, a longer way may count for more.
+    fn prove_membership(
+        &mut self,
+        group: Goal,
+        gate: GateId,
+        onward: Option<Edge>,
+    ) -> Result<bool, Damaged> {
+        let Some(way) = self.groups.way_to(group) else { return Ok(false) };
+        let tuples = onward.into_iter().chain(way);
+        let mut truth = Truth::Yes;
+        for tuple in tuples.clone() {
+            self.work += 1;
+            let holds = self.conditions.holds(self.source, self.records.home_of(tuple)?, tuple)?;
+            self.circuit.recorder.judge(tuple, holds);
+            truth = truth.and(holds);
+        }
+        self.circuit.recorder.found(gate, tuples, truth);
+        self.circuit.feed(gate, truth);
+        if truth != Truth::Yes {
+            self.groups.doubt(group.definition);
+        }
+        Ok(truth == Truth::Yes)
+    }
+
+    /// Feeds `gate` what a tuple that names the user counts as.
+    fn judge(&mut self, gate: GateId, tuple: Option<Edge>) -> Result<(), Damaged> {
+        if let Some(tuple) = tuple {
+            let truth = self.conditions.holds(self.source, self.records.home_of(tuple)?, tuple)?;
+            self.circuit.recorder.judge(tuple, truth);
+            self.found(gate, Some(tuple), truth);
+        }
+        Ok(())
+    }
+
+    fn found(&mut self, gate: GateId, tuple: Option<Edge>, truth: Truth) {
+        self.circuit.recorder.found(gate, tuple.into_iter(), truth);
+        self.circuit.feed(gate, truth);
     }
 
     fn direct(&self, label: Id, object: Id) -> Result<Option<Edge>, Damaged> {
@@ -251,58 +351,30 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         Ok(self.source.seek(record, tuple)?.filter(|&found| found == tuple))
     }
 
-    /// A tuple from `first` on that names one of the user's groups, unless there are too many of
-    /// those to tell. Each list skips ahead in the other, so the shorter sets the cost.
-    fn shared_group(&mut self, first: Edge, group: Id) -> Result<Option<Option<Edge>>, Damaged> {
-        let (Some(mut tuple), Some(record)) = (self.tuple_from(first)?, self.object.1) else {
-            return Ok(Some(None));
+    /// A lead's next tuple from `first` on. Among plain groups, that is one which names a group of
+    /// the user's, unless those are too many to tell. Each list skips ahead in the other, so the
+    /// shorter sets the cost.
+    fn next_of(&mut self, lead: Lead, first: Edge) -> Result<Option<Edge>, Damaged> {
+        let mut next = self.records.tuple_from(first)?;
+        if !lead.is_to_groups || next.is_none() {
+            return Ok(next);
+        }
+        let Some(mut groups) = self.groups.of(self.source, self.user, lead.target)? else {
+            return Ok(next);
         };
-        let Some(mut groups) = self.groups.of((self.source, self.recorder), self.user, group)?
-        else {
-            return Ok(None);
-        };
-        loop {
+        while let Some(tuple) = next {
             self.work += 1;
             groups = &groups[groups.partition_point(|&it| it < tuple.action)..];
-            let Some(&action) = groups.first() else { return Ok(Some(None)) };
+            let Some(&action) = groups.first() else { return Ok(None) };
             if action == tuple.action {
-                return Ok(Some(Some(tuple)));
+                break;
             }
-            let next = self.source.seek(record, Edge { action, ..first })?;
-            let Some(next) = next.filter(|it| it.to == first.to) else { return Ok(Some(None)) };
-            tuple = next;
+            next = self.records.tuple_from(Edge { action, ..first })?;
         }
+        Ok(next)
     }
 
-    /// `first`, or else the next tuple of its label in the same object's record.
-    fn tuple_from(&mut self, first: Edge) -> Result<Option<Edge>, Damaged> {
-        if self.object.0 != first.from {
-            self.object = (first.from, Some(self.source.record(Space::Subject, first.from)?));
-        }
-        let Some(record) = self.object.1 else { return Ok(None) };
-        Ok(self.source.seek(record, first)?.filter(|it| it.to == first.to))
-    }
-
-    fn step(&mut self, definition: Id, nth: u32) -> Result<Step, Damaged> {
-        let record = match self.definition {
-            Some(last) if last.0 == definition => last,
-            _ => (definition, self.source.record(Space::Action, definition)?),
-        };
-        self.definition = Some(record);
-        plan::step(self.source, record, nth)
-    }
-
-    fn push(&mut self, frame: Frame) -> Result<Option<Truth>, Stop> {
-        self.frames.try_push(frame).map_err(|_| Unanswerable::TooComplex)?;
-        Ok(None)
-    }
-
-    fn close(&mut self) -> Truth {
-        let Frame { goal, so_far, is_root, .. } = self.frames.pop().expect("a frame is open");
-        if is_root && matches!(so_far, Truth::Yes | Truth::No) {
-            self.settled.push((goal, so_far));
-        }
-        self.recorder.leave(so_far);
-        so_far
+    fn push(&mut self, frame: Frame) -> Result<(), Stop> {
+        self.frames.try_push(frame).map_err(|_| Unanswerable::TooComplex.into())
     }
 }

@@ -127,6 +127,11 @@ impl<S: Source> Source for Overlay<'_, S> {
         self.added.get(&tuple).cloned().map_or_else(|| self.below.terms(tuple), Ok)
     }
 
+    fn is_tombstone(&self, home: Self::Record, tuple: Edge) -> Result<bool, Damaged> {
+        let stored = home.filter(|_| !self.added.contains_key(&tuple));
+        stored.map_or(Ok(false), |home| self.below.is_tombstone(home, tuple))
+    }
+
     fn displaced(&self, tuple: Edge) -> Result<Option<Option<Terms>>, Damaged> {
         let record = self.added.get(&tuple).map(|_| self.record(Space::Subject, tuple.from));
         match record.transpose()?.flatten() {

@@ -31,10 +31,11 @@ pub trait Source {
         Terms::read(self, tuple)
     }
 
-    /// Whether a tuple that is given at its home is a [tombstone](Edge::tombstone).
-    fn is_tombstone(&self, tuple: Edge) -> Result<bool, Damaged> {
+    /// Whether a tuple is a [tombstone](Edge::tombstone). It is given at its `home`.
+    #[inline]
+    fn is_tombstone(&self, home: Self::Record, tuple: Edge) -> Result<bool, Damaged> {
         let tombstone = tuple.tombstone();
-        Ok(self.seek(self.record(Space::Subject, tuple.from)?, tombstone)? == Some(tombstone))
+        Ok(self.seek(home, tombstone)? == Some(tombstone))
     }
 
     /// The terms of the stored tuple that a contextual one takes the place of, if there is one.
@@ -110,7 +111,7 @@ impl<'a> Source for State<'a> {
     }
 
     /// A plan's keys are numbered from zero, so those of a short one need no search.
-    #[inline]
+    #[inline(always)]
     fn plan_keys(&self, (id, record): (Id, Stored<'a>), nth: u32) -> Result<[Edge; 2], Damaged> {
         let root = record.0.set(Relation::Plan)?.ok_or(Damaged)?;
         let place = (nth * plan::EDGES_PER_ENTRY) as usize;

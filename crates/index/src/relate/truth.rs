@@ -5,7 +5,8 @@
 pub enum Truth {
     /// It does not hold.
     No,
-    /// It depends on itself, or on a displaced tuple. That stays so under an exclusion, and denies in the end.
+    /// It depends on a tombstone, on a displaced tuple or on its own negation. That stays so under
+    /// an exclusion, and denies in the end.
     Undecided,
     /// It lies too deep to tell. Only an operand that settles the operator alone overrules this.
     TooDeep,
@@ -24,7 +25,9 @@ impl Truth {
         self.max(other)
     }
 
-    pub(super) fn and(self, other: Self) -> Self {
+    /// The conjunction.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
         self.not().or(other.not()).not()
     }
 

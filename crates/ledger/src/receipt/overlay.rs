@@ -237,6 +237,10 @@ impl Speller for Overlay<'_> {
         Overlay::name(self, space, id)
     }
 
+    fn has(&self, edge: Edge) -> bool {
+        self.contains(edge)
+    }
+
     fn expiry(&self, tuple: Edge) -> Option<u64> {
         self.presence(tuple).expiry()
     }

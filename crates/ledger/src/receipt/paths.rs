@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::{Because, Finding, Grant, HeldGrant, Name, time};
+use inforce_api::{Because, Finding, Grant, HeldGrant, HeldTuple, Name, time};
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::Unchecked;
@@ -197,10 +197,12 @@ impl<'a> Paths<'a> {
     /// A reason under a model, while the receipt has room for its names.
     pub(super) fn if_room(&mut self, spell: impl FnOnce() -> Because) -> Option<Because> {
         let because = (self.bytes_left > 0).then(spell)?;
+        let size = |tuples: &[HeldTuple]| -> usize {
+            tuples.iter().map(|it| it.user.len() + it.object.len() + 4 * NAME_OVERHEAD).sum()
+        };
         let bytes = match &because {
-            Because::Related { tuples, .. } | Because::Excluded { tuples, .. } => {
-                tuples.iter().map(|it| it.user.len() + it.object.len() + 4 * NAME_OVERHEAD).sum()
-            }
+            Because::Related { tuples, .. } => size(tuples),
+            Because::Excluded { tuples, tombstones, .. } => size(tuples) + size(tombstones),
             Because::NotRelated { lacks, .. } => {
                 lacks.iter().map(|it| it.len() + NAME_OVERHEAD).sum()
             }

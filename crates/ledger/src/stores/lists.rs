@@ -131,14 +131,15 @@ impl Lister<'_> {
         (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(ListError::TooLong)
     }
 
-    /// The users that the tuples of one relation on `object` name, if the model admits them. Sorted.
+    /// The users that the live tuples of one relation on `object` name, if the model admits them. Sorted.
     pub fn named(&mut self, object: Object<'_>, relation: &str) -> Result<Vec<String>, ListError> {
         let (id, subject) = (self.graph.id(object), object.subject());
         let prefix = format!("{}#{relation}@", object.kind);
         let labels = (0..).zip(&self.graph.plan.labels);
         let mut users = BTreeSet::new();
         for (place, label) in labels.filter(|(_, label)| label.name.starts_with(&prefix)) {
-            for user in self.graph.users(place, id) {
+            let named = self.graph.users(place, id);
+            for user in named.filter(|&user| !self.graph.is_tombstone(place, user, id)) {
                 let user = self.graph.name(user);
                 users.extend(
                     Tuple::of_label(&label.name, &user, &subject).map(|it| it.user.to_string()),

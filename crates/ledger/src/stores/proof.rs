@@ -1,9 +1,9 @@
 //! Why a check under a model is allowed or denied: a recorder that keeps only what decided it.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use inforce_api::{Because, Explanation, HeldTuple, Ulid, Verdict, time};
-use inforce_index::relate::{Recorder, Scope, Truth, Unanswerable, plan};
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::relate::{GateId, Goal, Recorder, Scope, Truth, Unanswerable, plan};
+use inforce_index::{Edge, Id, Space};
 use inforce_model::{Object, Step, Tuple, TupleCondition};
 
 use super::from_user;
@@ -13,41 +13,57 @@ use crate::pin::name_of;
 /// The most tuples or relations that a reason lists.
 const MAX_LISTED: usize = 256;
 
-/// An object, and the definition of one of its relations.
-type Goal = (Id, Id);
-
-/// What decided a step.
+/// What decided a gate.
 #[derive(Clone, Default)]
 struct Reason {
-    /// What proves the step, or else the exclusion.
-    tuples: Vec<Edge>,
-    excluded_by: Option<Goal>,
+    /// The tuples that make it hold, or that would if they all counted in full.
+    proof: Vec<Edge>,
+    /// Unless it holds, the block that denied it, or else the relations that it lacks.
+    exclusion: Option<Exclusion>,
     lacks: Vec<Goal>,
 }
 
-struct Open {
-    goal: Goal,
-    step: Step,
-    /// The tuple that it found last, which leads to its current operand.
-    via: Option<Edge>,
-    operands: usize,
+#[derive(Clone)]
+struct Exclusion {
+    by: Goal,
+    proof: Vec<Edge>,
+}
+
+#[derive(Clone)]
+struct Outcome {
+    truth: Truth,
     reason: Reason,
 }
 
-/// Watches one check.
+struct Gate {
+    goal: Goal,
+    operator: Step,
+    /// Whether its value is that of its goal.
+    is_root: bool,
+    inputs: Vec<Input>,
+    outcome: Option<Outcome>,
+}
+
+enum Input {
+    Known(Outcome),
+    Operand(GateId),
+    Followed { tuple: Edge, truth: Truth, operand: GateId },
+}
+
+/// Watches one check. A gate's reason draws only on gates that settled before it, so none is circular.
 #[derive(Default)]
 pub(crate) struct Prover {
     pub(crate) suspended: Option<Id>,
-    open: Vec<Open>,
-    settled: HashMap<Goal, Reason>,
-    /// The tuple by which the user was first found to be in each plain group.
-    memberships: HashMap<Goal, Edge>,
-    reason: Reason,
+    gates: Vec<Gate>,
+    goals: HashSet<Goal>,
+    /// The tuples that did not count in full, such as tombstones.
+    doubted: HashSet<Edge>,
 }
 
 /// A state that can spell out a reason.
 pub(crate) trait Speller {
     fn name(&self, space: Space, id: Id) -> String;
+    fn has(&self, edge: Edge) -> bool;
     fn expiry(&self, tuple: Edge) -> Option<u64>;
     fn condition(&self, _tuple: Edge) -> Option<TupleCondition> {
         None
@@ -59,51 +75,62 @@ impl Recorder for Prover {
         self.suspended = Some(subject);
     }
 
-    fn enter(&mut self, object: Id, definition: Id, step: Step) {
-        let (goal, reason) = ((object, definition), Reason::default());
-        self.open.push(Open { goal, step, via: None, operands: 0, reason });
+    fn open(&mut self, goal: Goal, operator: Step) {
+        let is_root = self.goals.insert(goal);
+        self.gates.push(Gate { goal, operator, is_root, inputs: Vec::new(), outcome: None });
     }
 
-    fn leave(&mut self, truth: Truth) {
-        let open = self.open.pop().expect("the calls nest");
-        let (goal, is_root) = (open.goal, self.open.last().is_none_or(|it| it.goal != open.goal));
-        let is_direct = matches!(open.step, Step::Direct { .. });
-        let mut reason =
-            if open.operands == 0 && truth == Truth::Yes { self.found(&open) } else { open.reason };
-        if truth != Truth::Yes && reason.excluded_by.is_none() {
-            reason.tuples.clear();
-            reason
-                .lacks
-                .extend((is_direct || (is_root && reason.lacks.is_empty())).then_some(goal));
+    fn operand(&mut self, gate: GateId, operand: GateId) {
+        self.gates[gate.place()].inputs.push(Input::Operand(operand));
+    }
+
+    fn follow(&mut self, gate: GateId, tuple: Edge, truth: Truth, operand: GateId) {
+        self.gates[gate.place()].inputs.push(Input::Followed { tuple, truth, operand });
+    }
+
+    fn judge(&mut self, tuple: Edge, truth: Truth) {
+        self.doubted.extend((truth != Truth::Yes).then_some(tuple));
+    }
+
+    fn seek_user(&mut self, gate: GateId) {
+        let gate = &mut self.gates[gate.place()];
+        let reason = Reason { lacks: vec![gate.goal], ..Reason::default() };
+        gate.inputs.push(Input::Known(Outcome { truth: Truth::No, reason }));
+    }
+
+    fn found(&mut self, gate: GateId, tuples: impl Iterator<Item = Edge>, truth: Truth) {
+        let mut proof = Vec::from_iter(tuples.take(MAX_LISTED));
+        proof.reverse();
+        let reason = Reason { proof, ..Reason::default() };
+        self.gates[gate.place()].inputs.push(Input::Known(Outcome { truth, reason }));
+    }
+
+    fn settle(&mut self, id: GateId, truth: Truth) {
+        let gate = &self.gates[id.place()];
+        let mut inputs = gate.inputs.iter().map(|input| self.outcome_of(input));
+        let mut reason = match gate.operator {
+            Step::But { .. } => {
+                let base = inputs.next().flatten();
+                let block = inputs.next().flatten().filter(|block| self.is_blocking(block));
+                Reason::of_exclusion(gate.goal, base, block)
+            }
+            Step::All { .. } => Reason::of_intersection(inputs.flatten()),
+            _ => Reason::of_union(inputs.flatten()),
+        };
+        if truth == Truth::Yes {
+            reason = Reason { proof: reason.proof, ..Reason::default() };
+        } else if gate.is_root && reason.lacks.is_empty() {
+            reason.lacks.push(gate.goal);
         }
-        if is_root {
-            self.settled.insert(goal, reason.clone());
-        }
-        self.hand_up(truth, reason);
-    }
-
-    fn tuple(&mut self, tuple: Edge) {
-        self.open.last_mut().expect("a step found it").via = Some(tuple);
-    }
-
-    fn membership(&mut self, tuple: Edge) {
-        let definition = self.open.last().expect("a step needs it").group_definition();
-        self.memberships.entry((from_user(tuple).action, definition)).or_insert(tuple);
-    }
-
-    fn recall(&mut self, object: Id, definition: Id, truth: Truth) {
-        let known = self
-            .settled
-            .get(&(object, definition))
-            .filter(|_| matches!(truth, Truth::Yes | Truth::No));
-        self.hand_up(truth, known.cloned().unwrap_or_default());
+        reason.proof.truncate(MAX_LISTED);
+        self.gates[id.place()].outcome = Some(Outcome { truth, reason });
     }
 }
 
 impl Prover {
     /// Whether a suspension or an exclusion denied the check.
     pub(crate) fn is_barred(&self) -> bool {
-        self.suspended.is_some() || self.reason.excluded_by.is_some()
+        self.suspended.is_some() || self.reason().is_some_and(|it| it.exclusion.is_some())
     }
 
     /// The reason for the answer to `question`, unless that is a suspension.
@@ -114,9 +141,14 @@ impl Prover {
         question: Tuple<'_>,
         allowed: bool,
     ) -> Because {
-        let Reason { tuples, excluded_by, lacks } = self.reason;
-        let tuples = distinct(tuples).map(|tuple| held(state, tuple)).collect();
-        let spell = |(object, definition): Goal| {
+        let Reason { proof, exclusion, lacks } = self.reason().cloned().unwrap_or_default();
+        let listed = |proof: &[Edge], is_listed: &dyn Fn(&Edge) -> bool| {
+            let tuples = distinct(proof.to_vec()).filter(is_listed);
+            tuples.map(|tuple| held(state, tuple)).collect()
+        };
+        let is_live = |tuple: &Edge| !self.doubted.contains(tuple);
+        let is_tombstone = |tuple: &Edge| !is_live(tuple) && state.has(tuple.tombstone());
+        let spell = |Goal { object, definition }| {
             let definition = state.name(Space::Action, definition);
             let (kind, relation) =
                 plan::definition_in(&definition).split_once('#').expect("it is a relation");
@@ -126,63 +158,100 @@ impl Prover {
                 name.as_deref().map_or(question.object, |name| Object::of_subject(kind, name));
             format!("{object}#{relation}")
         };
-        match excluded_by {
-            _ if allowed => Because::Related { model, tuples },
-            Some(goal) => Because::Excluded { model, by: spell(goal), tuples },
-            None => Because::NotRelated { model, lacks: distinct(lacks).map(spell).collect() },
+        match exclusion {
+            _ if allowed => Because::Related { model, tuples: listed(&proof, &is_live) },
+            Some(Exclusion { by, proof }) => Because::Excluded {
+                model,
+                by: spell(by),
+                tuples: listed(&proof, &is_live),
+                tombstones: listed(&proof, &is_tombstone),
+            },
+            None => Because::NotRelated { model, lacks: lacks.into_iter().map(spell).collect() },
         }
     }
 
-    /// The proof of a step that held without operands: its tuple, and the way up to its plain group.
-    fn found(&self, open: &Open) -> Reason {
-        let group = match open.step {
-            Step::Group { .. } => Some(open.goal.0),
-            Step::Groups { .. } => open.via.map(|tuple| tuple.action),
-            _ => None,
-        };
-        let into = |group| self.memberships.get(&(group, open.group_definition())).copied();
-        let inner =
-            |tuple: &Edge| into(tuple.action).filter(|_| tuple.relation == Relation::Usersets);
-        let chain = std::iter::successors(group.and_then(into), inner);
-        let mut tuples = Vec::from_iter(open.via.into_iter().chain(chain).take(MAX_LISTED));
-        tuples.reverse();
-        Reason { tuples, ..Reason::default() }
+    fn reason(&self) -> Option<&Reason> {
+        Some(&self.gates.get(GateId::ROOT.place())?.outcome.as_ref()?.reason)
     }
 
-    fn hand_up(&mut self, truth: Truth, reason: Reason) {
-        match self.open.last_mut() {
-            Some(open) => open.absorb(truth == Truth::Yes, reason),
-            None => self.reason = reason,
+    /// Whether tuples make a block hold, or keep it in doubt. A cycle through an exclusion has none.
+    fn is_blocking(&self, block: &Outcome) -> bool {
+        match block.truth {
+            Truth::Yes => true,
+            Truth::No => false,
+            _ => block.reason.proof.iter().any(|tuple| self.doubted.contains(tuple)),
+        }
+    }
+
+    /// There is none if it comes from a gate that has not settled.
+    fn outcome_of(&self, input: &Input) -> Option<Outcome> {
+        match *input {
+            Input::Known(ref outcome) => Some(outcome.clone()),
+            Input::Operand(operand) => self.gates[operand.place()].outcome.clone(),
+            Input::Followed { tuple, truth, operand } => {
+                Some(self.gates[operand.place()].outcome.clone()?.through(tuple, truth))
+            }
         }
     }
 }
 
-impl Open {
-    fn group_definition(&self) -> Id {
-        if let Step::Groups { target, .. } = self.step { Id(target) } else { self.goal.1 }
+impl Outcome {
+    /// As it is seen through a userset or a link that counts as `truth`.
+    fn through(self, tuple: Edge, truth: Truth) -> Self {
+        let Reason { mut proof, mut exclusion, mut lacks } = self.reason;
+        proof.push(tuple);
+        if truth != Truth::Yes {
+            // Nothing beyond a tuple that does not count would help the user.
+            exclusion = None;
+            lacks.clear();
+        }
+        if let Some(Exclusion { proof, .. }) = &mut exclusion
+            && proof.len() < MAX_LISTED
+        {
+            proof.push(tuple);
+        }
+        Self { truth: truth.and(self.truth), reason: Reason { proof, exclusion, lacks } }
+    }
+}
+
+impl Reason {
+    /// The proof is that of the best operand. Any operand would do, so the user lacks all of them.
+    fn of_union(operands: impl Iterator<Item = Outcome>) -> Self {
+        let mut union = Self::default();
+        let mut best = Truth::No;
+        for Outcome { truth, reason } in operands {
+            if truth > best {
+                best = truth;
+                union.proof = reason.proof;
+            }
+            union.exclusion = union.exclusion.or(reason.exclusion);
+            union.lacks.extend(reason.lacks);
+        }
+        Self { lacks: distinct(union.lacks).take(MAX_LISTED).collect(), ..union }
     }
 
-    fn absorb(&mut self, holds: bool, mut operand: Reason) {
-        self.operands += 1;
-        let reason = &mut self.reason;
-        match self.step {
-            Step::But { .. } if self.operands == 1 => *reason = operand,
-            Step::But { .. } if holds => {
-                *reason = Reason { excluded_by: Some(self.goal), ..operand }
+    /// The proof is that of all operands, and a denial is that of the worst.
+    fn of_intersection(operands: impl Iterator<Item = Outcome>) -> Self {
+        let operands = Vec::from_iter(operands);
+        let proof = operands.iter().flat_map(|it| &it.reason.proof).copied().collect();
+        let worst = operands.into_iter().min_by_key(|it| it.truth);
+        Self { proof, ..worst.map(|it| it.reason).unwrap_or_default() }
+    }
+
+    /// The block is the reason, unless the base fails at least as surely.
+    fn of_exclusion(by: Goal, base: Option<Outcome>, block: Option<Outcome>) -> Self {
+        let base_truth = base.as_ref().map(|it| it.truth);
+        let base = base.map(|it| it.reason).unwrap_or_default();
+        let is_decisive = |block: &Outcome| match block.truth {
+            Truth::Yes => base_truth != Some(Truth::No),
+            _ => base_truth == Some(Truth::Yes),
+        };
+        match block.filter(is_decisive) {
+            Some(block) => {
+                Self { exclusion: Some(Exclusion { by, proof: block.reason.proof }), ..base }
             }
-            Step::But { .. } => {}
-            Step::All { .. } if holds && reason.excluded_by.is_none() => {
-                reason.tuples.append(&mut operand.tuples)
-            }
-            Step::All { .. } => *reason = operand,
-            _ if holds || (operand.excluded_by.is_some() && reason.excluded_by.is_none()) => {
-                operand.tuples.extend(self.via);
-                *reason = operand;
-            }
-            _ => reason.lacks.append(&mut operand.lacks),
+            None => base,
         }
-        reason.tuples.truncate(MAX_LISTED);
-        reason.lacks.truncate(MAX_LISTED);
     }
 }
 
@@ -216,6 +285,10 @@ pub(crate) fn spelling(state: &impl Speller, tuple: Edge) -> (String, [String; 2
 impl Speller for Pin {
     fn name(&self, space: Space, id: Id) -> String {
         name_of(self.index.view(), space, id)
+    }
+
+    fn has(&self, edge: Edge) -> bool {
+        self.index.view().contains(edge)
     }
 
     fn expiry(&self, tuple: Edge) -> Option<u64> {

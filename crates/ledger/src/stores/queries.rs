@@ -85,7 +85,7 @@ impl Pin {
             return Ok(false);
         }
         let mut conditions = Conditions::new(&source, scope)?;
-        match conditions.holds(&source, edge)? {
+        match conditions.holds(&source, from.1, edge)? {
             Truth::Failed => Err(conditions.failure().into()),
             truth => Ok(truth == Truth::Yes),
         }

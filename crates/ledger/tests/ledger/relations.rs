@@ -5,6 +5,7 @@ mod bindings;
 mod cases;
 mod conditions;
 mod emergencies;
+mod hostile;
 mod lists;
 mod naive;
 mod names;

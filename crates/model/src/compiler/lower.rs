@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use super::{Definition, Graph, Label, Plan, Rule, references};
+use super::{Definition, Graph, Plan, Rule, references};
 use crate::Step;
 
 pub(super) fn lower(mut graph: Graph, conditions: BTreeMap<String, String>) -> Plan {
     mark_labels(&mut graph);
     let Graph { names, rules, labels } = graph;
-    let plain: Vec<_> = (0..).zip(&rules).map(|(at, rule)| is_plain(at, rule, &labels)).collect();
+    let plain: Vec<_> = (0..).zip(&rules).map(|(at, rule)| is_plain(at, rule)).collect();
     let definitions = names.into_iter().zip(&rules).enumerate().map(|(place, (name, rule))| {
-        let mut lowering = Lowering { place, plain: &plain, labels: &labels, steps: Vec::new() };
+        let mut lowering = Lowering { place, plain: &plain, steps: Vec::new() };
         lowering.root(rule);
         Definition { name, steps: lowering.steps }
     });
@@ -51,12 +51,11 @@ fn walk(
 }
 
 /// Whether the relation at `place` is just a set: of users, and of others like itself.
-fn is_plain(place: u32, rule: &Rule, labels: &[Label]) -> bool {
-    let is_bare = |label: u32| labels[label as usize].conditions.is_empty();
+fn is_plain(place: u32, rule: &Rule) -> bool {
     match *rule {
-        Rule::Any(ref rules) => rules.iter().all(|rule| is_plain(place, rule, labels)),
-        Rule::Leaf(Step::Direct { label, .. }) => is_bare(label),
-        Rule::Leaf(Step::Userset { label, target }) => is_bare(label) && target == place,
+        Rule::Any(ref rules) => rules.iter().all(|rule| is_plain(place, rule)),
+        Rule::Leaf(Step::Direct { .. }) => true,
+        Rule::Leaf(Step::Userset { target, .. }) => target == place,
         _ => false,
     }
 }
@@ -64,21 +63,28 @@ fn is_plain(place: u32, rule: &Rule, labels: &[Label]) -> bool {
 struct Lowering<'a> {
     place: usize,
     plain: &'a [bool],
-    labels: &'a [Label],
     steps: Vec<Step>,
 }
 
 impl Lowering<'_> {
     fn root(&mut self, rule: &Rule) {
-        self.operand(rule);
+        self.operator(rule);
         let nests = self.steps.iter().any(|step| matches!(step, Step::Userset { .. }));
         if self.plain[self.place] && nests {
             self.steps[0] = Step::Group { end: self.steps.len() as u32 };
         }
     }
 
-    /// Appends exactly one operator, and its operands.
+    /// Appends one operand of an intersection or an exclusion. Tuples are read only by unions.
     fn operand(&mut self, rule: &Rule) {
+        match *rule {
+            Rule::Leaf(step @ Step::Computed { .. }) => self.steps.push(step),
+            _ => self.operator(rule),
+        }
+    }
+
+    /// Appends exactly one operator, and its operands.
+    fn operator(&mut self, rule: &Rule) {
         let start = self.steps.len();
         self.steps.push(Step::Any { end: 0 });
         match rule {
@@ -98,11 +104,9 @@ impl Lowering<'_> {
     fn alternatives(&mut self, rule: &Rule) {
         match *rule {
             Rule::Any(ref rules) => rules.iter().for_each(|rule| self.alternatives(rule)),
-            Rule::All(_) | Rule::But(_) => self.operand(rule),
+            Rule::All(_) | Rule::But(_) => self.operator(rule),
             Rule::Leaf(Step::Userset { label, target })
-                if self.plain[target as usize]
-                    && target as usize != self.place
-                    && self.labels[label as usize].conditions.is_empty() =>
+                if self.plain[target as usize] && target as usize != self.place =>
             {
                 self.steps.push(Step::Groups { label, target });
             }

@@ -67,7 +67,7 @@ fn signed(steps: &[Step]) -> impl Iterator<Item = (Step, bool)> {
     let (mut flips, mut negated) = (vec![false; steps.len() + 1], false);
     steps.iter().enumerate().map(move |(nth, &step)| {
         if let Step::But { end } = step {
-            let subtracted = steps[nth + 1].end().expect("its operands are operators");
+            let subtracted = steps[nth + 1].end().unwrap_or(nth as u32 + 2);
             [subtracted, end].into_iter().for_each(|at| flips[at as usize] ^= true);
         }
         negated ^= flips[nth];

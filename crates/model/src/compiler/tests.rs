@@ -83,6 +83,21 @@ fn a_label_can_deny_only_under_an_odd_number_of_exclusions() {
 }
 
 #[test]
+fn a_relation_subtracts_only_the_second_of_two_others() {
+    let plan = compile(&[
+        ("blocked", this(), &["user"]),
+        ("treats", this(), &["user"]),
+        ("reader", but(computed("treats"), computed("blocked")), &[]),
+    ]);
+    let plan = plan.unwrap();
+    let is_subtracted = |label| {
+        let readers = plan.readers(plan.label(label).unwrap(), None);
+        readers.relations.iter().any(|reader| reader.subtracts)
+    };
+    assert_eq!(["doc#treats@user", "doc#blocked@user"].map(is_subtracted), [false, true]);
+}
+
+#[test]
 fn deep_nesting_is_refused_without_overflowing_the_stack() {
     let deep = (0..100).fold(this(), |inner, _| but(inner, this()));
     assert!(compile(&[("x", deep, &["user"])]).unwrap_err().0.contains("recursion limit"));

@@ -80,6 +80,14 @@ impl<'a> Graph<'a> {
         self.other_ends((label, object), relations, &self.contextual_by_object)
     }
 
+    /// Whether the tuple of `label` that has these ends is a tombstone, and not also contextual.
+    pub(super) fn is_tombstone(&self, label: u32, user: Id, object: Id) -> bool {
+        let (home, id) = self.labels[label as usize];
+        let [from, to] = if home == Relation::Objects { [user, object] } else { [object, user] };
+        !self.contextual_by_user.contains(&(label, user, object))
+            && self.pin.index.view().contains(Edge::tuple(home, from, id, to).tombstone())
+    }
+
     fn other_ends<'b>(
         &'b self,
         (label, end): (u32, Id),

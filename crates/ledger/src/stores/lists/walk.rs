@@ -121,10 +121,18 @@ pub(super) fn users(
                         None => continue,
                     },
                 };
-                let mut add = |id| frontier.add((target, id, outer.times(inner)));
-                match label {
-                    Some(label) => graph.users(label, id).try_for_each(add)?,
-                    None => add(id)?,
+                let sign = outer.times(inner);
+                let Some(label) = label else {
+                    frontier.add((target, id, sign))?;
+                    continue;
+                };
+                for user in graph.users(label, id) {
+                    // A tombstone lets nobody in, but it may keep somebody out.
+                    if sign == Sign::Positive && graph.is_tombstone(label, user, id) {
+                        frontier.spend()?;
+                    } else {
+                        frontier.add((target, user, sign))?;
+                    }
                 }
             }
         }

@@ -124,10 +124,12 @@ impl Model {
     pub(super) fn allowed(
         &self,
         tuples: &BTreeSet<String>,
+        tombstones: &BTreeSet<String>,
         objects: &[String],
         user: &str,
     ) -> BTreeSet<String> {
-        let tuples = tuples.iter().filter(|it| self.admits(it)).map(|it| (parts(it), YES));
+        let value = |tuple| if tombstones.contains(tuple) { UNDECIDED } else { YES };
+        let tuples = tuples.iter().filter(|it| self.admits(it)).map(|it| (parts(it), value(it)));
         let values = self.values(&Vec::from_iter(tuples), objects, user);
         values.into_iter().filter(|&(_, value)| value == YES).map(|(goal, _)| goal).collect()
     }
@@ -138,51 +140,49 @@ impl Model {
         tuples: &[([&str; 3], i8)],
         objects: &[String],
         user: &str,
-    ) -> BTreeMap<String, i8> {
-        let mut values = BTreeMap::new();
-        for (name, object) in
-            self.0.keys().flat_map(|name| objects.iter().map(move |it| (name, it)))
-        {
-            if let Some(relation) = name.strip_prefix(&definition(object, "")) {
-                // A plain group is a set, so its cycles add nobody.
-                let start = if self.is_plain(name, &self.0[name].0) { NO } else { UNDECIDED };
-                values.insert(format!("{object}#{relation}"), start);
-            }
-        }
-        // Sets first: they depend on nothing else, and rise from `NO` while the rest must not fall.
-        for only_sets in [true, false] {
-            loop {
-                let round = Round { tuples, values: &values, user };
-                let next = BTreeMap::from_iter(values.iter().map(|(goal, &value)| {
-                    let (object, relation) = goal.split_once('#').unwrap();
-                    let name = definition(object, relation);
-                    let (rule, _) = &self.0[&name];
-                    let waits = only_sets && !self.is_plain(&name, rule);
-                    let value = if waits { value } else { round.value(rule, object, relation) };
-                    (goal.clone(), if goal == user { YES } else { value })
-                }));
-                if std::mem::replace(&mut values, next) == values {
-                    break;
-                }
-            }
-        }
-        values
+    ) -> Values {
+        let goals = objects.iter().flat_map(|object| {
+            let relations = self.0.keys().filter_map(|it| it.strip_prefix(&definition(object, "")));
+            relations.map(move |relation| format!("{object}#{relation}"))
+        });
+        let all = |value| Values::from_iter(goals.clone().map(|goal| (goal, value)));
+        // The well-founded model: with what is subtracted held still, the rest rises from `NO`.
+        fixed_point(all(UNDECIDED), |assumed| {
+            fixed_point(all(NO), |values| self.next(&Round { tuples, values, assumed, user }))
+        })
     }
 
-    fn is_plain(&self, name: &str, rule: &Rule) -> bool {
-        match rule {
-            Rule::This => {
-                self.0[name].1.iter().all(|it| it == name || !it.contains(['#', ':', '+']))
-            }
-            Rule::Any(rules) => rules.iter().all(|rule| self.is_plain(name, rule)),
-            _ => false,
+    fn next(&self, round: &Round<'_>) -> Values {
+        let next = round.values.keys().map(|goal| {
+            let (object, relation) = goal.split_once('#').unwrap();
+            let (rule, _) = &self.0[&definition(object, relation)];
+            (
+                goal.clone(),
+                if goal == round.user { YES } else { round.value(rule, object, relation) },
+            )
+        });
+        next.collect()
+    }
+}
+
+/// By `object#relation`.
+type Values = BTreeMap<String, i8>;
+
+fn fixed_point(mut values: Values, next: impl Fn(&Values) -> Values) -> Values {
+    loop {
+        let next = next(&values);
+        if next == values {
+            return values;
         }
+        values = next;
     }
 }
 
 struct Round<'a> {
     tuples: &'a [([&'a str; 3], i8)],
-    values: &'a BTreeMap<String, i8>,
+    values: &'a Values,
+    /// What exclusions subtract.
+    assumed: &'a Values,
     user: &'a str,
 }
 
@@ -191,15 +191,7 @@ impl Round<'_> {
         let of = |goal: &str| self.values.get(goal).copied().unwrap_or(NO);
         let best = |relation: &str, value: &dyn Fn(&str) -> i8| {
             let tuples = self.tuples.iter().filter(|it| it.0[1..] == [relation, object]);
-            // A failed condition on a userset or a link is an error, whatever lies behind it.
-            let is_read = |user: &str| match rule {
-                Rule::From(other, _) => self.values.contains_key(&format!("{user}#{other}")),
-                _ => user.contains('#') || value(user) == YES,
-            };
-            let read = tuples.filter(|it| is_read(it.0[0]));
-            read.map(|&([user, ..], holds)| if holds == YES { value(user) } else { holds })
-                .max()
-                .unwrap_or(NO)
+            tuples.map(|&([user, ..], holds)| holds.min(value(user))).max().unwrap_or(NO)
         };
         let each = |rules: &[Rule]| {
             Vec::from_iter(rules.iter().map(|it| self.value(it, object, relation)))
@@ -213,7 +205,11 @@ impl Round<'_> {
             Rule::From(other, tupleset) => best(tupleset, &|link| of(&format!("{link}#{other}"))),
             Rule::Any(rules) => each(rules).into_iter().max().unwrap(),
             Rule::All(rules) => each(rules).into_iter().min().unwrap(),
-            Rule::But(sides) => each(&sides[..1])[0].min(-each(&sides[1..])[0]),
+            Rule::But(sides) => {
+                let subtracted =
+                    Round { values: self.assumed, ..*self }.value(&sides[1], object, relation);
+                self.value(&sides[0], object, relation).min(-subtracted)
+            }
         }
     }
 }

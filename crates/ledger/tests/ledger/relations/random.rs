@@ -24,13 +24,22 @@ struct History {
     node: Node,
     models: Vec<(Ulid, Model)>,
     tuples: BTreeSet<String>,
+    /// Those of the `tuples` that are tombstones, without their conditions.
+    tombstones: BTreeSet<String>,
     has_conditions: bool,
 }
 
 impl History {
     fn new(seed: u64, has_conditions: bool) -> Self {
         let (random, node) = (StdRng::seed_from_u64(seed), Node::new());
-        Self { random, node, models: Vec::new(), tuples: BTreeSet::new(), has_conditions }
+        Self {
+            random,
+            node,
+            models: Vec::new(),
+            tuples: BTreeSet::new(),
+            tombstones: BTreeSet::new(),
+            has_conditions,
+        }
     }
 
     fn pick(&mut self, among: &[&'static str]) -> &'static str {
@@ -93,22 +102,56 @@ impl History {
         {
             self.node.send(json!([change("delete_tuple", &tuple)])).unwrap();
             self.tuples.remove(&tuple);
+            self.tombstones.remove(&tuple);
         }
         let tuple = format!("{} {} {}", self.user(), self.pick(&RELATIONS), self.object());
         let [user, relation, object] = parts(&tuple);
         let is_valid =
             self.models.last().unwrap().1.admits(&tuple) && user != format!("{object}#{relation}");
         assert_eq!(self.node.write([&tuple]).is_ok(), is_valid, "{tuple}");
-        self.tuples.extend(is_valid.then_some(tuple));
+        if is_valid {
+            self.tombstones.remove(&tuple);
+            self.tuples.insert(tuple);
+        }
+    }
+
+    /// Writes a userset or a link, if the newest model admits it.
+    fn tangle(&mut self) {
+        let tuple = match self.pick(&RELATIONS) {
+            "p" => format!("{} p {}", self.object(), self.object()),
+            relation => {
+                format!("{}#{} {relation} {}", self.object(), self.pick(&RELATIONS), self.object())
+            }
+        };
+        if self.node.write([&tuple]).is_ok() {
+            self.tombstones.remove(&tuple);
+            self.tuples.insert(tuple);
+        }
+    }
+
+    /// Makes tombstones of some of the tuples that the newest model admits.
+    fn bury(&mut self) {
+        let admitted = self.tuples.iter().filter(|it| self.models.last().unwrap().1.admits(it));
+        for tuple in admitted.filter(|_| self.random.random_ratio(1, 5)) {
+            let mut change = change("write_tuple", tuple);
+            change["tombstone"] = true.into();
+            self.node.send(json!([change])).unwrap();
+            self.tombstones.insert(key(tuple).to_owned());
+        }
+    }
+
+    fn live(&self) -> BTreeSet<String> {
+        &self.tuples - &self.tombstones
     }
 
     /// Counts the allows, the denials and the checks that were too complex.
     fn compare(&mut self, counts: &mut [usize; 3]) {
         let objects =
             TYPES.map(|kind| ["1", "2", "3", "new"].map(|id| format!("{kind}:{id}"))).concat();
+        let live = self.live();
         for user in [self.user(), self.user(), self.user(), "user:new".into(), "a:new#q".into()] {
             for (id, model) in &self.models {
-                let allowed = model.allowed(&self.tuples, &objects, &user);
+                let allowed = model.allowed(&self.tuples, &self.tombstones, &objects, &user);
                 for (object, relation) in objects.iter().flat_map(|it| RELATIONS.map(|r| (it, r))) {
                     let question = format!("{user} {relation} {object}");
                     let expected = allowed.contains(&format!("{object}#{relation}"));
@@ -122,7 +165,7 @@ impl History {
                                 self.tuples
                             );
                             counts[usize::from(!expected)] += 1;
-                            self.node.check_reason(id, &question, &self.tuples);
+                            self.node.check_reason(id, &question, &live, &self.tombstones);
                         }
                     }
                 }
@@ -148,7 +191,7 @@ impl History {
                     "{kind}:{id}{}",
                     userset.map(|it| format!("#{it}")).unwrap_or_default()
                 );
-                (id, (model.allowed(&self.tuples, &objects, &user), user))
+                (id, (model.allowed(&self.tuples, &self.tombstones, &objects, &user), user))
             }));
             for (object, relation) in objects.iter().flat_map(|it| RELATIONS.map(|r| (it, r))) {
                 let users = lister.users(UserKind { kind, relation: userset }, relation, object);
@@ -210,7 +253,7 @@ impl History {
                     && ["", its_relation].contains(&relation)
                     && its_object.starts_with(object)
             };
-            assert_eq!(listed, Vec::from_iter(self.tuples.iter().filter(is_selected).cloned()));
+            assert_eq!(listed, Vec::from_iter(self.live().iter().filter(is_selected).cloned()));
             compared += listed.len();
         }
         compared
@@ -234,11 +277,20 @@ impl History {
         Value::from_iter(keys.iter().filter_map(|&key| Some((key, value()?))))
     }
 
+    /// Mostly the user of a tuple that has a condition, since only somebody's own way can fail.
+    fn busy_user(&mut self) -> String {
+        let conditional = self.tuples.iter().filter(|it| it.contains('+')).choose(&mut self.random);
+        match conditional.filter(|_| self.random.random_ratio(7, 8)) {
+            Some(tuple) => parts(key(tuple))[0].to_owned(),
+            None => self.user(),
+        }
+    }
+
     fn conditional_tuple(&mut self) -> String {
         let tuple = format!("{} {} {}", self.user(), self.pick(&RELATIONS), self.object());
         match self.random.random_range(0..4) {
-            0 => format!("{tuple}+low+{}", self.context(&["x"], 0.4)),
-            1 => format!("{tuple}+divides+{}", self.context(&["x", "y"], 0.4)),
+            0 => format!("{tuple}+low+{}", self.context(&["x"], 0.25)),
+            1 => format!("{tuple}+divides+{}", self.context(&["x", "y"], 0.25)),
             _ => tuple,
         }
     }
@@ -256,6 +308,7 @@ impl History {
             let [user, relation, object] = parts(key(&tuple));
             if self.random.random_ratio(1, 10) {
                 changes.push(change("delete_tuple", key(&tuple)));
+                self.tombstones.remove(key(&tuple));
                 self.tuples.retain(|it| key(it) != key(&tuple));
             } else if self.models.last().unwrap().1.admits(&tuple)
                 && user != format!("{object}#{relation}")
@@ -263,6 +316,7 @@ impl History {
                 let mut write = change("write_tuple", &tuple);
                 write["old_condition"] = "remove".into();
                 changes.push(write);
+                self.tombstones.remove(key(&tuple));
                 self.tuples.retain(|it| key(it) != key(&tuple));
                 self.tuples.insert(tuple);
             } else {
@@ -278,7 +332,8 @@ impl History {
             TYPES.map(|kind| ["1", "2", "3", "new"].map(|id| format!("{kind}:{id}"))).concat();
         // Only contextual tuples mention the names `new`.
         let (from, to) = *[(":3", ":3"), (":3", ":new")].choose(&mut self.random).unwrap();
-        let (user, context) = (self.user().replace(from, to), self.context(&["x", "y"], 0.35));
+        let user = self.busy_user().replace(from, to);
+        let context = self.context(&["x", "y"], 0.15);
         let extra = Vec::from_iter((0..self.random.random_range(0..3) * 10).map(|_| {
             self.conditional_tuple()
                 .replace(&format!("a{from}"), &format!("a{to}"))
@@ -304,7 +359,9 @@ impl History {
                     NO if displaces(tuple) => UNDECIDED,
                     value => value,
                 };
-                (parts(key(tuple)), value)
+                let is_buried =
+                    self.tombstones.contains(key(tuple)) && !extra.contains_key(key(tuple));
+                (parts(key(tuple)), if is_buried { value.min(UNDECIDED) } else { value })
             });
             model.values(&Vec::from_iter(judged), &objects, &user)
         });
@@ -335,6 +392,27 @@ fn key(tuple: &str) -> &str {
     tuple.split('+').next().unwrap()
 }
 
+/// Few objects and many usersets and links, so that most checks meet several cycles at once.
+#[test]
+fn random_tangles_agree_with_a_naive_evaluator() {
+    let mut counts = [0; 3];
+    for seed in 0..150 {
+        let mut history = History::new(seed, false);
+        history.write_model();
+        for _ in 0..3 {
+            (0..100).for_each(|_| history.tangle());
+            (0..8).for_each(|_| history.write_or_delete());
+            if seed % 2 == 1 {
+                history.bury();
+            }
+            history.compare(&mut counts);
+        }
+    }
+    let [allowed, denied, too_complex] = counts;
+    println!("{allowed} allowed, {denied} denied, {too_complex} too complex");
+    assert!(allowed > denied / 20 && too_complex == 0);
+}
+
 #[test]
 fn random_conditions_and_contextual_tuples_agree_with_a_naive_evaluator() {
     let mut counts = [0; 4];
@@ -345,6 +423,9 @@ fn random_conditions_and_contextual_tuples_agree_with_a_naive_evaluator() {
             history.has_conditions = round > 0 || seed % 3 > 0;
             history.write_model();
             (0..60).for_each(|_| history.change_conditional());
+            if seed % 2 == 1 {
+                history.bury();
+            }
             if round == seed % 3 {
                 history.node.restart();
             }
@@ -366,6 +447,9 @@ fn random_models_agree_with_a_naive_evaluator() {
         for round in 0..3 {
             history.write_model();
             (0..50).for_each(|_| history.write_or_delete());
+            if seed % 2 == 1 {
+                history.bury();
+            }
             if round == seed % 3 {
                 history.node.restart();
             }
@@ -389,6 +473,9 @@ fn random_lists_and_pages_agree_with_a_naive_evaluator() {
         for _ in 0..3 {
             history.write_model();
             (0..50).for_each(|_| history.write_or_delete());
+            if seed % 2 == 1 {
+                history.bury();
+            }
             listed += history.compare_lists();
             paged += history.compare_pages();
         }
@@ -407,7 +494,7 @@ fn random_permissions_and_holders_agree_with_a_naive_evaluator() {
         (0..80).for_each(|_| history.write_or_delete());
         let user = history.user();
         let History { node, models, tuples, .. } = &history;
-        let allowed = models[0].1.allowed(tuples, &objects, &user);
+        let allowed = models[0].1.allowed(tuples, &BTreeSet::new(), &objects, &user);
         let of_user = permissions(node, &user, 3, &|| false);
         for (object, relation) in objects.iter().flat_map(|it| RELATIONS.map(|r| (it, r))) {
             let row = format!("s: {user} {relation} {object}");

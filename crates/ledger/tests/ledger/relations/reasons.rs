@@ -49,21 +49,31 @@ impl Node {
     }
 
     /// A proof, or that of an exclusion, has only stored tuples, and leads to the question's object.
-    pub(super) fn check_reason(&self, model: &str, question: &str, stored: &BTreeSet<String>) {
+    pub(super) fn check_reason(
+        &self,
+        model: &str,
+        question: &str,
+        live: &BTreeSet<String>,
+        buried: &BTreeSet<String>,
+    ) {
         let (scope, asked) = (Scope { model: Some(model), ..Scope::new("s") }, tuple(question));
         let because = self.ledger.pin().explain_in(scope, asked).unwrap().because;
-        if let Because::Related { tuples, .. } | Because::Excluded { tuples, .. } = &because {
-            assert!(
-                spelled(tuples).iter().all(|it| stored.contains(it)),
-                "{question}: {because:?}"
-            );
-            let starts = |it: &HeldTuple| it.user == asked.user.to_string() || it.user == "user:*";
-            let ends = |it: &HeldTuple| it.object == asked.object.to_string();
-            // A userset is in itself without a tuple.
-            let is_whole = asked.user.relation.is_some()
-                || (tuples.iter().any(starts) && tuples.iter().any(ends));
-            assert!(is_whole, "{question}: {because:?}");
-        }
+        let (tuples, tombstones) = match &because {
+            Because::Related { tuples, .. } => (tuples, &Vec::new()),
+            Because::Excluded { tuples, tombstones, .. } => (tuples, tombstones),
+            _ => return,
+        };
+        assert!(spelled(tuples).iter().all(|it| live.contains(it)), "{question}: {because:?}");
+        assert!(
+            spelled(tombstones).iter().all(|it| buried.contains(it)),
+            "{question}: {because:?}"
+        );
+        let starts = |it: &HeldTuple| it.user == asked.user.to_string() || it.user == "user:*";
+        let ends = |it: &HeldTuple| it.object == asked.object.to_string();
+        let proof = || tuples.iter().chain(tombstones);
+        // A userset is in itself without a tuple.
+        let is_whole = asked.user.relation.is_some() || (proof().any(starts) && proof().any(ends));
+        assert!(is_whole, "{question}: {because:?}");
     }
 
     pub(super) fn receipt(&mut self, changes: Value) -> Receipt {
