@@ -2,7 +2,7 @@
 
 use cel_core::{BinaryOp, CelType, CheckResult, Expr, SpannedExpr};
 
-use super::{address, operands};
+use super::{address, nodes, operands};
 
 /// With a variable as a key, each `map` could double the size of a type, and the time to check it.
 pub(super) fn has_only_literal_keys(node: &SpannedExpr) -> bool {
@@ -30,6 +30,9 @@ impl Types<'_> {
             }
             Expr::Index { index, .. } if !self.is_key(index) => {
                 Some("an index must be a string, a number or a bool")
+            }
+            Expr::Comprehension(it) if nodes(&it.iter_range).any(is_empty_list) => {
+                Some("a macro cannot go through `[]`, whose items have no type")
             }
             Expr::Comprehension(it) if self.may_be_any(&it.iter_range) => {
                 Some("a macro cannot go through an `any`; declare a list or a map, or use `dyn`")
@@ -101,6 +104,10 @@ fn innermost(kind: &CelType) -> &CelType {
         CelType::List(item) | CelType::Map(_, item) => innermost(item),
         scalar => scalar,
     }
+}
+
+fn is_empty_list(node: &SpannedExpr) -> bool {
+    matches!(&node.node, Expr::List(items) if items.is_empty())
 }
 
 fn is_named(node: &SpannedExpr, function: &str) -> bool {
