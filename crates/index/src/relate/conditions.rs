@@ -101,15 +101,17 @@ impl<'a> Conditions<'a> {
         label: Id,
         terms: Option<Terms>,
     ) -> Result<Truth, Damaged> {
+        // OpenFGA ignores a tuple whose terms the model no longer admits, which would lift a block.
         let Some(terms) = terms else {
-            return admits_bare(source, self.model, label).map(Truth::of);
+            let is_admitted = admits_bare(source, self.model, label)?;
+            return Ok(if is_admitted { Truth::Yes } else { Truth::Undecided });
         };
         if terms == Terms::UNDECIDED {
             return Ok(Truth::Undecided);
         }
         let (name, context) = terms.parts();
         let Some(condition) = plan::condition(source, self.model.number, label, name)? else {
-            return Ok(Truth::No);
+            return Ok(Truth::Undecided);
         };
         let outcome = engine::holds(&mut self.evaluator, Condition(&condition), context);
         self.failure = outcome.err().or(self.failure);

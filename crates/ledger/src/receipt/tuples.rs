@@ -82,13 +82,7 @@ pub(super) fn follow_tuples(
 /// Whether the model `json` would ignore some tuples of these `labels` that the `newest` subtracts.
 pub(super) fn lifts_blocks(newest: &Model, json: &str, labels: &[u32]) -> bool {
     let Ok(plan) = Plan::compile(json) else { return false };
-    let keeps = |old: &Label| {
-        plan.label(&old.name).map(|place| &plan.labels[place]).is_some_and(|new| {
-            new.can_deny
-                && new.is_unconditional >= old.is_unconditional
-                && old.conditions.iter().all(|it| new.conditions.contains(it))
-        })
-    };
+    let keeps = |old: &Label| plan.label(&old.name).is_some_and(|new| plan.labels[new].can_deny);
     let mut old = newest.plan().labels.iter().zip(newest.label_ids());
     old.any(|(label, id)| label.can_deny && labels.binary_search(id).is_ok() && !keeps(label))
 }

@@ -108,6 +108,22 @@ fn renaming_a_parameter_neither_widens_a_grant_nor_lifts_a_block() {
 }
 
 #[test]
+fn a_tuple_whose_condition_is_no_longer_admitted_still_blocks_and_grants_nothing() {
+    let mut node = node(&[
+        r#"user:ana reads doc:1+low+{"x":0}"#,
+        "user:bo reads doc:1",
+        r#"user:bo blocked doc:1+low+{"x":0}"#,
+        "user:cy reads doc:1",
+        "user:cy blocked doc:1",
+        "user:di reads doc:1",
+    ]);
+    let lines = ["doc#reads: [user]", "doc#blocked: [user+divides]", "doc#sees: reads but blocked"];
+    node.model(&Model::parse(&lines).json()).unwrap();
+    let sees = |user| node.check(&format!("user:{user} sees doc:1")).unwrap();
+    assert_eq!(["ana", "bo", "cy", "di"].map(sees), [false, false, false, true]);
+}
+
+#[test]
 fn a_rewritten_tuple_never_loses_its_condition_unasked() {
     let bare = "user:ana reads doc:1";
     let low = "user:ana reads doc:1+low";

@@ -109,15 +109,26 @@ impl Model {
     }
 
     pub(super) fn admits(&self, tuple: &str) -> bool {
-        let mut pieces = tuple.split('+');
-        let [user, relation, object] = parts(pieces.next().unwrap());
-        let mut kind = match user.split_once('#') {
+        let condition = tuple.split('+').nth(1).unwrap_or_default();
+        self.conditions_for(tuple).any(|it| it == condition)
+    }
+
+    /// Whether it admits the tuple's kind of user there, with whatever condition.
+    pub(super) fn has_label(&self, tuple: &str) -> bool {
+        self.conditions_for(tuple).next().is_some()
+    }
+
+    /// The conditions that it admits on the tuple. An empty name stands for none.
+    fn conditions_for(&self, tuple: &str) -> impl Iterator<Item = &str> {
+        let [user, relation, object] = parts(tuple.split('+').next().unwrap());
+        let kind = match user.split_once('#') {
             Some((object, relation)) => definition(object, relation),
             None if user.ends_with(":*") => user.to_owned(),
             None => type_of(user).to_owned(),
         };
-        kind.extend(pieces.next().map(|condition| format!("+{condition}")));
-        self.0.get(&definition(object, relation)).is_some_and(|(_, kinds)| kinds.contains(&kind))
+        let kinds = self.0.get(&definition(object, relation)).into_iter().flat_map(|it| &it.1);
+        let kinds = kinds.map(|it| it.split_once('+').unwrap_or((it, "")));
+        kinds.filter(move |it| it.0 == kind).map(|it| it.1)
     }
 
     /// Every `object#relation` that `user` has.

@@ -343,19 +343,20 @@ impl History {
             BTreeMap::from_iter(extra.iter().filter(|it| model.admits(it)).map(|it| (key(it), it)));
         let stored = self.tuples.iter().filter(|it| !extra.contains_key(key(it)));
         let tuples =
-            Vec::from_iter(stored.filter(|it| model.admits(it)).chain(extra.values().copied()));
+            Vec::from_iter(stored.filter(|it| model.has_label(it)).chain(extra.values().copied()));
         let holds = |tuple: &str| match tuple.split('+').collect::<Vec<_>>()[..] {
+            _ if !model.admits(tuple) => UNDECIDED,
             [_, name, own] => condition(name, &own.parse().unwrap(), &context),
             _ => YES,
         };
         let displaces = |tuple: &str| {
             let stored = self.tuples.iter().find(|it| key(it) == key(tuple));
-            stored.is_some_and(|it| model.admits(it) && holds(it) != NO)
+            stored.is_some_and(|it| model.has_label(it) && holds(it) != NO)
         };
         let [exact, if_true, if_false] = [UNDECIDED, YES, NO].map(|failed| {
             let judged = tuples.iter().map(|tuple| {
                 let value = match holds(tuple) {
-                    UNDECIDED => failed,
+                    UNDECIDED if model.admits(tuple) => failed,
                     NO if displaces(tuple) => UNDECIDED,
                     value => value,
                 };
@@ -419,7 +420,7 @@ fn random_conditions_and_contextual_tuples_agree_with_a_naive_evaluator() {
     for seed in 0..150 {
         let mut history = History::new(seed, true);
         for round in 0..3 {
-            // The first model of every third history has no condition, and must ignore later ones.
+            // The first model of every third history has no condition, and admits no later one.
             history.has_conditions = round > 0 || seed % 3 > 0;
             history.write_model();
             (0..60).for_each(|_| history.change_conditional());

@@ -288,7 +288,7 @@ fn the_receipt_of_a_model_that_ignores_a_block_says_so() {
         let lines = [&format!("doc#blocked: [{kinds}]"), "doc#reader: [user:*] but blocked"];
         json!({"op": "write_model", "store": "s", "definition": Model::parse(&lines).json()})
     };
-    for (kinds, lifts) in [("user", true), ("user:*", true), ("user,user+low", false)] {
+    for (kinds, lifts) in [("user", false), ("user:*", true), ("user,user+low", false)] {
         let mut node = Node::new();
         node.send(json!([model("user,user+low,user:*")])).unwrap();
         node.write([r#"user:ana blocked doc:1+low+{"x":0}"#, "user:* reader doc:1"]).unwrap();
