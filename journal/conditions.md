@@ -1,5 +1,7 @@
 # Conditions: CEL in the worker
 
+**Decision (stands).** Workers evaluate CEL themselves, within a budget that uses no clock. Only the part of CEL that a test compares with OpenFGA is admitted, and whatever is in doubt is an error: see [Failing closed](#failing-closed).
+
 **The problem.** 167 of the 363 assertions in OpenFGA's sample stores need a condition †. An expression and its context come from outside, and run inside an
 application's own threads. Neither may crash or stall one, and a worker that uses none must pay nothing. Figures marked † come from the design study.
 
@@ -31,6 +33,43 @@ The library counts only iterations, and 14 uses of `.map(a, a + a + a + a)` make
 So the syntax tree is rewritten to pay for the size of each variable that it reads and each sum that it builds, and a loop pays for its body in advance.
 The costliest of 13 hostile expressions spent a check's budget in 9.3 ms of CPU. A call can spend 5 such budgets.
 
+## Failing closed
+
+**The problem.** The review of a6aca4c found six ways in which a condition gave access that nobody meant, or failed every check. `duration('6months')` was 6 minutes, `timestamp()` kept its offset,
+a pattern that RE2 takes failed at each check, and a pattern of 8 KB cost 150 ms and 250 MB. A renamed parameter let the caller choose its value, and an ignored duplicate removed a condition.
+The first four had one cause: we exposed all of two libraries, and had never compared them with cel-go and RE2.
+
+| option | verdict |
+| --- | --- |
+| Mend those four | Not enough. The comparison below then found 6 more kinds of difference. |
+| Our own evaluator | Not built. On the operators, the library agreed in every case but one, the range of a duration. |
+| **Allow-lists of functions and of pattern syntax, constants tried at the write, and a differential test** | Chosen. |
+
+The test gives 20,000 random expressions, each with 8 contexts, to us and to OpenFGA 1.23's own code. If we answer, it must give the same answer. A wrong `false` counts too, since it would lift a block.
+These are the differences that it found after the first four were mended, and what was done:
+
+| difference | now |
+| --- | --- |
+| Sums and differences of durations overflow at 292 years in Go | an error |
+| Go multiplies a duration's fraction as a double | we round as it does |
+| The databases of time zones disagree on early years | an error outside 1970 to 2099. The upper end is a precaution |
+| In OpenFGA, `{'a': dyn(address)} == {'a': 1}` is true | an address may not be mixed with `any` |
+| `regex-lite` folds only one case of a range such as `(?i)[--k]` | we fold, and it never sees `(?i)` |
+| Our checker admits what cel-go's refuses: `1 == 1.0`, a macro over an `any` or over `[]`, `!!any`, `x[dyn(null)]` | refused |
+
+After that, 8 seeds (1,280,000 evaluations) showed no difference. The grammar leans on the edges, so we refuse or fail on more than a quarter of what OpenFGA answers there. OpenFGA's suites pass as before: 4,589 pass and 9 fail.
+
+A pattern is translated, and the translation has no capture groups, which the engine paid for once for each state. The review's pattern is now an error in 5 ms, and takes the agent from 23 to 24 MB in a debug build.
+
+**A model that changes under its tuples.** Refusing a model that renames a parameter needs a scan of all the tuples' contexts inside the log, or else forbids renaming even what only callers send.
+It would not cover a check that is pinned to an older model either. So the check fails when it meets such a tuple. A tuple whose condition is no longer admitted counts as undecided, like a tombstone. OpenFGA ignores both kinds, which lifts a block.
+
+**Rewriting.** Forbidding every change of a condition needs no new field, but makes the common edit of a context a deletion and a write. So `old_condition` has three values.
+An ignored duplicate that differs is refused and not skipped, since skipping would leave a block expiring that its writer thinks permanent.
+
+**Panics.** A node's and an agent's panic hook aborted before anything could be caught, so the guard around a condition protected only workers. The hook now asks whether the panic is contained.
+A test counts contained panics over 10,000 random expressions, and has found none.
+
 ## What it costs
 
 200,000 direct tuples among 20,000 names, and 100,000 checks with every answer verified, through `Pin::relates` in a release build. The ranges span 5 runs on a machine with a load of 35 to 50 on 32 cores,
@@ -45,7 +84,7 @@ so the p99s are mostly noise. The driver is not in this repository.
 | `mail.matches(…)`, with no context | 5.8–9.1 | 8.3–19 | 70 | 108 | 29–54 |
 | has none, and the check has a contextual tuple | 2.1–3.1 | 2.9–4.8 | 12 | | |
 
-So a condition suits thousands or millions of tuples, but on all 60 million it would take 6 to 13 GB. A thread's first condition takes up to 0.54 ms. A pattern is compiled at each use.
+These figures were taken before patterns were translated. So a condition suits thousands or millions of tuples, but on all 60 million it would take 6 to 13 GB. A thread's first condition takes up to 0.54 ms. A pattern is compiled at each use.
 A `revoke_all` of 5,000 tuples with 32 KB of context each held the log for 94 to 140 ms. The feature takes a stripped program that makes one check from 0.66 MB to 3.9 MB.
 
 ## How we know
