@@ -205,6 +205,12 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         Op::RetireModel { store, model } => {
             Change::RetireModel { store: valid(store), model: valid(model) }
         }
+        Op::WriteTuple { .. } | Op::DeleteTuple { .. } => change_of_tuple(op),
+    }
+}
+
+fn change_of_tuple(op: &Op<'_>) -> Change {
+    match *op {
         Op::WriteTuple {
             tuple,
             model,
@@ -237,6 +243,7 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
             let (store, [user, relation, object]) = spelled(tuple);
             Change::DeleteTuple { store, user, relation, object, strict }
         }
+        _ => unreachable!("{op:?} names no tuple"),
     }
 }
 
