@@ -86,6 +86,22 @@ fn from(ip: &str, hour: u32) -> Value {
 }
 
 #[tokio::test]
+async fn granting_again_removes_a_condition_only_if_asked() {
+    let cluster = hospital().await;
+    let again = "grant user:ana treats patient:1 --store hospital";
+    cluster.inforce(again).run().await.ended(1, "--remove-condition");
+    let key = json!({"user": "user:ana", "relation": "treats", "object": "patient:1"});
+    let ignoring = json!({"writes": {"tuple_keys": [key], "on_duplicate": "ignore"}});
+    let write = http(Method::POST, format!("{}/stores/hospital/write", cluster.nodes()[0].url));
+    let (status, refusal) = reply(write.bearer_auth(cluster.token()).json(&ignoring)).await;
+    assert!(status == 400 && refusal.to_string().contains("another condition"), "{refusal}");
+    expect(&cluster, "user:ana", &from("11.1.2.3", 9), "deny").await;
+
+    cluster.inforce(again).arg("--remove-condition").run().await.succeeded();
+    expect(&cluster, "user:ana", &from("11.1.2.3", 9), "allow").await;
+}
+
+#[tokio::test]
 async fn a_change_to_a_condition_or_its_context_is_in_force_on_every_server() {
     let cluster = hospital().await;
     expect(&cluster, "user:ana", &from("10.1.2.3", 9), "allow").await;
