@@ -77,7 +77,7 @@ impl<'a> State<'a> {
     }
 
     /// The record that `id` had, searching back from the version at `at`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn record_from(
         self,
         mut at: Address,

@@ -149,11 +149,15 @@ impl<'a, R: Recorder> Circuit<'a, R> {
     }
 
     /// Makes `operand` an input of `reader`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn connect(&mut self, operand: GateId, reader: GateId, reading: Reading) {
-        if let Some(truth) = self.truth(operand) {
-            return self.feed(reader, reading.of(truth));
+        match self.truth(operand) {
+            Some(truth) => self.feed(reader, reading.of(truth)),
+            None => self.wire(operand, reader, reading),
         }
+    }
+
+    fn wire(&mut self, operand: GateId, reader: GateId, reading: Reading) {
         let wire = self.wires.len() as u32;
         let next_reader = self.gates[operand].first_reader.replace(wire);
         let next_input = self.gates[reader].first_input.replace(wire);

@@ -202,6 +202,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     }
 
     /// The gate of `goal`. If that has operands to read, then this pushes a frame for it.
+    #[inline(always)]
     fn enter(&mut self, goal: Goal, depth: u8) -> Result<GateId, Stop> {
         let place = match self.visited.binary_search_by_key(&goal, |it| it.0) {
             Ok(place) => return Ok(self.visited[place].1),

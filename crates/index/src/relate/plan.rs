@@ -188,7 +188,7 @@ pub fn definition<S: Source>(
 }
 
 /// Step `nth` of a definition.
-#[inline]
+#[inline(always)]
 pub fn step<S: Source>(source: &S, definition: (Id, S::Record), nth: u32) -> Result<Step, Damaged> {
     let (code, operands) = entry(source, definition, nth)?;
     // Operands lie ahead, so no definition can loop.

@@ -27,8 +27,13 @@ impl Truth {
 
     /// The conjunction.
     #[must_use]
+    #[inline]
     pub fn and(self, other: Self) -> Self {
-        self.not().or(other.not()).not()
+        match (self, other) {
+            (Self::Yes, truth) | (truth, Self::Yes) => truth,
+            (Self::No, _) | (_, Self::No) => Self::No,
+            _ => self.max(other),
+        }
     }
 
     pub(super) fn not(self) -> Self {

@@ -493,9 +493,12 @@ fn random_permissions_and_holders_agree_with_a_naive_evaluator() {
         let mut history = History::new(seed, false);
         history.write_model();
         (0..80).for_each(|_| history.write_or_delete());
+        if seed % 2 == 1 {
+            history.bury();
+        }
         let user = history.user();
-        let History { node, models, tuples, .. } = &history;
-        let allowed = models[0].1.allowed(tuples, &BTreeSet::new(), &objects, &user);
+        let History { node, models, tuples, tombstones, .. } = &history;
+        let allowed = models[0].1.allowed(tuples, tombstones, &objects, &user);
         let of_user = permissions(node, &user, 3, &|| false);
         for (object, relation) in objects.iter().flat_map(|it| RELATIONS.map(|r| (it, r))) {
             let row = format!("s: {user} {relation} {object}");
