@@ -35,6 +35,8 @@ A worker from before this change refuses, as `damaged`, a check whose subject ha
 
 ## The evaluator
 
+The first two points no longer stand: see [linear checks](linear-checks.md).
+
 - It keeps its own stack of 256 small frames, and reads a record again after a return. Recursion would take a thread's stack in proportion to the model's nesting times the graph's depth.
 - A cycle is Kleene's *unknown*. `Yes` and `No` then hold whatever the path, so only those are remembered. Too deep is a fourth value, which only a decisive operand overrules.
 - A change to a store or a model stands alone in its request. Otherwise each tuple would have to be judged against earlier changes, and one entry could compile 256 models.
