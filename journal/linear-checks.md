@@ -68,7 +68,7 @@ We guessed that gates would cost what frames had, and the first circuit took 11%
 
 ## What the tests found
 
-The naive evaluator computes the well-founded model by two nested fixed points, and shares no code with the circuit. It found no wrong answer. The test of reasons found two wrong explanations:
+The naive evaluator computes the well-founded model by two nested fixed points, and shares no code with the circuit. It found no wrong answer in 4.5 million checks, over 2,000 further seeds of each of three tests. The test of reasons found two wrong explanations:
 
-- A cycle through an exclusion was explained as a block with no tuples.
+- A cycle through an exclusion was explained as a block with no tuples, or with a tombstone that led only into that cycle.
 - A check skips the tombstone of a link that leads nowhere, to save a cache miss. An exclusion beyond such a link then listed it as live. A recorder now has every tuple judged.

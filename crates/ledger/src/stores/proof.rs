@@ -18,6 +18,8 @@ const MAX_LISTED: usize = 256;
 struct Reason {
     /// The tuples that make it hold, or that would if they all counted in full.
     proof: Vec<Edge>,
+    /// Whether those lead all the way to the user, and not into a cycle through an exclusion.
+    reaches_user: bool,
     /// Unless it holds, the block that denied it, or else the relations that it lacks.
     exclusion: Option<Exclusion>,
     lacks: Vec<Goal>,
@@ -101,7 +103,7 @@ impl Recorder for Prover {
     fn found(&mut self, gate: GateId, tuples: impl Iterator<Item = Edge>, truth: Truth) {
         let mut proof = Vec::from_iter(tuples.take(MAX_LISTED));
         proof.reverse();
-        let reason = Reason { proof, ..Reason::default() };
+        let reason = Reason { proof, reaches_user: true, ..Reason::default() };
         self.gates[gate.place()].inputs.push(Input::Known(Outcome { truth, reason }));
     }
 
@@ -118,7 +120,7 @@ impl Recorder for Prover {
             _ => Reason::of_union(inputs.flatten()),
         };
         if truth == Truth::Yes {
-            reason = Reason { proof: reason.proof, ..Reason::default() };
+            reason = Reason { exclusion: None, lacks: Vec::new(), ..reason };
         } else if gate.is_root && reason.lacks.is_empty() {
             reason.lacks.push(gate.goal);
         }
@@ -141,7 +143,7 @@ impl Prover {
         question: Tuple<'_>,
         allowed: bool,
     ) -> Because {
-        let Reason { proof, exclusion, lacks } = self.reason().cloned().unwrap_or_default();
+        let Reason { proof, exclusion, lacks, .. } = self.reason().cloned().unwrap_or_default();
         let listed = |proof: &[Edge], is_listed: &dyn Fn(&Edge) -> bool| {
             let tuples = distinct(proof.to_vec()).filter(is_listed);
             tuples.map(|tuple| held(state, tuple)).collect()
@@ -179,7 +181,10 @@ impl Prover {
         match block.truth {
             Truth::Yes => true,
             Truth::No => false,
-            _ => block.reason.proof.iter().any(|tuple| self.doubted.contains(tuple)),
+            _ => {
+                block.reason.reaches_user
+                    && block.reason.proof.iter().any(|tuple| self.doubted.contains(tuple))
+            }
         }
     }
 
@@ -198,7 +203,7 @@ impl Prover {
 impl Outcome {
     /// As it is seen through a userset or a link that counts as `truth`.
     fn through(self, tuple: Edge, truth: Truth) -> Self {
-        let Reason { mut proof, mut exclusion, mut lacks } = self.reason;
+        let Reason { mut proof, reaches_user, mut exclusion, mut lacks } = self.reason;
         proof.push(tuple);
         if truth != Truth::Yes {
             // Nothing beyond a tuple that does not count would help the user.
@@ -210,7 +215,10 @@ impl Outcome {
         {
             proof.push(tuple);
         }
-        Self { truth: truth.and(self.truth), reason: Reason { proof, exclusion, lacks } }
+        Self {
+            truth: truth.and(self.truth),
+            reason: Reason { proof, reaches_user, exclusion, lacks },
+        }
     }
 }
 
@@ -220,9 +228,10 @@ impl Reason {
         let mut union = Self::default();
         let mut best = Truth::No;
         for Outcome { truth, reason } in operands {
-            if truth > best {
+            if truth > best || (truth == best && reason.reaches_user && !union.reaches_user) {
                 best = truth;
                 union.proof = reason.proof;
+                union.reaches_user = reason.reaches_user;
             }
             union.exclusion = union.exclusion.or(reason.exclusion);
             union.lacks.extend(reason.lacks);
@@ -234,8 +243,9 @@ impl Reason {
     fn of_intersection(operands: impl Iterator<Item = Outcome>) -> Self {
         let operands = Vec::from_iter(operands);
         let proof = operands.iter().flat_map(|it| &it.reason.proof).copied().collect();
+        let reaches_user = operands.iter().any(|it| it.reason.reaches_user);
         let worst = operands.into_iter().min_by_key(|it| it.truth);
-        Self { proof, ..worst.map(|it| it.reason).unwrap_or_default() }
+        Self { proof, reaches_user, ..worst.map(|it| it.reason).unwrap_or_default() }
     }
 
     /// The block is the reason, unless the base fails at least as surely.

@@ -223,7 +223,7 @@ impl History {
     }
 
     fn compare_pages(&mut self) -> usize {
-        let example = self.tuples.iter().choose(&mut self.random).unwrap().clone();
+        let Some(example) = self.tuples.iter().choose(&mut self.random).cloned() else { return 0 };
         let [user, relation, object] = parts(&example);
         let Tuple { user: who, object: what, .. } = super::tuple(&example);
         let selections = [
