@@ -13,8 +13,6 @@ mod paths;
 mod people;
 mod tuples;
 
-use std::sync::mpsc::Receiver;
-
 use foldhash::HashSet;
 use inforce_api::{Covered, Finding, Receipt};
 use inforce_index::relate::{self, Scope};
@@ -27,6 +25,7 @@ use self::paths::Paths;
 use crate::batch::Batch;
 use crate::expiries::ExpiryByGrant;
 use crate::names::Names;
+use crate::reverse::LaterPin;
 use crate::stores::{Store, Stores};
 use crate::suspensions::covered;
 use crate::{Ledger, Op, also_covered};
@@ -41,6 +40,9 @@ const STEPS_PER_CHANGE: usize = 64;
 const PART_STEPS: usize = 50_000;
 const PART_STEPS_PER_CHANGE: usize = 32;
 
+/// The edges that each search of a [quick receipt](Baseline::quick_receipt) may read: microseconds.
+const QUICK_STEPS: usize = 256;
+
 /// A search was cut short, or a check has no answer.
 struct Unchecked;
 
@@ -52,7 +54,7 @@ pub struct Baseline {
     /// If the request is a model, the labels of its store that have tuples, sorted.
     labels_in_use: Vec<u32>,
     /// Only if the receipt [needs it](Ledger::looks_down).
-    reverse: Option<Receiver<Pinned>>,
+    reverse: Option<LaterPin>,
     /// The suspended names that are people even while they hold nothing.
     people: HashSet<String>,
 }
@@ -122,11 +124,26 @@ impl Baseline {
 
     /// What `changes` do to this state, if the leader's clock reads `unix_ms`.
     pub fn receipt(mut self, changes: &[Op<'_>], unix_ms: u64) -> Receipt {
+        self.receipt_within(changes, unix_ms, usize::MAX)
+    }
+
+    /// The same receipt, if it is one that costs less than handing it to another thread.
+    pub fn quick_receipt(&mut self, changes: &[Op<'_>], unix_ms: u64) -> Option<Receipt> {
+        let is_simple = matches!(changes, [Op::Grant { .. } | Op::Revoke { .. }]);
+        if !is_simple || self.reverse.as_ref().is_some_and(|pin| !pin.is_ready()) {
+            return None;
+        }
+        // A search that the lower bound cuts short leaves its change unchecked.
+        Some(self.receipt_within(changes, unix_ms, QUICK_STEPS))
+            .filter(|it| it.unchecked.is_empty())
+    }
+
+    fn receipt_within(&mut self, changes: &[Op<'_>], unix_ms: u64, max_steps: usize) -> Receipt {
         if let Some(op) = changes.iter().find(|op| op.stands_alone()) {
             return self.of_restructuring(op);
         }
         let view = self.index.view();
-        let reverse = self.reverse.map(|pin| pin.recv().expect("the node is out of memory"));
+        let reverse = self.reverse.as_ref().map(LaterPin::wait);
         let mut names = Names::beyond(view);
         let mut batch = Batch::new(view, &mut names, &mut self.stores);
         batch
@@ -134,7 +151,7 @@ impl Baseline {
         let batch = batch.preview(changes, &self.expiries);
         let reverse = reverse.as_ref().map(Pinned::view);
         let before = Overlay::new(view, reverse, &self.expiries, batch.stores);
-        let after = before.after(&batch);
+        let after = before.after(&batch).within(max_steps);
 
         let mut receipt = Receipt { also_covered: second_subjects(changes), ..Receipt::default() };
         receipt.unchanged.extend((0..).zip(&batch.altered).filter(|it| !it.1).map(|it| it.0));
@@ -220,7 +237,7 @@ fn find_parts(state: &Overlay<'_>, claims: &mut [Claim], receipt: &mut Receipt) 
     for claim in claims {
         let Intent::RevokeParts(grant) = claim.intent else { continue };
         let is_role = state.edges(Relation::Actions, grant.action).next().is_some();
-        if is_role || state.children(grant.to).next().is_some() {
+        if is_role || state.children(grant.to).next().is_some() || state.is_exhausted() {
             with_parts.push((claim, grant));
         } else {
             claim.intent = Intent::Settled;

@@ -33,6 +33,26 @@ struct Lagging {
     loading: bool,
 }
 
+/// A pin of the reverse index, which a thread may still be bringing up to date.
+pub(crate) enum LaterPin {
+    Ready(Pinned),
+    Coming(mpsc::Receiver<Pinned>),
+}
+
+impl LaterPin {
+    pub(crate) fn is_ready(&self) -> bool {
+        matches!(self, Self::Ready(_))
+    }
+
+    /// Unless it [is ready](Self::is_ready), this can be called only once.
+    pub(crate) fn wait(&self) -> Pinned {
+        match self {
+            Self::Ready(pin) => pin.clone(),
+            Self::Coming(pin) => pin.recv().expect("the node is out of memory"),
+        }
+    }
+}
+
 impl Reverse {
     pub(crate) fn new(writer: Writer) -> Self {
         Self(Mutex::new(Lagging { writer: Some(writer), ..Lagging::default() }))
@@ -66,13 +86,15 @@ impl Reverse {
     }
 
     /// The same pin, from a thread if the log would otherwise wait for a long backlog.
-    pub(crate) fn pin_later(&self) -> mpsc::Receiver<Pinned> {
-        let (pinned, pin) = mpsc::sync_channel(1);
+    pub(crate) fn pin_later(&self) -> LaterPin {
         let is_nearly_current = self.0.lock().is_nearly_current();
-        if is_nearly_current || self.pin_on_a_thread(pinned.clone()).is_err() {
-            _ = pinned.send(self.pin());
+        if !is_nearly_current {
+            let (pinned, pin) = mpsc::sync_channel(1);
+            if self.pin_on_a_thread(pinned).is_ok() {
+                return LaterPin::Coming(pin);
+            }
         }
-        pin
+        LaterPin::Ready(self.pin())
     }
 
     fn pin_on_a_thread(&self, pinned: mpsc::SyncSender<Pinned>) -> io::Result<()> {
@@ -136,7 +158,7 @@ mod tests {
                 delta.set_edge(Edge::link(Relation::Groups, Id(member), Id(0)), true);
             }
             reverse.follow(&delta).unwrap();
-            let pinned = reverse.pin_later().recv().unwrap();
+            let pinned = reverse.pin_later().wait();
             assert_eq!(pinned.view().edges(Relation::Members, Id(0)).count(), edges);
             assert_eq!(reverse.0.get_mut().working.is_some(), edges > SHORT_BACKLOG);
         }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use bytes::Bytes;
 use inforce_api::{Finding, MAX_REQUEST_BYTES, Receipt};
-use inforce_ledger::{Baseline, Request};
+use inforce_ledger::{Baseline, Op, Request};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -68,15 +68,24 @@ impl Receipts {
     }
 
     /// Begins the receipt of the encoded `request`, which is about to be applied at `position`.
+    /// A quick one is finished at once, since waking a thread costs several times as much.
     pub(crate) fn begin(
         &self,
         (position, unix_ms): (Position, u64),
-        request: Bytes,
+        request: &Bytes,
+        changes: &[Op<'_>],
         baseline: impl FnOnce() -> Baseline,
     ) {
         let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
         let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
-        let job = Box::new(Job { baseline: baseline(), request, unix_ms, _permit });
+        let mut baseline = baseline();
+        if let Some(receipt) = baseline.quick_receipt(changes, unix_ms) {
+            let bytes = footprint(&receipt);
+            let slot = Slot { job: Mutex::new(None), receipt: receipt.into() };
+            self.slots.lock().by_position.insert(position, Arc::new(slot));
+            return self.make_room(bytes);
+        }
+        let job = Box::new(Job { baseline, request: request.clone(), unix_ms, _permit });
         let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
         self.slots.lock().by_position.insert(position, slot.clone());
         _ = self.queue.send(slot);
@@ -94,20 +103,23 @@ impl Receipts {
     /// Waits for every receipt that has been begun.
     pub(crate) fn flush(&self) {
         let slots = self.slots.lock();
-        let latest = slots.by_position.values().rev().take(BACKLOG_BYTES / LEAST_BYTES);
-        let unfinished = Vec::from_iter(latest.filter(|it| it.receipt.get().is_none()).cloned());
+        let waiting = (BACKLOG_BYTES - self.backlog.available_permits()) / LEAST_BYTES;
+        let unfinished = slots.by_position.values().rev().filter(|it| it.receipt.get().is_none());
+        let unfinished = Vec::from_iter(unfinished.take(waiting).cloned());
         drop(slots);
         unfinished.iter().for_each(|slot| _ = slot.finish());
     }
 
-    /// Receipts are counted in the order of their positions, so the oldest has been counted.
+    /// Counts a finished receipt, and forgets the oldest. One that is unfinished holds back the rest.
     fn make_room(&self, bytes: usize) {
         let mut slots = self.slots.lock();
         slots.finished_bytes += bytes;
         while slots.finished_bytes > KEPT_BYTES
-            && let Some((_, oldest)) = slots.by_position.pop_first()
+            && let Some(oldest) = slots.by_position.first_entry()
+            && let Some(bytes) = oldest.get().receipt.get().map(footprint)
         {
-            slots.finished_bytes -= oldest.receipt.get().map_or(0, footprint);
+            oldest.remove();
+            slots.finished_bytes = slots.finished_bytes.saturating_sub(bytes);
         }
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Overlay<'a> {
     offboarded: HashSet<Id>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
+    /// The most that any search is allowed.
+    max_steps: usize,
     /// What a check reads for the terms of a tuple that has a condition.
     terms: Result<Terms, Damaged>,
 }
@@ -54,6 +56,7 @@ impl<'a> Overlay<'a> {
             added: Default::default(),
             offboarded: HashSet::default(),
             steps: Cell::new(usize::MAX),
+            max_steps: usize::MAX,
             terms: Err(Damaged),
         }
     }
@@ -143,8 +146,12 @@ impl<'a> Overlay<'a> {
         old.into_iter().chain(self.added_from(first).next()).min()
     }
 
+    pub(super) fn within(self, max_steps: usize) -> Self {
+        Self { max_steps, ..self }
+    }
+
     pub(super) fn allow_steps(&self, steps: usize) {
-        self.steps.set(steps);
+        self.steps.set(steps.min(self.max_steps));
     }
 
     /// Takes one step, if any is left.

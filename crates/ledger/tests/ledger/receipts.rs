@@ -124,9 +124,12 @@ fn assert_people(after: &Model, changes: &[Change], receipt: &Receipt) {
 fn write(ledger: &mut Ledger, changes: impl IntoIterator<Item = Change>) -> Receipt {
     let request = WriteRequest::new(changes.into_iter().collect());
     let request = Request::new(&request, "admin");
-    let baseline = ledger.baseline(&request.changes);
+    let mut baseline = ledger.baseline(&request.changes);
+    let quick = baseline.quick_receipt(&request.changes, 0);
     ledger.apply(ledger.position().next(), 0, &request).unwrap();
-    baseline.receipt(&request.changes, 0)
+    let receipt = baseline.receipt(&request.changes, 0);
+    assert!(quick.is_none_or(|quick| quick == receipt), "{receipt:?}");
+    receipt
 }
 
 fn join(subject: &str, group: &str) -> Change {
@@ -191,4 +194,16 @@ fn a_revoked_role_on_a_ward_is_followed_to_its_actions_and_charts_within_a_bound
     assert_eq!(write(&mut ledger, revocation()).unchecked, [0; 0]);
     write(&mut ledger, (0..50_000).map(|it| under(&format!("bed/{it}"), "ward/4")));
     assert_eq!(write(&mut ledger, revocation()).unchecked, [0]);
+}
+
+#[test]
+fn only_a_receipt_that_needs_few_reads_is_quick() {
+    let mut ledger = Ledger::new().unwrap();
+    let request = WriteRequest::new(vec![reader("ana").revoke()]);
+    let changes = Request::new(&request, "admin").changes;
+    for (groups, is_quick) in [(10, true), (1_000, false)] {
+        write(&mut ledger, (0..groups).map(|it| join("ana", &format!("group-{it}"))));
+        assert_eq!(ledger.baseline(&changes).quick_receipt(&changes, 0).is_some(), is_quick);
+        assert_eq!(write(&mut ledger, request.changes.clone()).unchecked, [0; 0]);
+    }
 }

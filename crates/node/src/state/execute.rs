@@ -136,7 +136,7 @@ impl State {
         }
         if let Some(receipts) = receipts {
             let baseline = || self.baseline(&request.changes);
-            receipts.begin((position, unix_ms), encoded.clone(), baseline);
+            receipts.begin((position, unix_ms), encoded, &request.changes, baseline);
         }
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
