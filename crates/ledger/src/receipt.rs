@@ -40,8 +40,9 @@ const STEPS_PER_CHANGE: usize = 64;
 const PART_STEPS: usize = 50_000;
 const PART_STEPS_PER_CHANGE: usize = 32;
 
-/// The edges that each search of a [quick receipt](Baseline::quick_receipt) may read: microseconds.
-const QUICK_STEPS: usize = 256;
+/// The edges that each search of a [quick receipt](Baseline::quick_receipt) may read: tens of
+/// microseconds, and enough for a ward of 200 charts.
+const QUICK_STEPS: usize = 1_024;
 
 /// A search was cut short, or a check has no answer.
 struct Unchecked;

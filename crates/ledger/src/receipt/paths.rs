@@ -26,6 +26,15 @@ pub(super) enum Path {
     Suspended { subject: Id, suspended: Id },
 }
 
+/// The grants of a subject and its groups.
+#[derive(Default)]
+struct Holdings {
+    /// Those of the holders that have few, sorted by resource.
+    copied: Vec<Edge>,
+    /// The other holders.
+    searched_holders: Vec<Id>,
+}
+
 pub(super) struct Paths<'a> {
     state: &'a Overlay<'a>,
     /// The last walk in each space, and its start. Neighbours often share names.
@@ -74,27 +83,52 @@ impl<'a> Paths<'a> {
 
     /// A grant that allows a part of `revoked`: an action of its role, on its resource or under that.
     pub(super) fn allowing_part(&mut self, revoked: Edge) -> Option<Path> {
-        let (state, subject) = (self.state, revoked.from);
-        let has_grants = |&holder: &Id| state.edges(Relation::Grants, holder).next().is_some();
-        let holders = Vec::from_iter(self.walk(Space::Subject, subject).ids().filter(has_grants));
-        if holders.is_empty() || self.locking_out(subject).is_some() {
+        let state = self.state;
+        let subject = revoked.from;
+        let Holdings { mut copied, searched_holders } = self.holdings(subject);
+        copied.retain(|grant| self.overlap(revoked.action, grant.action).is_some());
+        if (copied.is_empty() && searched_holders.is_empty()) || self.locking_out(subject).is_some()
+        {
             return None;
         }
-        let (mut below, mut searched) = (HashSet::from_iter([revoked.to]), HashSet::default());
+        let mut below = HashSet::from_iter([revoked.to]);
+        let mut searched = HashSet::default();
         let mut unvisited = VecDeque::from([revoked.to]);
         while let Some(resource) = unvisited.pop_front().filter(|_| state.step()) {
             // A chart under the revoked ward may be under another ward too.
             let above = self.walk(Space::Resource, resource).ids();
             let above = Vec::from_iter(above.filter(|&it| searched.insert(it)));
-            let pairs = above.iter().flat_map(|&on| holders.iter().map(move |&by| (by, on)));
+            let pairs =
+                above.iter().flat_map(|&on| searched_holders.iter().map(move |&by| (by, on)));
             let pairs = pairs.take_while(|_| !state.is_exhausted());
-            let mut grants = pairs.flat_map(|(holder, on)| grants_on(state, holder, on));
+            let of_copied = above.iter().flat_map(|&on| {
+                let first = copied.partition_point(|grant| grant.to < on);
+                copied[first..].iter().copied().take_while(move |grant| grant.to == on)
+            });
+            let mut grants =
+                of_copied.chain(pairs.flat_map(|(holder, on)| grants_on(state, holder, on)));
             if let Some(action) = grants.find_map(|it| self.overlap(revoked.action, it.action)) {
                 return self.allowing(Edge::grant(subject, action, resource));
             }
             unvisited.extend(state.children(resource).filter(|&it| below.insert(it)));
         }
         None
+    }
+
+    fn holdings(&mut self, subject: Id) -> Holdings {
+        let state = self.state;
+        let mut holdings = Holdings::default();
+        for holder in Vec::from_iter(self.walk(Space::Subject, subject).ids()) {
+            let some = || state.edges(Relation::Grants, holder).take(FEW_GRANTS + 1).collect();
+            let grants = self.shared.entry((Relation::Grants, holder)).or_insert_with(some);
+            if grants.len() <= FEW_GRANTS {
+                holdings.copied.extend(grants.iter());
+            } else {
+                holdings.searched_holders.push(holder);
+            }
+        }
+        holdings.copied.sort_by_key(|grant| grant.to);
+        holdings
     }
 
     fn overlap(&mut self, one: Id, other: Id) -> Option<Id> {
