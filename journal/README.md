@@ -62,6 +62,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Lists that cover stores](lists-cover-stores.md) | How does a list say "no access" only when that is true, at a bounded cost? |
 | [Conditions](conditions.md) | Where does a tuple's context live, and how is a hostile expression kept from stalling a server? |
 | [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
+| [Verdicts](verdicts.md) | How can a script trust a receipt, and who may see one? |
 | [The console](console.md) | How does a screen say "done" only when that is true? |
 | [One name](names.md) | Whom does `suspend user:ana` lock out, and which store does a shared name mean? |
 | [One membership](bound-relations.md) | How does a relation that follows the directory never come to differ from it? |

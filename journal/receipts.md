@@ -1,5 +1,8 @@
 # Receipts
 
+**Decision: every node works out each receipt from a pin of the state before the write.** That stands. [verdicts.md](verdicts.md) has since replaced
+the second reading of each change, and what a caller without `read` learns.
+
 **The problem.** Three writes were answered "in force", and each time the person kept the chart: revoking a grant that did not
 exist, revoking one that a group also conferred, and suspending a name after the identity provider had renamed its user.
 A receipt must be decided at the write's own position, must be the same from every node, and may slow a write by at most 5%.

@@ -68,7 +68,7 @@ impl Receipts {
     }
 
     /// Begins the receipt of the encoded `request`, which is about to be applied at `position`.
-    /// A quick one is finished at once, since waking a thread costs several times as much.
+    /// A quick one is finished at once, which spares waking 2 other threads.
     pub(crate) fn begin(
         &self,
         (position, unix_ms): (Position, u64),
