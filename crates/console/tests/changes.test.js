@@ -80,7 +80,8 @@ test("a role and a parent are made and unmade", async ({ page, cluster }) => {
   await enter(page, { Actions: "wash\nfeed" });
   await expect(preview(page)).toContainText("gain feedIts holders lose weigh");
   await expectAccessible(page);
-  await confirm(page, "Save");
+  // No receipt verifies a role that loses an action.
+  await confirm(page, "Save", {}, FELL_SHORT);
   expect(answers()).toEqual(thrice("deny"));
 
   await visit(page, "resource", { name: "nursery" });

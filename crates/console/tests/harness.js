@@ -67,11 +67,11 @@ export const FELL_SHORT = "In force, but read the receipt";
 export const preview = (page) => page.getByRole("dialog").getByLabel("Preview");
 
 /** Fills in the dialog that is open, confirms it, and closes its receipt. */
-export async function confirm(page, verb, values) {
+export async function confirm(page, verb, values, outcome = DONE) {
   const dialog = page.getByRole("dialog");
   await enter(dialog, { Reason: "Asked for by the ward", ...values });
   await press(dialog, verb);
-  await expect(headline(page)).toContainText(DONE);
+  await expect(headline(page)).toContainText(outcome);
   await press(page, "Close");
 }
 
