@@ -145,6 +145,19 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether it is a lock-out or a revocation. Capacity is reserved for requests of only these.
+    pub fn is_protective(&self) -> bool {
+        matches!(
+            self,
+            Self::Suspend { .. }
+                | Self::RevokeAll { .. }
+                | Self::Revoke { .. }
+                | Self::Leave { .. }
+                | Self::UnsetParent { .. }
+                | Self::DeleteTuple { .. }
+        )
+    }
+
     /// Whether it is about a store, its models or its tuples.
     pub fn concerns_store(&self) -> bool {
         matches!(

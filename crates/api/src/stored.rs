@@ -116,6 +116,17 @@ pub enum Administration {
 }
 
 impl Administration {
+    /// Whether it revokes something or breaks the glass. Capacity is reserved for these.
+    pub fn is_protective(&self) -> bool {
+        matches!(
+            self,
+            Self::Rights(RightsChange::Dismiss { .. } | RightsChange::RevokeToken { .. })
+                | Self::RevokeCertificate { .. }
+                | Self::RevokeServer { .. }
+                | Self::BreakGlass { .. }
+        )
+    }
+
     /// The cluster version from which the log may hold it (V1).
     pub fn since(&self) -> Version {
         match self {

@@ -32,6 +32,15 @@ impl Operation {
         id.kind
     }
 
+    /// Whether it deletes, deactivates, or only removes members. Capacity is reserved for these.
+    pub fn is_protective(&self) -> bool {
+        match self {
+            Self::Create(..) => false,
+            Self::Revise(_, revision) => revision.is_protective(),
+            Self::Delete(_) => true,
+        }
+    }
+
     /// The members that it names.
     pub fn members(&self) -> usize {
         match self {

@@ -91,6 +91,11 @@ impl Revision {
         }
     }
 
+    pub(crate) fn is_protective(&self) -> bool {
+        let only_removes = self.edits.is_empty() && self.members.iter().all(|&(_, added)| !added);
+        only_removes || self.active() == Some(false)
+    }
+
     pub(crate) fn mentions(&self, attribute: &str) -> bool {
         self.edits.iter().any(|(name, _)| name == attribute)
     }
