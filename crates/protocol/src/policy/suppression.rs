@@ -283,6 +283,9 @@ impl Suppression {
         {
             let outage = Outage { began, lasted: now.since(began), scale };
             self.servers.charge(now, watched.server, outage);
+            // Whether a pause passes for a silence depends on the scale, which shrinks as the
+            // server's credit does. So the silence counts among the cache's pauses as well.
+            watched.penalty.charge_pause(now, outage);
         }
     }
 }

@@ -164,6 +164,17 @@ fn so_in_the_end_does_one_whose_pauses_are_well_under_half_a_lease() {
     assert!(ward.time_to_lease(0) < ms(2_000));
 }
 
+/// A node takes the longer ones for silences, which it charges to the server's name.
+#[test]
+fn short_and_long_pauses_add_up() {
+    let mut ward = Ward::with([0]);
+    for flap in 0..20 {
+        let pause = if flap < 10 { ms(400) } else { ms(600) };
+        let held_up = ward.fail(0, pause, 0) + ward.run(ms(3_400) - pause);
+        assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
+    }
+}
+
 #[test]
 fn a_pause_that_has_been_judged_is_not_blamed_for_later_lateness() {
     let mut ward = Ward::with([0]);
