@@ -26,6 +26,7 @@ The tests are in `crates/cli/tests/cluster`. None of these gave a wrong answer.
 | An agent that had filled shared memory, and was started again, said that it needed 1 MB: there was no room even for a header, and only a load that had begun knew the whole size. | It reads the snapshot through to measure it. | `an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refuse` |
 | On an overloaded machine, caches refused during the largest request. Its half a million new names were allocated in a hash table's order, so encoding them missed the processor's caches, and the feed freed them all before it sent a byte. | They are allocated in order and freed after sending: 150 ms of the feed's time instead of 420, and 1.1 s of the ledger's instead of 1.9, in a debug build. A machine that is starved enough still refuses, as [the benchmark's runs](benchmark-runs.md#a-cluster-at-full-size) say. | `the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole` |
 | During the largest request, adaptive leases shrank to 100 ms while the caches still had time left under N2, and lapsed. The policy counted from when the node began the batch, and N2 counts from when it finished. | The policy counts as N2 does. | `the_time_that_a_node_takes_over_a_heavy_batch_shortens_no_lease` in `crates/protocol/tests/protocol/riding.rs` |
+| With syncs of 2.2 s, `a_leader_is_elected_however_slow_the_syncs_are` failed once on a busy machine: a new leader lost its term at once. If a follower took the leader's first entry and first heartbeat in one turn, openraft queued the heartbeat's reply behind the entry's, which waits for a sync, and D7's 2 s lapsed. | The follower first gives Raft [an empty append](unattended-recovery.md#a-heartbeat-behind-the-first-entry). | `a_heartbeat_just_behind_a_leaders_first_entry_does_not_wait_for_its_sync` in `crates/log/src/net/tests.rs` |
 
 ## By `inforce-lab verify`, in the fencing policy
 

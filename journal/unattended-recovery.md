@@ -51,6 +51,24 @@ These are the times from killing the leader to the next commit, in a debug build
 | 400 ms | none | none | 2.3, 2.6, 6.3 and 8.3 s, and once none |
 | 800 ms | none | none | none: the term lapses before the first heartbeat is answered |
 
+### A heartbeat behind the first entry
+
+Once, with syncs of 2.2 s, a follower heard its new leader, and next heard it exactly one sync later. By then the term had lapsed. The leader keeps one heartbeat in flight,
+so one late reply silences it. In openraft a reply leaves at once if what it promises is known to be durable, and otherwise joins one queue, first in, first out.
+A new leader's vote is known to be durable only one turn of Raft's loop after it arrives, even though we do not sync it. So if the first entry and then the first heartbeat
+arrive in the same turn, both replies are queued, and the heartbeat's waits for the entry's sync. A test that sends both in one batch, with the sync held up, hung as predicted.
+
+Our first guess was wrong: that the leader takes a heartbeat's `prev_log_id` from a conflict's hint, before that is synced. It takes it only from acknowledgements.
+
+| option | why not, or why |
+| --- | --- |
+| a longer limit in D7 | D6 waits for that limit, and any limit loses to some disk |
+| the leader sends a heartbeat before its first entries | costs a round trip, and misses a follower that restarts within the term |
+| **the follower gives Raft the first entries' request twice, at first without the entries** | one more turn of the loop in each term, and no change to any message |
+
+That run's next election took 16 s, which we have not changed. As we read its logs, each survivor in turn synced the vote that ends a lapsed term, took that for an election,
+and held back its pre-votes for 3 syncs.
+
 ## Where the watermark lives
 
 | place | why not, or why |

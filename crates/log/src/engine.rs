@@ -7,7 +7,7 @@ pub(crate) mod failover;
 mod network;
 mod storage;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;

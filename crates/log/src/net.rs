@@ -3,6 +3,8 @@
 mod client;
 pub(crate) mod message;
 mod server;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod wire;
 

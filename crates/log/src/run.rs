@@ -39,7 +39,9 @@ pub(crate) struct Run {
     pub(crate) memory: Memory,
     /// How many appends and snapshots this run has answered (D6).
     answered: AtomicU64,
-    /// What the caches have said of themselves in this run (D4).
+    /// The last term whose leader's entries may go straight to Raft.
+    pub(crate) prepared_term: AtomicU64,
+    /// What the caches have said of themselves in this run (D3, D4).
     pub(crate) caches_seen: Mutex<CachesSeen>,
     /// The members that an operator has excused from this run's repair (D4).
     pub(crate) excused: Mutex<BTreeSet<NodeName>>,
@@ -70,6 +72,7 @@ impl Run {
             id: rand::random(),
             memory: Memory::new(config.watermark.clone(), &config.data),
             answered: AtomicU64::new(0),
+            prepared_term: AtomicU64::new(0),
             caches_seen: Mutex::default(),
             config,
             runtime,

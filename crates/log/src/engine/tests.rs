@@ -14,7 +14,7 @@ use crate::poison::Marker;
 use crate::types::Types;
 use crate::{Committed, Founding, Machine, WriteSnapshot};
 
-struct Stateless;
+pub(crate) struct Stateless;
 
 impl Machine for Stateless {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {

@@ -2,10 +2,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use inforce_link::{Identity, Link, Purpose, Receiver};
+use openraft::raft::AppendEntriesRequest;
 use tokio::sync::mpsc;
 
 use super::transfer::{self, SnapshotSource};
@@ -16,6 +18,7 @@ use crate::engine::failover;
 use crate::leader::LeaderRequest;
 use crate::repair::Piece;
 use crate::run::Run;
+use crate::types::Types;
 
 /// Answers the calls on `link` until it fails.
 pub(crate) async fn serve(
@@ -68,6 +71,9 @@ impl Connection {
             for (number, request) in wire::receive(&mut receiver).await? {
                 let slot = replies.clone().reserve_owned().await.map_err(|_| WireError::HungUp)?;
                 let caller = Caller { number, slot };
+                if let (Request::Append(append), Purpose::Raft) = (&request, self.purpose) {
+                    self.prepare_for(append).await;
+                }
                 match request {
                     Request::Leader(LeaderRequest::Append(command))
                         if self.purpose == Purpose::Raft =>
@@ -84,6 +90,23 @@ impl Connection {
             if !commands.is_empty() {
                 tokio::spawn(self.clone().append_all(commands, callers));
             }
+        }
+    }
+
+    /// Has Raft accept a leader, by an empty append, before that leader's first entries.
+    ///
+    /// openraft sends the replies that cannot leave at once in the order of their requests, and
+    /// none can until it has noted the leader and where their logs match. So a heartbeat just
+    /// behind the first entries would wait for their sync, and on a slow disk end the term (D7).
+    async fn prepare_for(&self, append: &AppendEntriesRequest<Types>) {
+        let Some(raft) = self.run.raft.get() else { return };
+        let term = append.vote.leader_id.term;
+        if append.entries.is_empty() || term <= self.run.prepared_term.load(Relaxed) {
+            return;
+        }
+        let empty = AppendEntriesRequest { entries: Vec::new(), ..*append };
+        if let Ok(Ok(_)) = raft.append_entries(empty).await {
+            self.run.prepared_term.fetch_max(term, Relaxed);
         }
     }
 
