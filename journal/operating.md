@@ -60,6 +60,13 @@ Running it all found 2 bugs. `cert revoke --publish` refused a `ca` that came fr
 Prometheus refused every enrolled server, because Go holds an intermediate authority's own name to its name constraint, which our TLS library does not.
 Writing them out showed that the units gave an agent no writable place for its certificate, so it could not have enrolled, and that the Kubernetes nodes lacked their issuers.
 
+## Repeated lines
+
+The review of a6aca4c found one failure logged 1,115 times. The log's client remembered its last failure, but Raft makes a new client for each pre-vote, and libraries have no such memory.
+One layer of the subscriber now counts repeats for the whole process, and the client's memory is gone. A limit for each statement alone would have let one dead node
+hide the death of a second, and a limit for each text alone would miss a text with a port in it, so there are both. The first 5 repeats pass, because lines
+such as "no leader is known" are needed in their order to read an election.
+
 ## Left open
 
 A restarting agent's workers refuse until its successor has loaded. [Versions](versions.md) has how releases run side by side.

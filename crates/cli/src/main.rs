@@ -14,6 +14,7 @@ mod https;
 mod member;
 mod operator;
 mod output;
+mod repeats;
 mod runtime;
 mod settings;
 mod startup;

@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use inforce_http::Endpoint;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 use crate::output::Output;
+use crate::repeats::Repeats;
 
 const PORT_TIMEOUT: Duration = Duration::from_secs(3);
 const PORT_POLL: Duration = Duration::from_millis(5);
 
-/// openraft warns at every retry to a node that is down. The log says that once, in its own words.
+/// openraft warns at every retry to a node that is down. The log says that in its own words.
 const DEFAULT_LOG_FILTER: &str = "warn,inforce=info,openraft=error";
 
 /// Prepares this process to be a node or an agent.
@@ -25,9 +27,10 @@ pub(crate) fn become_member(output: Output) -> Result<()> {
         .with_env_filter(EnvFilter::try_new(filter)?)
         .log_internal_errors(false)
         .with_writer(io::stderr);
+    let repeats = Repeats::start()?;
     match output {
-        Output::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
-        Output::Json => logs.json().flatten_event(true).init(),
+        Output::Text => logs.with_ansi(io::stderr().is_terminal()).finish().with(repeats).init(),
+        Output::Json => logs.json().flatten_event(true).finish().with(repeats).init(),
     }
     Ok(inforce_files::raise_open_file_limit()?)
 }

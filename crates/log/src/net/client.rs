@@ -86,7 +86,6 @@ async fn dial_loop(
     mut queue: mpsc::Receiver<Call>,
     connected: Arc<AtomicBool>,
 ) {
-    let mut told = None;
     while let Some(first) = queue.recv().await {
         let failure = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
             Ok(Ok(link)) => {
@@ -94,7 +93,6 @@ async fn dial_loop(
                 let Err(error) = run_connection(link, first, &mut queue).await;
                 connected.store(false, Relaxed);
                 tracing::debug!(%peer, %error, "a connection has ended");
-                told = None;
                 continue;
             }
             Ok(Err(LinkError::Io(error))) if error.kind() == ErrorKind::ConnectionRefused => {
@@ -103,9 +101,7 @@ async fn dial_loop(
             Ok(Err(error)) => CallError::NotSent(error.to_string()),
             Err(_) => CallError::NotSent(format!("no connection within {DIAL_TIMEOUT:?}")),
         };
-        if told.replace(failure.clone()).as_ref() != Some(&failure) {
-            tracing::warn!(%peer, %failure, "cannot reach a node");
-        }
+        tracing::warn!(%peer, %failure, "cannot reach a node");
         let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_CALLS);
         for (_, caller) in std::iter::once(first).chain(waiting) {
             _ = caller.send(Err(failure.clone()));
