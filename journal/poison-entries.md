@@ -33,6 +33,9 @@ Around each batch a node overwrites a small file, unsynced: 2 writes to the page
 leaves this file. The next run takes that batch one entry at a time. The `define_role` crash came later, on the audit trail's thread.
 So after 3 runs in a row that get no further, a node takes every entry alone and waits for that thread each time.
 
+At first every run that got no further counted, even one that was stopped with SIGTERM. The review of a6aca4c found that 3 such stops made the next replay 30 times slower.
+A run that is asked to stop now says so in the file, and the next run blames no entry for its end. The process does not wait for the batch in hand, which may hang.
+
 The file also holds the highest position replied to, written before the reply. If that is below the entry on every voter, no client
 was told of the entry or of any later one. After a reboot, with a voter absent, or once most voters' disks were replaced, this is unknown, and counts as acknowledged.
 The command then refuses without `--accept-loss`, and the audit trail records which case it was.

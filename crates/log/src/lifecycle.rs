@@ -25,6 +25,9 @@ impl Run {
                 }
             })
         }));
+        if let (Ok(Stopped::Asked), Some(marker)) = (&reason, self.marker.get()) {
+            marker.note_clean_stop();
+        }
         self.halt.stop(reason.unwrap_or_else(|_| Stopped::Failed("its thread panicked".into())));
         self.router.follow(None);
         drop(runtime);

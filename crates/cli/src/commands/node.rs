@@ -169,6 +169,9 @@ const MAX_THREADS: usize = 4;
 /// A stopping leader spares the writers an election, unless that takes as long as one.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The log notes that this stop is no crash (S1), unless its disk hangs.
+const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+
 async fn serve(args: Args) -> Result<()> {
     let Args {
         member, data, listen, peers, routes, snapshot_every, http, https, admission, ..
@@ -207,5 +210,6 @@ async fn serve(args: Args) -> Result<()> {
     if node.log().status().leader == Some(node.name()) {
         _ = timeout(HAND_OVER_TIMEOUT, node.log().hand_over_leadership(node.name())).await;
     }
+    _ = timeout(STOP_TIMEOUT, node.log().stop()).await;
     Ok(())
 }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io;
+use std::mem::take;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -42,8 +43,12 @@ pub(crate) struct Note {
     applying: Option<RangeInclusive<Position>>,
     /// The highest entry that any run has begun to apply.
     reached: Position,
-    /// The runs in a row that have got no further than that.
+    /// Whether this run has begun to apply entries, and has got no further than the earlier runs.
+    replaying: bool,
+    /// The runs in a row that have crashed while they were replaying.
     failed_runs: u32,
+    /// The run was asked to stop, so its end says nothing about any entry.
+    stopped: bool,
     on_hold: bool,
     evidence: Evidence,
 }
@@ -77,9 +82,11 @@ impl Marker {
             let evidence = Evidence { replied: last, unknown_through, ..Evidence::default() };
             Note { boot, reached: last, evidence, ..Note::default() }
         });
+        let crashed = !take(&mut note.stopped);
+        note.failed_runs += u32::from(take(&mut note.replaying) && crashed);
         let suspects = match note.applying.take() {
-            Some(entries) => note.blame(entries),
-            None => Position::ZERO..=Position::ZERO,
+            Some(entries) if crashed => note.blame(entries),
+            _ => Position::ZERO..=Position::ZERO,
         };
         // What an entry leaves for the machine's other threads can end the process much later.
         let suspect_all = note.failed_runs >= MAX_CRASHES;
@@ -90,7 +97,7 @@ impl Marker {
             file: Mutex::new(file),
             path,
             suspects: if suspect_all { Position::ZERO..=note.reached } else { suspects },
-            note: Mutex::new(std::mem::take(note)),
+            note: Mutex::new(take(note)),
             run: Mutex::new(Run::NotBegun),
         };
         marker.update(|_| ());
@@ -106,6 +113,11 @@ impl Marker {
         self.update(|Note { evidence, .. }| {
             evidence.unknown_through = evidence.unknown_through.min(last);
         });
+    }
+
+    /// The run was asked to stop, and may end in the middle of any entry. Blocks.
+    pub(crate) fn note_clean_stop(&self) {
+        self.update(|note| note.stopped = true);
     }
 
     pub(crate) fn is_on_hold(&self) -> bool {
@@ -125,7 +137,7 @@ impl Marker {
     ) -> io::Result<Vec<Bytes>> {
         let mut run = self.run.lock();
         if let Run::NotBegun = *run {
-            self.update(|note| note.failed_runs += 1);
+            self.update(|note| note.replaying = true);
             *run = Run::Replaying { through: self.note.lock().reached };
         }
         let is_suspect = |entry: &Committed| self.suspects.contains(&entry.position);
@@ -139,7 +151,11 @@ impl Marker {
             });
             if matches!(*run, Run::Replaying { through } if last > through) {
                 machine.flush();
-                self.update(|note| (note.failed_runs, note.evidence.crashes) = Default::default());
+                self.update(|note| {
+                    note.replaying = false;
+                    note.failed_runs = 0;
+                    note.evidence.crashes.clear();
+                });
                 *run = Run::CaughtUp;
             }
         }
@@ -282,5 +298,26 @@ mod tests {
             assert_eq!(evidence.crashes, [(POISON, MAX_CRASHES)].into());
             assert_eq!(evidence.replied >= POISON, late);
         }
+    }
+
+    #[test]
+    fn a_clean_stop_in_the_middle_of_an_entry_is_no_crash_and_excuses_no_later_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Marker::open(dir.path(), POISON).unwrap();
+        let end_in_entry = |marker: Marker| {
+            let entries = [Committed { position: POISON, term: 1, body: Body::Blank }];
+            let mut machine = Crashing { late: false, poisoned: false };
+            catch_unwind(AssertUnwindSafe(|| marker.apply(&mut machine, &entries))).unwrap_err();
+        };
+        for _ in 0..MAX_CRASHES {
+            let marker = open();
+            marker.note_clean_stop();
+            end_in_entry(marker);
+        }
+        let marker = open();
+        assert_eq!(marker.suspects, Position::ZERO..=Position::ZERO);
+        assert!(marker.evidence().crashes.is_empty());
+        end_in_entry(marker);
+        assert_eq!(open().evidence().crashes, [(POISON, 1)].into());
     }
 }
