@@ -80,6 +80,19 @@ We broke the real code in seven ways, to see what notices:
 
 So 5,000 seeds miss the rare flaws, which is why those have scripts.
 
+## When every disk is empty
+
+The review of a6aca4c found that `init` on emptied nodes turned every allow into a deny, in a fleet that looked healthy. Only the caches remember that there was
+a cluster, and they already tell a starting node their positions, for `excuse`. `init` now uses the same reports. We weighed these options, and built only the last:
+
+| option | why not, or why |
+| --- | --- |
+| ask the nodes once | a script runs `init` as soon as the nodes listen, before any cache has dialled again |
+| a cache never follows a history of another cluster | covers servers that are down too, but a deliberate new start then needs a visit to each of 1,200 servers |
+| **listen for 4 s** | outlasts a cache's longest dial and pause, 3.6 s, and is paid once in a cluster's life. One server that is heard protects all |
+
+`inforce up` passes `--force`, since its directory has its own authority and says whether it has held a cluster.
+
 ## Limits
 
 - The simulation changes voters one at a time. Joint memberships, `init` and `excuse` are tested on

@@ -27,6 +27,8 @@ pub struct Config {
     pub spare_nodes: usize,
     /// Appended to each node's command line.
     pub node_args: Vec<String>,
+    /// Appended to the command line of `inforce init`.
+    pub init_args: Vec<String>,
     /// Required if any member is proxied.
     pub router: Option<Arc<dyn Router>>,
     /// Whether the links between nodes run through the [`Router`].
@@ -48,6 +50,7 @@ impl Config {
             nodes: 3,
             spare_nodes: 0,
             node_args: Vec::new(),
+            init_args: Vec::new(),
             router: None,
             proxied_nodes: false,
             servers: 0,

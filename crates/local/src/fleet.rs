@@ -42,8 +42,15 @@ impl Fleet {
             config,
         };
         fleet.nodes = fleet.plan_nodes()?;
+        let is_new = !fleet.directory.lock().is_created();
+        ensure!(
+            is_new || fleet.founders().iter().any(|node| has_files(&node.data)),
+            "{} held a cluster, but every node's data is gone. Put it back, or delete the whole \
+             directory to start afresh",
+            fleet.dir().display()
+        );
         fleet.founders().iter().try_for_each(|node| node.start())?;
-        if !fleet.directory.lock().is_created() {
+        if is_new {
             fleet.init().await?;
         }
         fleet.wait_for_nodes().await?;
@@ -188,8 +195,9 @@ impl Fleet {
 
     async fn init(&self) -> Result<()> {
         let founders = self.founders().iter().map(|node| &node.address);
-        let argv = self.command("init", &self.operator_tls).flag("--peer", founders).finish(&[]);
-        let init = Process::new(argv, self.directory.lock().log("init"));
+        let argv = self.command("init", &self.operator_tls).flag("--peer", founders);
+        let init =
+            Process::new(argv.finish(&self.config.init_args), self.directory.lock().log("init"));
         init.start()?;
         let status = init.ended_by(Instant::now() + self.config.timeout).await;
         self.founders().iter().try_for_each(|node| crate::ready::alive(&node.name, node))?;
@@ -226,6 +234,10 @@ impl Argv {
         self.0.extend_from_slice(rest);
         self.0
     }
+}
+
+fn has_files(dir: &Path) -> bool {
+    dir.read_dir().is_ok_and(|mut files| files.next().is_some())
 }
 
 fn url(address: SocketAddr) -> String {

@@ -108,6 +108,14 @@ pub enum OperateError {
     /// S1: the node has most likely met another such entry.
     #[error("{0} stopped before it answered; if its log names another position, skip that one too")]
     SkipInterrupted(NodeName),
+    /// D3: every disk is empty, but a cache has applied this position.
+    #[error(
+        "the nodes are empty, but a server holds a history up to position {}, so they need \
+         `inforce restore`. A new cluster has no grants, and every server would deny every check. \
+         To discard that history, add --force",
+        .0.0
+    )]
+    NeedsRestore(Position),
 }
 
 /// Why a log has stopped. It acknowledges nothing from then on.

@@ -141,7 +141,7 @@ impl Log {
         self.0.run.watchdog.stalled()
     }
 
-    /// Notes what the caches have applied, against which an `excuse` is checked (D4).
+    /// Notes what the caches have applied, against which `init` (D3) and `excuse` (D4) are checked.
     pub fn note_caches(&self, seen: CachesSeen) {
         *self.0.run.caches_seen.lock() = seen;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress, Purpose};
-use inforce_protocol::NodeName;
+use inforce_protocol::{NodeName, Position};
 use openraft::EntryPayload;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
@@ -25,10 +25,50 @@ const FORMATION_POLL: Duration = Duration::from_millis(20);
 /// Nodes that are up and have not heard each other in this time are cut off from each other.
 const MEETING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A running cache reaches a node that has come back within this time: its dial to a silent
+/// machine lasts up to 3 s, and its pause before the next one up to 0.6 s.
+const REDIAL_TIME: Duration = Duration::from_secs(4);
+
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
-pub async fn init(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
-    command(&client(dialer, founder(members)?), Request::Found(addresses(members))).await?;
+///
+/// Unless `force` is set, it first listens for caches, and is refused if one holds a history.
+pub async fn init(
+    dialer: &Dialer,
+    members: &[NodeAddress],
+    force: bool,
+) -> Result<(), OperateError> {
+    let founder = client(dialer, founder(members)?);
+    if !force {
+        rule_out_history(dialer, members).await?;
+    }
+    command(&founder, Request::Found(addresses(members))).await?;
     await_formation(dialer, members, FORMATION_TIMEOUT).await
+}
+
+/// Empty disks may be lost ones, and then only the caches remember that there was a cluster.
+async fn rule_out_history(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
+    let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
+    let deadline = Instant::now() + REDIAL_TIME;
+    loop {
+        // Read before asking, so that the last answers come after the deadline.
+        let is_last_round = Instant::now() >= deadline;
+        let mut seen = Position::ZERO;
+        for node in &clients {
+            let Reply::Health(health) = call(node, Request::Health).await? else {
+                return Err(starting(node.peer().name));
+            };
+            if health.last.is_some() {
+                return Err(OperateError::NotEmpty(node.peer().name));
+            }
+            seen = seen.max(health.caches_seen.highest);
+        }
+        if seen > Position::ZERO {
+            return Err(OperateError::NeedsRestore(seen));
+        } else if is_last_round {
+            return Ok(());
+        }
+        sleep(FORMATION_POLL).await;
+    }
 }
 
 /// Always the same one, so that of two commands at once the second is refused.
@@ -119,19 +159,21 @@ pub(crate) fn client(dialer: &Dialer, node: &NodeAddress) -> RpcClient {
 }
 
 pub(crate) async fn command(client: &RpcClient, request: Request) -> Result<(), OperateError> {
-    match client.call(request).await {
-        Ok(Reply::Operated(outcome)) => outcome,
-        Ok(_) => Err(starting(client.peer().name)),
-        Err(error) => Err(unreachable(client.peer().name, error)),
+    match call(client, request).await? {
+        Reply::Operated(outcome) => outcome,
+        _ => Err(starting(client.peer().name)),
     }
 }
 
 pub(crate) async fn report(client: &RpcClient) -> Result<Report, OperateError> {
-    match client.call(Request::Report).await {
-        Ok(Reply::Report(report)) => Ok(report),
-        Ok(_) => Err(starting(client.peer().name)),
-        Err(error) => Err(unreachable(client.peer().name, error)),
+    match call(client, Request::Report).await? {
+        Reply::Report(report) => Ok(report),
+        _ => Err(starting(client.peer().name)),
     }
+}
+
+async fn call(client: &RpcClient, request: Request) -> Result<Reply, OperateError> {
+    client.call(request).await.map_err(|error| unreachable(client.peer().name, error))
 }
 
 fn starting(node: NodeName) -> OperateError {

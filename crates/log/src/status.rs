@@ -107,7 +107,10 @@ impl fmt::Display for Phase {
                 let positions = positions.join(" ");
                 write!(f, "on hold after crashes: see the runbook on `inforce skip {positions}`")
             }
-            Self::AwaitingInit => f.write_str("waiting for `inforce init`, or for its cluster"),
+            Self::AwaitingInit => f.write_str(
+                "empty, and waiting for its cluster, for `inforce restore`, or for `inforce init` \
+                 if the cluster is new",
+            ),
             Self::WaitingFor(absent) => write!(f, "waiting for a leader, or for {}", names(absent)),
             Self::RulingOutLeader(absent) => {
                 write!(f, "making sure that nobody leads, to go on without {}", names(absent))

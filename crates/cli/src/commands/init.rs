@@ -9,19 +9,25 @@ use crate::output::Output;
 /// Create a cluster out of running nodes whose logs are all empty
 ///
 /// A node never makes a cluster by itself, since an empty disk may just be a lost one. Run this
-/// once, after starting the nodes. It is refused if any of them has a log, and succeeds once
-/// all of them have joined and one leads.
+/// once, after starting the nodes. It is refused if any of them has a log. It then listens for
+/// servers for 4 s, and is refused if one holds a history: such nodes need `inforce restore`. It
+/// succeeds once all of the nodes have joined and one leads.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   inforce init --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
+    /// Go on even if servers hold a history. They drop it, and deny every check until there are grants.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     operator: Operator,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    args.operator.command(inforce_log::init).await?;
+    args.operator
+        .command(async |dialer, nodes| inforce_log::init(dialer, nodes, args.force).await)
+        .await?;
     let names: Vec<&str> = args.operator.peers.iter().map(|peer| peer.name.as_str()).collect();
     output.show(&json!({"nodes": names}), format!("created a cluster of {}", names.join(", ")))
 }

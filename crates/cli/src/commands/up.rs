@@ -94,6 +94,8 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
     let fleet = Fleet::start(Config {
         nodes: shape.nodes.into(),
         server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
+        // The authority is this directory's own, so no server holds a history to listen for.
+        init_args: vec!["--force".to_owned()],
         ..Config::new(std::env::current_exe()?, &args.dir)
     })
     .await?;

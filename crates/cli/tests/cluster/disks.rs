@@ -6,6 +6,7 @@ mod syncs;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use inforce_api::WriteRequest;
 use inforce_faults::Wipe;
@@ -13,7 +14,7 @@ use inforce_faults::disk::reboot;
 use inforce_local::Node;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::harness::{Answer, Cluster, LEASE, eventually, reader};
+use crate::harness::{Answer, Cluster, LEASE, Ran, eventually, reader};
 
 async fn start() -> Cluster {
     Cluster::start_with(|config| {
@@ -280,6 +281,41 @@ async fn a_running_worker_answers_again_once_a_forced_excuse_has_shortened_the_l
     let line = format!("excuse node-3 --force --peer {} --tls", peers.join(","));
     cluster.inforce(&line).arg(cluster.operator_tls()).run().await.succeeded();
     eventually("it answers", async || worker.check(&reader("ana")).await == Answer::Allow).await;
+}
+
+#[tokio::test]
+async fn init_of_emptied_nodes_must_be_forced_even_if_the_servers_are_not_back_yet() {
+    let cluster = Cluster::start(1).await;
+    let agent = cluster.server(0);
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Allow);
+    agent.freeze();
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.wipe().unwrap());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    for node in cluster.nodes() {
+        eventually("it waits", async || node.log_tail().contains("if the cluster is new")).await;
+    }
+
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let line = format!("init --peer {} --tls", peers.join(","));
+    let init = || cluster.inforce(&line).arg(cluster.operator_tls());
+    let early = init().spawn();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    agent.thaw();
+    Ran::wait(early).await.ended(1, "they need `inforce restore`");
+    eventually("the status says so too", async || {
+        let outage = cluster.client.only(0).status().await.unwrap().outage;
+        outage.is_some_and(|it| it.advice.contains("need `inforce restore`"))
+    })
+    .await;
+    cluster.inforce("status").run().await.ended(75, "are empty");
+
+    init().arg("--force").run().await.succeeded();
+    cluster.write([reader("bo").grant()]).await;
+    cluster.wait_for_servers(&[agent]).await.unwrap();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Answer::Deny);
 }
 
 /// A limit on the size of files stands in for a full disk, and needs no root.

@@ -73,6 +73,8 @@ impl Cluster {
         let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
         config.server.lease = lease_if_fixed(LEASE);
+        // This saves 4 s of listening for servers. The deployment tests run a plain `init`.
+        config.init_args = vec!["--force".to_owned()];
         let network = Arc::new(Network::default());
         config.router = Some(network.clone());
         shape(&mut config);

@@ -196,3 +196,13 @@ async fn a_member_started_while_its_predecessor_is_still_dying_waits_for_it() {
     grant.run().await.succeeded();
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
 }
+
+#[tokio::test]
+async fn it_makes_no_new_cluster_where_the_nodes_have_lost_their_data() {
+    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let up = Up::start(home.path(), "--servers 1").await;
+    let nodes: Vec<_> = up.cluster.nodes.iter().map(|node| node.data.clone()).collect();
+    up.end(Signal::TERM).await;
+    nodes.iter().for_each(|data| fs::remove_dir_all(data).unwrap());
+    inforce("up").within(home.path()).run().await.ended(1, "every node's data is gone");
+}

@@ -86,7 +86,7 @@ impl Cluster {
         let cluster = Self::prepare(founders, snapshot_every).await;
         (0..founders).for_each(|node| cluster.boot(node));
         cluster.reaches(0..founders, |phase| *phase == Phase::AwaitingInit).await;
-        inforce_log::init(&cluster.operator, &cluster.seeds()).await.unwrap();
+        inforce_log::init(&cluster.operator, &cluster.seeds(), true).await.unwrap();
         cluster.runs(0..founders).await;
         cluster
     }

@@ -21,12 +21,13 @@ async fn only_init_creates_a_cluster_and_only_once() {
     let (operator, members) = (&cluster.operator, cluster.seeds());
     (0..2).for_each(|node| cluster.boot(node));
     cluster.reaches(0..2, |phase| *phase == Phase::AwaitingInit).await;
-    let absent = init(operator, &members).await;
+    let absent = init(operator, &members, true).await;
     assert!(matches!(absent, Err(OperateError::Unreachable { node, .. }) if node == name(2)));
 
     cluster.boot(2);
     cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
-    let (first, second) = tokio::join!(init(operator, &members), init(operator, &members));
+    let (first, second) =
+        tokio::join!(init(operator, &members, true), init(operator, &members, true));
     assert!(first.is_ok() != second.is_ok(), "{first:?} and {second:?}");
     cluster.write(1, 10).await;
 
@@ -36,7 +37,7 @@ async fn only_init_creates_a_cluster_and_only_once() {
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
     cluster.boot(0);
     cluster.reaches([0], |phase| matches!(phase, Phase::WaitingFor(_))).await;
-    assert_eq!(init(operator, &members).await, Err(OperateError::NotEmpty(name(1))));
+    assert_eq!(init(operator, &members, true).await, Err(OperateError::NotEmpty(name(1))));
     cluster.boot(2);
     cluster.agree(0..3).await;
 }
@@ -126,7 +127,7 @@ async fn init_forms_a_cluster_of_nodes_that_were_given_no_peers() {
         cluster.boot_with(node, inforce_log::Config { seeds: Vec::new(), ..cluster.config(node) });
     }
     cluster.reaches(0..3, |phase| *phase == inforce_log::Phase::AwaitingInit).await;
-    inforce_log::init(&cluster.operator, &cluster.seeds()).await.unwrap();
+    inforce_log::init(&cluster.operator, &cluster.seeds(), false).await.unwrap();
     cluster.write(2, 1).await;
     cluster.agree(0..3).await;
 }
@@ -141,7 +142,7 @@ async fn init_fails_if_a_member_answers_but_cannot_reach_the_others() {
     cluster.boot_with(2, config);
     cluster.reaches(0..3, |phase| *phase == inforce_log::Phase::AwaitingInit).await;
     let seeds = cluster.seeds();
-    let (outcome, ()) = tokio::join!(inforce_log::init(&cluster.operator, &seeds), async {
+    let (outcome, ()) = tokio::join!(inforce_log::init(&cluster.operator, &seeds, true), async {
         cluster.runs(0..2).await;
         tokio::time::pause();
         tokio::time::advance(Duration::from_secs(30)).await;

@@ -26,6 +26,7 @@ impl Api {
         let mut caches = self.leases.caches();
         caches.sort_unstable_by_key(|cache| cache.name);
         let excuse = self.advice_to_excuse(&log, &membership.roster);
+        let emptied = emptied(self.node.name(), &log);
         let (state, waiting_for) = match log.phase {
             Phase::Running => (self.state_of(&self.node.name()), Vec::new()),
             Phase::WaitingFor(nodes) | Phase::RulingOutLeader(nodes) => {
@@ -41,7 +42,7 @@ impl Api {
             state,
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
-            outage: membership.held.then(held).or_else(|| {
+            outage: membership.held.then(held).or(emptied).or_else(|| {
                 outage(
                     self.node.name(),
                     membership.roster.reached_by_majority(grants),
@@ -143,6 +144,21 @@ fn held() -> Outage {
     let advice = "Repeat the revocations that the restore may have lost, and then run `inforce \
                   release` with the root token. See \"A restore\" in docs/runbook.md.";
     Outage { summary: summary.to_owned(), advice: advice.to_owned() }
+}
+
+/// D3: only the caches remember that there was a cluster.
+fn emptied(node: NodeName, log: &inforce_log::Status) -> Option<Outage> {
+    let highest = log.caches_seen.highest;
+    (log.phase == Phase::AwaitingInit && highest > Position::ZERO).then(|| Outage {
+        summary: format!(
+            "The nodes that {node} reaches are empty, and so is {node}, but a server holds a \
+             history up to position {highest}."
+        ),
+        advice: "Start the downtime procedure. Unless another node still has its disk, the nodes \
+                 need `inforce restore`. Do not run `inforce init`, which would turn every allow \
+                 into a deny. See \"A restore\" in docs/runbook.md."
+            .to_owned(),
+    })
 }
 
 /// A node that has restarted knows no caches, so a lost majority counts even with none listed.
