@@ -51,6 +51,8 @@ pub struct Condition {
     pub unheard_for: Duration,
     /// How it renews.
     pub renewal: Renewal,
+    /// Whether it is its server's agent, and not one of a number of private caches.
+    pub is_agent: bool,
 }
 
 /// What kind of lease a request is for, and by which way it comes.

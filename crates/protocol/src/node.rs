@@ -5,6 +5,7 @@ mod direct_link;
 mod grantor;
 mod record;
 mod relay;
+mod succession;
 mod view;
 mod window;
 

@@ -24,6 +24,7 @@ use crate::{
 #[derive(Debug)]
 pub struct Replica {
     incarnation: Incarnation,
+    is_agent: bool,
     length: Length,
     /// What workers can see.
     head: Head,
@@ -67,6 +68,7 @@ impl Replica {
         let length = fixed.unwrap_or(LeaseLength::DEFAULT);
         Self {
             incarnation,
+            is_agent: false,
             length: fixed.map_or(Length::Adaptive(AdaptiveLength::new(now)), Length::Fixed),
             nodes: head
                 .membership
@@ -89,6 +91,12 @@ impl Replica {
             left: false,
             effects: VecDeque::new(),
         }
+    }
+
+    /// Says whether it is its server's agent. That changes only how the nodes count caches.
+    #[must_use]
+    pub fn for_agent(self, is_agent: bool) -> Self {
+        Self { is_agent, ..self }
     }
 
     /// The next thing to do.

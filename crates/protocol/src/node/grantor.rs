@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 
 use super::direct_link::LinkCount;
 use super::record::{Granted, Record};
+use super::succession;
 use super::view::CacheView;
 use crate::policy::{Cache, Decision, Policy, Suppression};
 use crate::timeline::Timeline;
@@ -180,6 +181,8 @@ impl<P: Policy> Grantor<P> {
         self.records.retain(|_, (record, _)| !record.can_be_forgotten(now));
         if now.since(self.pruned_at) >= PRUNE_EVERY {
             self.prune_silent(now);
+            let records = self.records.values_mut().map(|(record, _)| record);
+            succession::mark_replaced(now, &mut Vec::from_iter(records));
         }
         let mut caches = Vec::with_capacity(self.records.len());
         self.leaseholders = 0;
@@ -211,7 +214,8 @@ impl<P: Policy> Grantor<P> {
         self.link_count
     }
 
-    /// Every cache that has asked for a lease since this start, unless it has left or is long gone.
+    /// Every cache that has asked for a lease since this start, unless it has left, has been
+    /// replaced or is long gone.
     pub fn caches(&self, now: Moment) -> impl Iterator<Item = CacheView> {
         self.records.values().filter_map(move |(record, account)| {
             CacheView::of(now, record, &self.applied, self.policy.is_suppressed(now, account))
@@ -229,7 +233,7 @@ impl<P: Policy> Grantor<P> {
         } else if record.is_full(now) {
             Withheld::Suppressed
         } else {
-            record.enrol(now, server, request.condition.refusing);
+            record.enrol(now, server, &request.condition);
             return self.policy.decide(now, server, request, Cache { record, account });
         };
         Decision { length: Err(withheld), warning: false }
@@ -269,7 +273,7 @@ impl<P: Policy> Grantor<P> {
 
     fn census(&self, position: Position) -> Census {
         let mut census = Census::default();
-        for (record, _) in self.records.values().filter(|(record, _)| record.is_enrolled()) {
+        for (record, _) in self.records.values().filter(|(record, _)| record.is_counted()) {
             let has_applied = record.applied() >= position;
             *if has_applied { &mut census.caches } else { &mut census.fenced } += 1;
         }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::direct_link::DirectLink;
-use crate::{CacheName, History, MAX_LEASE, Mark, Moment, Position};
+use super::succession::Succession;
+use crate::{CacheName, Condition, History, MAX_LEASE, Mark, Moment, Position};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
 const MAX_LEASES: usize = 32;
@@ -34,6 +35,7 @@ pub struct Record {
     /// Known from its first request until it leaves. Boxed, since a vouch scans all records.
     server: Option<Box<CacheName>>,
     pub(super) direct_link: DirectLink,
+    pub(super) succession: Succession,
 }
 
 impl Record {
@@ -80,6 +82,11 @@ impl Record {
         self.server.is_some()
     }
 
+    /// Whether replies and `status` count it. No rule and no policy asks.
+    pub(super) fn is_counted(&self) -> bool {
+        self.is_enrolled() && self.succession != Succession::Replaced
+    }
+
     /// For how long its requests have said that it cannot answer. The time since the latest does not
     /// count, because the reply to that one may have ended the lapse.
     pub(super) fn refused_for(&self) -> Duration {
@@ -117,11 +124,12 @@ impl Record {
     }
 
     /// It has asked for a lease from `server`, which makes it one of the fleet.
-    pub(super) fn enrol(&mut self, now: Moment, server: CacheName, refusing: bool) {
+    pub(super) fn enrol(&mut self, now: Moment, server: CacheName, condition: &Condition) {
         // A cache that comes without a lease may only just have started or woken up.
         let first = self.refusing.map_or(now, |(first, _)| first);
-        self.refusing = (refusing && self.holds_lease(now)).then_some((first, now));
+        self.refusing = (condition.refusing && self.holds_lease(now)).then_some((first, now));
         self.server.get_or_insert_with(|| Box::new(server));
+        self.succession.hear(now, condition);
     }
 
     /// N1: a renewal is recorded beside the unexpired leases, which may have lower floors.

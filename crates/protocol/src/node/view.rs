@@ -63,7 +63,7 @@ impl CacheView {
         };
         let lapsed_for = now.since(record.last_expiry()).max(record.refused_for());
         Some(Self {
-            name: record.server()?,
+            name: record.server().filter(|_| record.is_counted())?,
             applied: record.applied(),
             standing,
             refusing: lapsed_for >= NOTICEABLE_LAPSE,

@@ -201,7 +201,13 @@ impl Replica {
             id: RequestId(self.last_request.0 + 1),
             length,
             applied: self.head.history.mark(),
-            condition: Condition { refusing, unheard_for, renewal, ..self.pauses.condition(now) },
+            condition: Condition {
+                refusing,
+                unheard_for,
+                renewal,
+                is_agent: self.is_agent,
+                ..self.pauses.condition(now)
+            },
         }
     }
 }

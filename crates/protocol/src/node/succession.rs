@@ -1,0 +1,61 @@
+//! Which dead agents have been replaced, and so no longer count as fenced. Nothing is decided by this.
+//!
+//! An agent that comes back without its region cannot leave in its predecessor's name (C5). Private
+//! caches are never replaced: a new one says nothing of whether a silent one beside it is dead.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::Record;
+use crate::{Condition, Moment};
+
+/// Where an incarnation stands among its server's agents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Succession {
+    /// It is a private cache, or has yet to say.
+    #[default]
+    NoAgent,
+    /// It first asked for a lease at this time, and has replaced nobody yet.
+    Arrived(Moment),
+    /// It can replace no further agent. Machines may share a name, and each may have failed.
+    Settled,
+    /// It fell silent before another agent of its name arrived.
+    Replaced,
+}
+
+impl Succession {
+    /// The incarnation has asked for a lease.
+    pub(super) fn hear(&mut self, now: Moment, condition: &Condition) {
+        match self {
+            Self::NoAgent if condition.is_agent => *self = Self::Arrived(now),
+            Self::Replaced => *self = Self::Settled,
+            _ => {}
+        }
+    }
+}
+
+/// Pairs each silent agent with the first of its name that arrived after it was last heard.
+pub(super) fn mark_replaced(now: Moment, records: &mut [&mut Record]) {
+    let is_missing = |record: &Record| {
+        matches!(record.succession, Succession::Arrived(_) | Succession::Settled)
+            && record.is_silent(now)
+    };
+    let mut missing = Vec::from_iter((0..records.len()).filter(|&it| is_missing(records[it])));
+    // Oldest first, so that an agent which is itself replaced has already replaced its predecessor.
+    missing.sort_unstable_by_key(|&it| records[it].heard_at());
+    let Some(earliest) = missing.first().map(|&it| records[it].heard_at()) else { return };
+    let arrivals = records.iter().enumerate().filter_map(|(index, it)| match it.succession {
+        Succession::Arrived(at) if at > earliest => Some(((it.server()?, at), index)),
+        _ => None,
+    });
+    let mut arrivals = BTreeMap::from_iter(arrivals);
+    for old in missing {
+        let Some(server) = records[old].server() else { continue };
+        let mut later = arrivals.range((Excluded((server, records[old].heard_at())), Unbounded));
+        if let Some((&arrival, &new)) = later.next().filter(|((name, _), _)| *name == server) {
+            arrivals.remove(&arrival);
+            records[new].succession = Succession::Settled;
+            records[old].succession = Succession::Replaced;
+        }
+    }
+}
