@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::checkpoint::Checkpoints;
 use crate::feed_link::{self, FeedLink};
+use crate::lapses::Lapses;
 use crate::lease_links::{self, LeaseLinks};
 use crate::state::State;
 use crate::timer::Timer;
@@ -30,6 +31,7 @@ pub(crate) struct Driver<'a> {
     stop: &'a CancellationToken,
     progress: &'a watch::Sender<Progress>,
     checkpoints: &'a mut Checkpoints,
+    lapses: &'a mut Lapses,
     replica: Replica,
     gate: Gate,
     /// Away while `applying`.
@@ -53,19 +55,22 @@ impl<'a> Driver<'a> {
         process_started: Moment,
         state: State,
         checkpoints: &'a mut Checkpoints,
+        lapses: &'a mut Lapses,
     ) -> Self {
         Self {
             config,
             stop,
             progress,
             checkpoints,
+            lapses,
             replica: Replica::new(
                 boottime(),
                 process_started,
                 state.incarnation,
                 config.lease,
                 state.head,
-            ),
+            )
+            .for_agent(config.layout.path().is_some()),
             gate: state.writer.gate(),
             writer: Some(state.writer),
             applying: None,
@@ -131,6 +136,7 @@ impl<'a> Driver<'a> {
 
     fn tick(&mut self) {
         let now = boottime();
+        self.lapses.tick(now);
         if now >= self.replica.next_tick() {
             self.replica.tick(now);
         }
@@ -203,8 +209,14 @@ impl<'a> Driver<'a> {
         while let Some(effect) = self.replica.next_effect() {
             match effect {
                 Effect::Apply { delta, position } => self.apply(delta, position)?,
-                Effect::SetDeadline(deadline) => self.gate.set_deadline(deadline),
-                Effect::Explain(reason) => self.gate.explain(reason),
+                Effect::SetDeadline(deadline) => {
+                    self.gate.set_deadline(deadline);
+                    self.lapses.set_deadline(boottime(), deadline);
+                }
+                Effect::Explain(reason) => {
+                    self.gate.explain(reason);
+                    self.lapses.explain(reason);
+                }
                 Effect::Close => self.gate.close(),
                 Effect::Tell(node, message) => self.leases.tell(node, message),
                 Effect::Redial(node) => self.leases.redial(node),

@@ -9,6 +9,7 @@ mod checkpoint;
 mod config;
 mod driver;
 mod feed_link;
+mod lapses;
 mod lease_links;
 mod load;
 mod region_dir;

@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
 use crate::driver::Driver;
+use crate::lapses::Lapses;
 use crate::region_dir::RegionDir;
 use crate::state::State;
 use crate::{CacheError, Config, Layout, Progress, lease_links, load};
@@ -43,7 +44,9 @@ impl Supervisor {
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref())?;
         let mut known = self.config.nodes.clone();
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
+        let mut lapses = Lapses::new(started);
         loop {
+            lapses.loading(boottime());
             let loading = self.stop.run_until_cancelled(async {
                 if let Some(dir) = &mut dir {
                     dir.ensure().await;
@@ -53,8 +56,15 @@ impl Supervisor {
             let Some(state) = loading.await.transpose()? else { return Ok(()) };
             let end = self.stop.child_token();
             let _watch = self.publish(&state, &end)?;
-            let driver =
-                Driver::new(&self.config, &end, &self.progress, started, state, &mut checkpoints);
+            let driver = Driver::new(
+                &self.config,
+                &end,
+                &self.progress,
+                started,
+                state,
+                &mut checkpoints,
+                &mut lapses,
+            );
             match (driver.run(&mut known).await?, self.config.layout.path()) {
                 (Some(reload), _) => {
                     tracing::warn!("loading the state again: {reload}");

@@ -175,3 +175,45 @@ async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     other.finish().await;
     assert_eq!(cluster.write([ana.grant()]).await.caches, 1);
 }
+
+#[tokio::test]
+async fn a_server_that_returns_with_an_empty_disk_stops_counting_as_fenced() {
+    let cluster = Cluster::start(2).await;
+    let rebuilt = cluster.server(0);
+    rebuilt.kill();
+    std::fs::remove_dir_all(&rebuilt.data).unwrap();
+    std::fs::remove_file(&rebuilt.cache).unwrap();
+    assert_eq!(cluster.write([reader("ana").grant()]).await.fenced, 1);
+    rebuilt.start().unwrap();
+    let counts_each_server_once = async || {
+        let reply = cluster.write([reader("ana").grant()]).await;
+        (reply.caches, reply.fenced) == (2, 0)
+    };
+    eventually("the dead agent is no longer counted", counts_each_server_once).await;
+}
+
+#[tokio::test]
+async fn an_agent_logs_once_when_it_starts_refusing_and_once_when_it_stops() {
+    const OUTAGE: Duration = Duration::from_secs(2);
+    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 1)).await;
+    let lines = || -> Vec<String> {
+        let log = std::fs::read_to_string(cluster.server(0).log()).unwrap();
+        log.lines().filter(|it| it.contains("refusing checks")).map(String::from).collect()
+    };
+    let last_says = |words| lines().last().is_some_and(|it| it.contains(words));
+    eventually("the start is logged", async || last_says("stopped refusing")).await;
+
+    cluster.nodes()[0].freeze();
+    eventually("the refusal is logged", async || last_says("started refusing")).await;
+    let logged = lines().len();
+    sleep(OUTAGE).await;
+    assert_eq!(lines().len(), logged, "{:#?}", lines());
+    cluster.nodes()[0].thaw();
+    eventually("its end is logged", async || lines().len() > logged).await;
+
+    let lapse = &lines()[logged - 1..=logged];
+    assert!(lapse.iter().all(|it| it.contains("majority")), "{lapse:#?}");
+    let (_, length) = lapse[1].split_once("refused_ms=").unwrap();
+    let refused_ms: u128 = length.split(' ').next().unwrap().parse().unwrap();
+    assert!(refused_ms >= OUTAGE.as_millis(), "{lapse:#?}");
+}
