@@ -162,7 +162,7 @@ impl Issuer {
 }
 
 /// The names in a certificate that are not inforce's own.
-fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
+pub(super) fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
     let names = certificate.subject_alternative_name()?.into_iter();
     let hosts = names.flat_map(|it| &it.value.general_names).filter_map(|name| match *name {

@@ -1,17 +1,19 @@
 //! `inforce setup`: the keys and settings of a deployment, laid out as its machines want them.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use inforce_link::{Authority, CA_FILE, CERT_FILE, Identity};
+use inforce_link::{Authority, CA_FILE, CERT_FILE, Credentials, Identity};
 use inforce_protocol::NodeName;
 use serde_json::json;
 use toml_edit::{Array, DocumentMut, value};
 
+use super::cert::hosts_of;
 use crate::failure::BadInput;
-use crate::output::Output;
+use crate::output::{Output, warn};
 
 /// The ports that the samples listen on.
 const LINK_PORT: u16 = 7400;
@@ -33,7 +35,8 @@ const CHECKS_TOKEN: &str = "servers/checks.token";
 ///
 /// Copy the contents of nodes/ and of NAME/ to a node's /etc/inforce, servers/ to a server's, and
 /// upkeep/ to that of the machine that takes backups. operator.toml is your own --config. Run it
-/// again when the nodes change: it keeps every key and every edit, and rewrites the addresses.
+/// again when the nodes change: it keeps every edit, and rewrites the addresses. It keeps every key
+/// too, unless a node's certificate lacks that node's new host.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce setup cluster node-{1..5}
@@ -69,6 +72,22 @@ impl Node {
         let Self { host, .. } = self;
         if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
     }
+
+    /// What a new certificate in `tls` must name, unless the one that is there will do. The old
+    /// names stay, since one may be a load balancer's.
+    fn hosts_to_certify(&self, tls: &Path) -> Result<Option<Vec<String>>> {
+        let host = self.host.parse().map_or(self.host.clone(), |ip: IpAddr| ip.to_string());
+        if !tls.join(CERT_FILE).exists() {
+            return Ok(Some(vec![host]));
+        }
+        let mut hosts = hosts_of(&Credentials::load(tls)?.certificate())?;
+        if hosts.contains(&host) {
+            return Ok(None);
+        }
+        warn(format_args!("{} gets a new certificate for {host}: copy it there", self.name));
+        hosts.push(host);
+        Ok(Some(hosts))
+    }
 }
 
 pub(crate) fn run(Args { dir, nodes }: Args, output: Output) -> Result<()> {
@@ -99,16 +118,15 @@ fn write(dir: &Path, nodes: &[Node]) -> Result<()> {
 fn issue_missing_certificates(dir: &Path, nodes: &[Node]) -> Result<()> {
     let ca = dir.join("ca");
     let authority = if ca.exists() { Authority::open(&ca) } else { Authority::create(&ca) }?;
-    let issue = |identity: Identity, hosts: &[String], tls: PathBuf| {
-        if tls.join(CERT_FILE).exists() {
-            return Ok(());
+    let lifetime = Authority::DEFAULT_LIFETIME;
+    if !dir.join("operator").join(CERT_FILE).exists() {
+        authority.issue(&"admin.operator.inforce".parse()?, lifetime, &dir.join("operator"))?;
+    }
+    for node in nodes {
+        let tls = dir.join(node.name.as_str()).join("tls");
+        if let Some(hosts) = node.hosts_to_certify(&tls)? {
+            authority.issue_for_hosts(&Identity::Node(node.name), &hosts, lifetime, &tls)?;
         }
-        authority.issue_for_hosts(&identity, hosts, Authority::DEFAULT_LIFETIME, &tls)
-    };
-    issue("admin.operator.inforce".parse()?, &[], dir.join("operator"))?;
-    for Node { name, host } in nodes {
-        let tls = dir.join(name.as_str()).join("tls");
-        issue(Identity::Node(*name), std::slice::from_ref(host), tls)?;
     }
     let trusted = fs::read(dir.join("operator").join(CA_FILE))?;
     Ok(inforce_files::write(&dir.join("upkeep").join(CA_FILE), trusted)?)

@@ -135,3 +135,19 @@ async fn setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit() {
     // Its key would be copied to every server.
     setup("a servers").await.ended(2, "cannot be called");
 }
+
+#[tokio::test]
+async fn a_node_that_moves_to_another_host_gets_a_certificate_for_that_host() {
+    let home = TempDir::new().unwrap();
+    let setup = async |node| inforce(&format!("setup . {node}")).within(home.path()).run().await;
+    let certificate = || fs::read(home.path().join("a/tls/cert.pem")).unwrap();
+    setup("a=old.example").await.succeeded();
+    setup("a=0:0:0:0:0:0:0:1").await.ended(0, "a gets a new certificate for ::1");
+    let moved = certificate();
+    let (_, pem) = x509_parser::pem::parse_x509_pem(&moved).unwrap();
+    let names = format!("{:?}", pem.parse_x509().unwrap().subject_alternative_name());
+    assert!(names.contains("IPAddress") && names.contains("old.example"), "{names}");
+
+    setup("a=::1").await.succeeded();
+    assert_eq!(certificate(), moved);
+}
