@@ -119,6 +119,8 @@ sed -i s/15s/1s/ prometheus.yml
 prometheus --config.file=prometheus.yml --storage.tsdb.path=samples &>prometheus.log &
 both_are_up() { promtool query instant http://localhost:9090 "sum(up)" | grep "=> 2 "; }
 eventually both_are_up
+sees_the_probe() { promtool query instant http://localhost:9090 inforce_agent_probe_stale | grep "=> 0 "; }
+eventually sees_the_probe
 
 step "removing the package keeps the data, which the archive's install.sh takes over"
 dpkg --purge inforce &>purge.log

@@ -37,6 +37,7 @@ pub(crate) struct Api {
     /// Counts checks that were answered only after waiting.
     pub(crate) waited: Counter,
     pub(crate) search_url: Option<String>,
+    pub(crate) probe_report: Option<PathBuf>,
     token: Option<Secret>,
 }
 
@@ -47,7 +48,7 @@ impl Api {
         place: PathBuf,
         progress: watch::Receiver<Progress>,
         credentials: Credentials,
-        Http { token, search_url, decision_log, .. }: Http,
+        Http { token, search_url, decision_log, probe_report, .. }: Http,
     ) -> Self {
         Self {
             cache: Cache::open(&place).with_decision_log(None),
@@ -60,6 +61,7 @@ impl Api {
             checks: Family::default(),
             waited: Counter::default(),
             search_url,
+            probe_report,
             token,
         }
     }

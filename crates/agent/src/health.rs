@@ -4,6 +4,7 @@ use axum::extract::State;
 use inforce_api::{Problem, ProblemKind};
 use inforce_http::{Failures, Scrape};
 
+use crate::ProbeReport;
 use crate::api::Shared;
 
 /// Ask whether the process is alive
@@ -59,6 +60,9 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
         "Checks over HTTP answered after a wait",
         api.waited.get(),
     );
+    if let Some(file) = &api.probe_report {
+        ProbeReport::add_to(&mut scrape, file);
+    }
     if let Some(decisions) = &api.decisions {
         scrape.counter(
             "decision_log_dropped",

@@ -9,6 +9,7 @@ mod checks;
 mod forward_auth;
 mod health;
 mod openfga;
+mod probe_report;
 mod routes;
 
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
 
 use crate::api::Api;
+pub use crate::probe_report::ProbeReport;
 
 /// An agent's settings.
 pub struct Config {
@@ -51,6 +53,8 @@ pub struct Http {
     pub search_url: Option<String>,
     /// The directory in which to record the checks that this port answers, if any.
     pub decision_log: Option<PathBuf>,
+    /// The file in which a probe on this server keeps its [`ProbeReport`], if any.
+    pub probe_report: Option<PathBuf>,
 }
 
 /// Why an agent stopped, or never started.

@@ -56,6 +56,9 @@ pub(crate) struct Args {
     /// Record each check over HTTP in this directory, as JSON lines. Workers keep their own log.
     #[arg(long, value_name = "DIR")]
     decision_log: Option<PathBuf>,
+    /// Show in /metrics what `inforce probe --report FILE` finds on this server.
+    #[arg(long, value_name = "FILE", requires = "http")]
+    probe_report: Option<PathBuf>,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
@@ -72,7 +75,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(endpoint) = &http {
         wait_for_port(endpoint).await;
     }
-    let (tls, decision_log) = (https.files(), args.decision_log);
-    let http = http.map(|endpoint| Http { endpoint, tls, token, search_url, decision_log });
+    let http = http.map(|endpoint| Http {
+        endpoint,
+        tls: https.files(),
+        token,
+        search_url,
+        decision_log: args.decision_log,
+        probe_report: args.probe_report,
+    });
     Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, share, http }, stop).await?)
 }

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use inforce_agent::ProbeReport;
 use inforce_api::client::{self, Client};
 use inforce_api::{Change, Grant, Reason, Timestamp, WriteReply, WriteRequest};
 use inforce_worker::{Cache, Decision, Position};
@@ -43,6 +44,9 @@ pub(crate) struct Args {
     /// Stop after this many rounds, and fail unless some check was answered.
     #[arg(long, value_name = "N")]
     rounds: Option<u64>,
+    /// Keep what it finds in this file, for the agent's --probe-report and so for Prometheus.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -50,6 +54,7 @@ pub(crate) struct Args {
 struct Probe {
     client: Client,
     caches: Vec<(PathBuf, Cache)>,
+    report: Option<PathBuf>,
     output: Output,
     answered: usize,
 }
@@ -67,7 +72,9 @@ struct Step<'a> {
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let caches = regions(&args).context(BadInput)?;
     let caches = caches.into_iter().map(|path| (path.clone(), Cache::open(path))).collect();
-    let mut probe = Probe { client: args.connection.client()?, caches, output, answered: 0 };
+    let client = args.connection.client()?;
+    let mut probe = Probe { client, caches, report: args.report, output, answered: 0 };
+    probe.report(ProbeReport::Well);
     let mut interrupted = pin!(interrupted()?);
     let mut rounds = interval(args.every.max(Duration::from_millis(1)));
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -103,10 +110,24 @@ impl Probe {
         let canary = Grant::new(&subject, ACTION, NAME)?;
         let Grant { subject, action, resource } = canary.clone();
         let expires_at = Some(Timestamp::now() + CANARY_LIFETIME);
+        let answered_before = self.answered;
         let granted = self.write(Change::Grant { subject, action, resource, expires_at }).await?;
         self.check(&canary, granted, true)?;
         let revoked = self.write(canary.clone().revoke()).await?;
-        self.check(&canary, revoked, false)
+        self.check(&canary, revoked, false)?;
+        if self.answered == answered_before + 2 * self.caches.len() {
+            self.report(ProbeReport::Well);
+        }
+        Ok(())
+    }
+
+    /// A report that cannot be written grows old, which raises an alert too.
+    fn report(&self, report: ProbeReport) {
+        if let Some(file) = &self.report
+            && let Err(error) = report.write(file)
+        {
+            warn(format_args!("warning: cannot write {}: {error}", file.display()));
+        }
     }
 
     async fn write(&self, change: Change) -> Result<WriteReply> {
@@ -124,6 +145,7 @@ impl Probe {
                 Ok(Decision { allowed, position: at, .. })
                     if allowed != expected || at < position =>
                 {
+                    self.report(ProbeReport::Stale);
                     bail!(
                         "STALE ANSWER: {} answered from position {at}, after the {op} at position \
                          {position} was acknowledged. Take that server out of service.",

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, http};
 
 async fn failed_checks(cluster: &Cluster) -> Vec<String> {
     let ran = cluster.inforce("doctor --json").run().await;
@@ -81,4 +81,38 @@ async fn status_does_not_let_a_lone_nodes_leases_pass_for_health() {
     for line in ["inforce_outage 1", r#"inforce_caches{state="current"} 0"#] {
         assert!(metrics.contains(line), "{metrics}");
     }
+}
+
+#[tokio::test]
+async fn the_agents_metrics_show_a_probe_that_fails_or_has_seen_a_stale_answer() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = dir.path().join("report");
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 2;
+        config.server.args = vec![format!("--probe-report={}", report.display())];
+    });
+    let cluster = cluster.await;
+    let metric = async |name: &str| -> Option<f64> {
+        let url = format!("{}/metrics", cluster.server(0).url.as_ref().unwrap());
+        let scrape = http(Method::GET, url).send().await.unwrap().text().await.unwrap();
+        let name = format!("inforce_agent_probe_{name} ");
+        scrape.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
+    };
+    let is_old = async || metric("age_seconds").await.is_some_and(|age| age > 2.0);
+    assert_eq!(metric("age_seconds").await, None);
+
+    let probe = |flags| cluster.inforce(flags).arg("--report").arg(&report);
+    let _running = probe("probe --every 10ms").spawn();
+    eventually("the probe reports", async || metric("stale").await == Some(0.0)).await;
+    cluster.server(1).stop().await;
+    eventually("rounds with a refusal do not pass", is_old).await;
+    cluster.server(1).start().unwrap();
+    eventually("rounds pass again", async || !is_old().await).await;
+
+    cluster.server(1).stop().await;
+    let dir = cluster.dir().join("other");
+    let other = inforce_local::Config { servers: 1, dir, ..cluster.config().clone() };
+    let other = inforce_local::Fleet::start(other).await.unwrap();
+    probe("probe").arg("--cache").arg(&other.server(0).cache).run().await.ended(1, "STALE");
+    assert_eq!(metric("stale").await, Some(1.0));
 }
