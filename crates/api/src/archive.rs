@@ -16,6 +16,9 @@ pub struct LogQuery {
     pub unix_ms: u64,
     /// Whether the archive has just gone on from a new backup, having missed some entries.
     pub after_gap: bool,
+    /// When the newest backup beside the archive was written, in Unix milliseconds, or else 0.
+    #[serde(default)]
+    pub backup_unix_ms: u64,
 }
 
 /// The body of `POST /v1/seal`.

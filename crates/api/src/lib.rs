@@ -66,7 +66,8 @@ pub use rights::{
 };
 pub use roster::{Drain, Progress};
 pub use status::{
-    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status, Waits,
+    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status,
+    TokenWarning, Waits,
 };
 pub use stored::{
     Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, Review, Rights,

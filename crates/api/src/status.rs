@@ -4,6 +4,8 @@ use inforce_protocol::{CacheName, NodeName, Position, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::{Name, Timestamp};
+
 /// The cluster and its caches, as one node sees them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -51,6 +53,10 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub upgrade_waits_for: Vec<String>,
+    /// The API tokens that need replacing, soonest first. Without `operate`, only your own.
+    #[serde(default)]
+    #[schema(required)]
+    pub token_warnings: Vec<TokenWarning>,
 }
 
 /// The lengths of the caches' latest leases, which grow with load and with late renewals.
@@ -72,6 +78,25 @@ impl LeaseLengths {
         let (&shortest_ms, &longest_ms) = (all.first()?, all.last()?);
         Some(Self { shortest_ms, median_ms: all[all.len() / 2], longest_ms })
     }
+}
+
+/// An API token that expires within 21 days, or that has expired and is still needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenWarning {
+    /// The administrator that it stands for.
+    pub name: Name,
+    /// What to revoke it by.
+    #[schema(value_type = u64)]
+    pub id: Position,
+    /// When it stops working.
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
+    /// Whether that has passed. It is then listed only if its holder has the right `provision`, or
+    /// if it has been refused lately.
+    pub expired: bool,
+    /// When the answering node last refused it for having expired, if within 1 hour.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub refused_at: Option<Timestamp>,
 }
 
 /// No server seems able to answer checks.

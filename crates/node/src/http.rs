@@ -24,6 +24,7 @@ mod roster;
 mod scim;
 mod status;
 mod stores;
+mod token_expiry;
 mod watch;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
 use self::scim::StallDetector;
+use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
 use crate::node::Node;
 
@@ -77,6 +79,7 @@ struct Api {
     checks: ConcurrencyLimit,
     watchers: Arc<Semaphore>,
     metrics: Metrics,
+    token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
     stalls: Arc<StallDetector>,
 }
@@ -113,6 +116,7 @@ pub fn router(node: Node, access: Access) -> Router {
         searches: ConcurrencyLimit::new(),
         watchers: Arc::new(Semaphore::new(WATCHERS)),
         metrics: Metrics::new(),
+        token_expiry: TokenExpiry::default(),
         stalls: Arc::default(),
     });
     tokio::spawn(api.stalls.clone().run(api.node.reader.rights.clone()));

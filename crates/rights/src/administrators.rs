@@ -58,6 +58,18 @@ struct Issued {
     issuers: Arc<[Name]>,
 }
 
+/// An API token, and whom it stands for.
+pub struct HeldToken<'a> {
+    /// The position that issued it.
+    pub id: Position,
+    /// When it stops working.
+    pub expires_at: Timestamp,
+    /// The administrator.
+    pub holder: &'a Name,
+    /// The administrator's rights.
+    pub rights: &'a Rights,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Attempt {
     id: [u8; 32],
@@ -184,6 +196,18 @@ impl Administrators {
     /// Everyone but root, by name.
     pub fn list(&self) -> Vec<Administrator> {
         self.rights.iter().map(|(name, rights)| self.describe(name, rights)).collect()
+    }
+
+    /// Every token that has not been revoked or forgotten, even if it has expired.
+    pub fn tokens(&self) -> impl Iterator<Item = HeldToken<'_>> {
+        self.tokens.iter().filter_map(|(&id, Issued { to, expires_at, .. })| {
+            Some(HeldToken {
+                id,
+                expires_at: *expires_at,
+                holder: to,
+                rights: self.rights.get(to)?,
+            })
+        })
     }
 
     /// One administrator with their tokens.

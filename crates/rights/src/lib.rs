@@ -11,6 +11,6 @@ mod scope;
 mod token;
 
 pub use actor::{Actor, Credential, EXPIRY_ACTOR, Need, ROOT_ACTOR, Refusal};
-pub use administrators::{Act, Administrators, Context, Done};
+pub use administrators::{Act, Administrators, Context, Done, HeldToken};
 pub use review_list::ReviewList;
 pub use token::{ApiSecret, Presented};

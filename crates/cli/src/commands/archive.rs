@@ -1,8 +1,9 @@
 //! `inforce archive`: copies the log's entries off the nodes as they commit.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
-use std::time::Duration;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use inforce_api::client::{self, Client};
@@ -24,6 +25,9 @@ const GATHER: Duration = Duration::from_millis(20);
 
 /// After every node has failed.
 const BACKOFF: Duration = Duration::from_millis(500);
+
+/// How often to look for a newer backup, so that the nodes' metrics show when backups stop.
+const BACKUP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Keep copying everything that commits, for `inforce restore --replay`
 ///
@@ -78,7 +82,12 @@ impl Archiver {
             None => self.begin_from_backup().await?,
         }
         let mut is_failing = false;
+        let mut next_poll = Instant::now();
         loop {
+            if Instant::now() >= next_poll {
+                next_poll = Instant::now() + BACKUP_POLL_INTERVAL;
+                self.query.backup_unix_ms = newest_backup(&self.dir).map_or(0, unix_ms);
+            }
             let fetched = self.fetch(end).await?;
             let was_failing =
                 std::mem::replace(&mut is_failing, matches!(fetched, Fetched::Failed(_)));
@@ -87,8 +96,10 @@ impl Archiver {
                     self.writer.append(&batch).context("cannot write the archive")?;
                     let unix_ms = batch.unix_ms().unwrap_or(self.query.unix_ms);
                     let after = batch.upto.mark.position;
-                    (self.query, end) =
-                        (LogQuery { after, unix_ms, after_gap: false }, Some(batch.upto));
+                    (self.query, end) = (
+                        LogQuery { after, unix_ms, after_gap: false, ..self.query },
+                        Some(batch.upto),
+                    );
                     if was_failing {
                         tracing::info!("archiving again, at position {after}");
                     }
@@ -146,7 +157,14 @@ impl Archiver {
         }
         let backup = backup::open(&file)?;
         let unix_ms = unix_ms(backup.time().try_into()?);
-        self.query = LogQuery { after: backup.position(), unix_ms, after_gap };
+        self.query = LogQuery { after: backup.position(), unix_ms, after_gap, ..self.query };
         Ok(())
     }
+}
+
+/// When the last `*.backup` in `dir` was written. A backup gets its name only once it is verified.
+fn newest_backup(dir: &Path) -> Option<Timestamp> {
+    let files = fs::read_dir(dir).ok()?.flatten();
+    let backups = files.filter(|file| file.path().extension().is_some_and(|it| it == "backup"));
+    backups.filter_map(|file| file.metadata().ok()?.modified().ok()).max()?.try_into().ok()
 }

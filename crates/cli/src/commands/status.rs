@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use inforce_api::{CacheState, CacheStatus, LeaseLengths, NodeState, Outage, Status};
+use inforce_api::{CacheState, CacheStatus, LeaseLengths, NodeState, Outage, Status, TokenWarning};
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
@@ -35,7 +35,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     {
         alarm(format_args!("OUTAGE: {summary}"))?;
     }
-    let parts = status.outage.iter().map(|outage| outage.advice.clone()).chain(parts);
+    let parts = status
+        .outage
+        .iter()
+        .map(|outage| outage.advice.clone())
+        .chain(parts)
+        .chain(tokens(&status));
     output.show(&status, Vec::from_iter(parts).join("\n\n"))?;
     let well = status.outage.is_none() && status.reaches_majority;
     Ok(if well { ExitCode::SUCCESS } else { TRY_AGAIN.into() })
@@ -97,6 +102,22 @@ fn caches(status: &Status, all: bool) -> String {
         [cache.name.to_string(), word(cache.state), cache.applied.to_string(), lease, left]
     });
     format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE", "LEFT"], rows))
+}
+
+fn tokens(status: &Status) -> Option<String> {
+    let rows = status.token_warnings.iter().map(|warning| {
+        let TokenWarning { name, id, expires_at, expired, refused_at } = warning;
+        let state = match (expired, refused_at) {
+            (_, Some(time)) => format!("EXPIRED, and last refused at {time:.0}"),
+            (true, None) => "EXPIRED, so its provider can deactivate nobody with it".to_owned(),
+            (false, None) => "expires soon".to_owned(),
+        };
+        [name.to_string(), id.to_string(), format!("{expires_at:.0}"), state]
+    });
+    let advice = "For each, run `inforce admin issue-token`, install the new token, and then run \
+                  `inforce admin revoke-token`.";
+    let tokens = table(["TOKEN OF", "ID", "EXPIRES", "WARNING"], rows);
+    (!status.token_warnings.is_empty()).then(|| format!("{tokens}\n\n{advice}"))
 }
 
 fn delays(status: &Status) -> String {

@@ -6,7 +6,7 @@ use inforce_api::Change;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Ran, reader, reply};
+use crate::harness::{Cluster, Ran, eventually, reader, reply};
 
 impl Cluster {
     pub(crate) async fn run_as(&self, token: &str, line: &str) -> Ran {
@@ -144,4 +144,40 @@ async fn a_new_holder_of_an_administrators_name_does_not_revive_their_token() {
     }
     cluster.run_all(&["admin dismiss fred"]).await;
     provider.create("Users", hired).await;
+}
+
+#[tokio::test]
+async fn status_warns_of_tokens_that_expire_soon_or_have_expired_and_are_still_needed() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let issue = async |name: &str, rights: &str, lifetime: &str| {
+        cluster.inforce(&format!("admin appoint {name} {rights}")).run().await.succeeded();
+        let issue = format!("admin issue-token {name} --expires {lifetime}");
+        cluster.inforce(&issue).run().await.succeeded().trim().to_owned()
+    };
+    let warned_of = async |token: &str| {
+        let status = cluster.run_as(token, "status --json").await.json();
+        let warnings = status["token_warnings"].as_array().unwrap().iter();
+        Vec::from_iter(warnings.map(|it| it["name"].as_str().unwrap().to_owned()))
+    };
+    let script = issue("script", "--read", "3s").await;
+    issue("okta", "--provision", "3s").await;
+    let soon = issue("soon", "--read", "20d").await;
+    issue("later", "--read", "22d").await;
+    let expired = async || cluster.metric("inforce_tokens_expired").await;
+    eventually("the provider's token has expired", async || expired().await == [1.0]).await;
+    assert_eq!(cluster.metric("inforce_tokens_expiring").await, [1.0]);
+    assert_eq!(warned_of(cluster.token()).await, ["okta", "soon"]);
+    assert_eq!(warned_of(&soon).await, ["soon"]);
+
+    assert_eq!(cluster.status_for(&script, Method::GET, "/v1/export").await, 401);
+    eventually("its use is counted", async || expired().await == [2.0]).await;
+    for words in ["last refused at", "can deactivate nobody", "expires soon"] {
+        cluster.inforce("status").run().await.ended(0, words);
+    }
+
+    issue("script", "--read", "1year").await;
+    issue("okta", "--provision", "1year").await;
+    issue("soon", "--read", "1year").await;
+    eventually("the warnings have ended", async || expired().await == [0.0]).await;
+    assert_eq!(warned_of(cluster.token()).await, ["soon"], "the old one may still be installed");
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use inforce_api::{Change, Grant, ProblemKind, Timestamp, WriteRequest};
 use inforce_archive::Writer;
@@ -43,9 +43,9 @@ impl Cluster {
     }
 
     /// The value on each running node that has one.
-    async fn metric(&self, name: &str) -> Vec<f64> {
+    pub(crate) async fn metric(&self, name: &str) -> Vec<f64> {
         let mut values = Vec::new();
-        for node in 0..3 {
+        for node in 0..self.nodes().len() {
             let Ok(scrape) = self.http(node, Method::GET, "/metrics").send().await else {
                 continue;
             };
@@ -418,4 +418,20 @@ async fn a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone() {
         status == Some(200)
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_nodes_metrics_say_when_the_newest_backup_was_written() {
+    let cluster = Cluster::start(0).await;
+    let _archiver = cluster.archiver().await;
+    let reports_after = async |time: Timestamp| {
+        let written = cluster.metric("inforce_backup_timestamp_seconds").await;
+        written.iter().any(|&seconds| seconds > time.as_second() as f64)
+    };
+    assert!(reports_after(Timestamp::UNIX_EPOCH).await, "the archiver takes a backup first");
+    let later = Timestamp::now() + Duration::from_secs(3_600);
+    assert!(!reports_after(later).await);
+    let backup = fs::File::create(cluster.dir().join("hourly.backup")).unwrap();
+    backup.set_modified(SystemTime::now() + Duration::from_secs(3_601)).unwrap();
+    eventually("the next backup is reported", async || reports_after(later).await).await;
 }

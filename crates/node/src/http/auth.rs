@@ -138,7 +138,10 @@ impl Api {
         if applied < token.id {
             return Err(unavailable("the token is newer than this node's log"));
         }
-        Ok(administrators.identify(token)?)
+        let actor = administrators.identify(token)?;
+        let now = inforce_api::time(self.leases.wall_clock.unix_ms());
+        self.token_expiry.note_use(&administrators, actor.credential, now);
+        Ok(actor)
     }
 }
 

@@ -21,8 +21,10 @@ use super::problems::unavailable;
     responses((status = OK, description = "As this node sees it.", body = Status), Failures)
 )]
 pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<Status>, Problem> {
-    api.admit(&caller, Need::Nothing).await?;
-    Ok(Json(api.status()))
+    let rights = api.admit(&caller, Need::Nothing).await?;
+    let mut status = api.status();
+    status.token_warnings.retain(|it| rights.operate || it.name == caller.0.name);
+    Ok(Json(status))
 }
 
 /// See how long changes have waited for the caches in the last two minutes

@@ -29,23 +29,26 @@ pub(super) struct Metrics {
     /// The time of the newest entry that an archiver has told this node it holds, or 0.
     archived_ms: AtomicU64,
     archive_gaps: Counter,
+    /// When the newest backup that an archiver has told this node of was written, or 0.
+    backup_ms: AtomicU64,
 }
 
 impl Metrics {
     pub(super) fn new() -> Self {
-        let (replies, writes_that_fenced, archived_ms, archive_gaps) = Default::default();
         Self {
-            replies,
+            replies: Family::default(),
             waits: Histogram::new(WAIT_BUCKETS),
-            writes_that_fenced,
-            archived_ms,
-            archive_gaps,
+            writes_that_fenced: Counter::default(),
+            archived_ms: AtomicU64::default(),
+            archive_gaps: Counter::default(),
+            backup_ms: AtomicU64::default(),
         }
     }
 
     pub(super) fn archived(&self, end: &LogQuery) {
         self.archived_ms.fetch_max(end.unix_ms, Ordering::Relaxed);
         self.archive_gaps.inc_by(end.after_gap.into());
+        self.backup_ms.store(end.backup_unix_ms, Ordering::Relaxed);
     }
 
     pub(super) fn written(&self, waited: Duration, census: Census) {
@@ -72,7 +75,8 @@ pub(super) async fn count(State(api): Shared, reply: Response) -> Response {
     ))
 )]
 pub(super) async fn scrape(State(api): Shared) -> Scrape {
-    let Metrics { replies, waits, writes_that_fenced, archived_ms, archive_gaps } = &api.metrics;
+    let Metrics { replies, waits, writes_that_fenced, archived_ms, archive_gaps, backup_ms } =
+        &api.metrics;
     let mut scrape = Scrape::new("inforce");
     scrape.add("http_replies", "Replies by HTTP status", replies);
     scrape.add("write_wait_seconds", "From a write's arrival until it was in force", waits);
@@ -84,6 +88,8 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     let now_ms = api.leases.wall_clock.unix_ms();
     let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
     scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);
+    let now = Duration::from_millis(now_ms);
+    scrape.seconds("wall_clock_timestamp_seconds", "The time by which things expire", now);
     let overdue = api.node.next_expiry.overdue(now_ms).unwrap_or_default();
     scrape.seconds(
         "expiry_overdue_seconds",
@@ -94,6 +100,8 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         let lag = Duration::from_millis(now_ms.saturating_sub(archived_ms));
         scrape.seconds("archive_lag_seconds", "The age of the newest archived entry", lag);
     }
+    let backup = Duration::from_millis(backup_ms.load(Ordering::Relaxed));
+    scrape.seconds("backup_timestamp_seconds", "When the newest backup was written, or 0", backup);
     scrape.add("archive_gaps", "Times that an archiver had missed entries", archive_gaps);
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
@@ -163,6 +171,10 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
             scrape.seconds(&format!("lease_{name}_seconds"), &help, Duration::from_millis(length));
         }
     }
+    let expired = status.token_warnings.iter().filter(|it| it.expired).count();
+    let expiring = status.token_warnings.len() - expired;
+    scrape.gauge("tokens_expiring", "API tokens that expire within 21 days", expiring as u64);
+    scrape.gauge("tokens_expired", "Expired API tokens that are still needed", expired as u64);
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);

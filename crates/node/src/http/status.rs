@@ -70,6 +70,10 @@ impl Api {
                 .collect(),
             version: self.node.credentials.cluster_version(),
             upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
+            token_warnings: self.token_expiry.warnings(
+                &self.node.reader.administrators().1,
+                inforce_api::time(self.leases.wall_clock.unix_ms()),
+            ),
         }
     }
 
