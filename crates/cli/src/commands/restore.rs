@@ -11,7 +11,7 @@ use inforce_audit::SegmentStore;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_log::Backup;
 use inforce_node::Replay;
-use inforce_protocol::{MAX_LEASE, Position};
+use inforce_protocol::{MAX_LEASE, Origin, Position};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -63,6 +63,8 @@ pub(crate) struct Args {
 struct Prepared {
     backup: Backup,
     reach: Reach,
+    /// The history that the backup was taken from.
+    origin: Origin,
     held: bool,
     left_out: Option<LeftOut>,
 }
@@ -77,7 +79,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let leases_run_out = tokio::time::sleep(MAX_LEASE);
     let mut scratch = TempDir::with_prefix("inforce-restore-")?;
     let prepared = prepare(&args, &backup, scratch.path())?;
-    use_every_seal(&args.file.with_file_name(ARCHIVE_DIR));
+    use_every_seal(&args.file.with_file_name(ARCHIVE_DIR), prepared.origin);
     leases_run_out.await;
 
     let dirs = [scratch.path().join(SEGMENTS_DIR), args.file.with_file_name(SEGMENTS_DIR)];
@@ -121,6 +123,7 @@ fn prepare(args: &Args, backup: &Backup, scratch: &Path) -> Result<Prepared> {
     }
     let archive = args.file.with_file_name(ARCHIVE_DIR);
     let mut state = Replay::load(backup, &scratch.join(SEGMENTS_DIR))?;
+    let origin = state.history().origin();
     if args.replay {
         reach.extend(&mut state, &archive, args.until)?;
     }
@@ -132,7 +135,7 @@ fn prepare(args: &Args, backup: &Backup, scratch: &Path) -> Result<Prepared> {
         let state = Replay::load(backup, &scratch.join("left-out"))?;
         left_out = Some(LeftOut::write(state, Reach::of(backup)?, &archive, reach.position, file)?);
     }
-    Ok(Prepared { backup: replayed, reach, held, left_out })
+    Ok(Prepared { backup: replayed, reach, origin, held, left_out })
 }
 
 impl Prepared {

@@ -421,6 +421,21 @@ async fn a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone() {
 }
 
 #[tokio::test]
+async fn a_seal_beside_an_empty_archive_is_used_up_too() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("seal --for-good").run().await.succeeded();
+    cluster.inforce("backup sealed.backup").run().await.succeeded();
+    cluster.restore_from(0, "").await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
+
+    fs::create_dir(cluster.dir().join("archive")).unwrap();
+    cluster.restore_from(0, "--replay").await.ended(0, "may have gone on from the seal");
+    cluster.wait_until_held().await;
+}
+
+#[tokio::test]
 async fn the_nodes_metrics_say_when_the_newest_backup_was_written() {
     let cluster = Cluster::start(0).await;
     let _archiver = cluster.archiver().await;

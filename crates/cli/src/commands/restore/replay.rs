@@ -1,6 +1,7 @@
 //! Brings a backup up to date from the archive, and decides whether that is provably everything.
 
 use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -73,16 +74,25 @@ impl Reach {
 /// H3: a seal proves nothing about a cluster that was restored from it, so it counts only once.
 /// Returns why it does not count, if it does not.
 fn use_seal(archive: &Path, origin: Origin) -> Option<String> {
-    let marker = archive.join(format!("seal-{:016x}.used", origin.0));
-    let marked = File::create_new(&marker).and_then(|_| inforce_files::sync_dir(archive));
-    let why = "an earlier restore may have gone on from the seal";
-    marked.err().map(|error| format!("{why} ({}: {error})", marker.display()))
+    // Beside the archive as well as in it, since an absent archive may be made later.
+    let name = format!("seal-{:016x}.used", origin.0);
+    let failures = [archive.with_file_name(&name), archive.join(&name)].map(|marker| {
+        let why = "an earlier restore may have gone on from the seal";
+        mark(&marker).err().map(|error| format!("{why} ({}: {error})", marker.display()))
+    });
+    failures.into_iter().flatten().next()
 }
 
-/// Any restore outdates every seal in `archive`, even one that it did not replay. An archive that is
-/// absent or read-only has no seal that could count.
-pub(super) fn use_every_seal(archive: &Path) {
-    for origin in inforce_archive::origins(archive).unwrap_or_default() {
+fn mark(marker: &Path) -> io::Result<()> {
+    File::create_new(marker)?;
+    inforce_files::sync_dir(&marker.with_file_name("."))
+}
+
+/// Any restore outdates every seal in `archive`, even one that it did not replay, and any seal of
+/// the `restored` history, which may lie in a backup alone. A read-only directory lets no seal count.
+pub(super) fn use_every_seal(archive: &Path, restored: Origin) {
+    let archived = inforce_archive::origins(archive).unwrap_or_default();
+    for origin in archived.into_iter().chain([restored]) {
         use_seal(archive, origin);
     }
 }
