@@ -45,6 +45,17 @@ groups:
           summary: "There is no leader, so nothing can be granted or revoked."
           runbook: writes-that-fail
 
+      - alert: InforceClockSkew
+        # The first finds a node that the others outvote, and the second most nodes being wrong together.
+        expr: |
+          inforce_wall_clock_skew_seconds > 0
+            or abs(inforce_wall_clock_timestamp_seconds - timestamp(inforce_wall_clock_timestamp_seconds)) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
+          runbook: a-wrong-clock
+
   - name: inforce-writes
     rules:
       - alert: InforceWritesStuck
@@ -114,6 +125,21 @@ groups:
           summary: "{{ $labels.instance }} is flapping: it keeps losing its leases."
           runbook: a-slow-server
 
+      - alert: InforceStaleAnswer
+        expr: inforce_agent_probe_stale == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} answered a check from before an acknowledged change."
+          runbook: a-stale-answer
+
+      - alert: InforceProbeFailing
+        expr: inforce_agent_probe_age_seconds > 120 or absent(inforce_agent_probe_age_seconds)
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "A probe is dead, failing or missing, so a stale answer could go unseen. {{ $labels.instance }}"
+          runbook: a-probe-that-fails
+
       - alert: InforceHistoryReplaced
         # An agent that has only just started may count its reload before the first scrape.
         expr: >
@@ -141,6 +167,15 @@ groups:
         annotations:
           summary: "The archive missed some entries, so only the newest backups replay to its end."
           runbook: an-archive-that-is-behind
+
+      - alert: InforceBackupOld
+        # Backups are hourly, so 2 in a row have failed. The archiver reports the newest.
+        expr: time() - max(inforce_backup_timestamp_seconds) > 2.5 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup is known to have succeeded for over 2 hours."
+          runbook: a-backup-that-fails
 
       - alert: InforceGlassBroken
         expr: time() - max(inforce_break_glass_last_timestamp_seconds > 0) < 10 * 60
@@ -172,3 +207,19 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
           runbook: certificates-and-tokens
+
+      - alert: InforceTokenExpiring
+        # The wait passes over tokens that are issued for a day or less.
+        expr: max(inforce_tokens_expiring) > 0
+        for: 25h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} API tokens expire within 21 days. `inforce status` names them."
+          runbook: a-token-that-expires
+
+      - alert: InforceTokenExpired
+        expr: max(inforce_tokens_expired) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An expired API token is still needed. If it is the identity provider's, nobody is being deactivated."
+          runbook: a-token-that-expires

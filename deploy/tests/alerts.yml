@@ -7,6 +7,7 @@ tests:
     interval: 1m
     input_series:
       - &archived {series: inforce_archive_lag_seconds, values: 2x240}
+      - &probed {series: inforce_agent_probe_age_seconds, values: 9x240}
       - &five {series: inforce_voters, values: 5x60}
       - {series: inforce_voters_serving, values: 5x8 4 5x50}
       - {series: 'up{job="inforce-node"}', values: 1x8 0 1x50}
@@ -20,6 +21,10 @@ tests:
       - {series: 'inforce_write_wait_seconds_bucket{le="0.55"}', values: 0+1000x60}
       - {series: 'inforce_write_wait_seconds_bucket{le="+Inf"}', values: 0+1000x60}
       - {series: inforce_expiry_overdue_seconds, values: 1x60}
+      - {series: inforce_wall_clock_skew_seconds, values: 0x8 9 0x50}
+      - {series: inforce_wall_clock_timestamp_seconds, values: 2+60x60}
+      - {series: inforce_agent_probe_stale, values: 0x60}
+      - {series: inforce_tokens_expired, values: 0x60}
       - {series: inforce_audit_volumes_missing, values: 0x8 90 40 0x49}
       - {series: inforce_certificate_expiry_timestamp_seconds, values: 9000000x60}
       - {series: 'inforce_agent_current{job="inforce-agent", instance="0"}', values: 1x8 0 1x50}
@@ -42,6 +47,7 @@ tests:
     interval: 1m
     input_series:
       - *archived
+      - *probed
       - *five
       - {series: inforce_voters_serving, values: 3x60}
       - {series: 'up{job="inforce-node"}', values: 0x60}
@@ -60,6 +66,7 @@ tests:
     interval: 1m
     input_series:
       - *archived
+      - *probed
       - *five
       - {series: inforce_voters_serving, values: 2x60}
       - {series: inforce_node_has_leader, values: 0x60}
@@ -84,6 +91,7 @@ tests:
     interval: 1m
     input_series:
       - *archived
+      - *probed
       - {series: 'up{job="inforce-agent"}', values: 0x60}
     promql_expr_test:
       - expr: *ever_fired
@@ -97,6 +105,7 @@ tests:
     interval: 15s
     input_series:
       - *archived
+      - *probed
       - {series: inforce_voters, values: 5x240}
       - {series: inforce_voters_serving, values: 5x240}
       - {series: inforce_agent_current, values: 1x9 0 1x9 0 1x9 0 1x200}
@@ -115,6 +124,7 @@ tests:
   - name: the archiver stops for 10 minutes, and has a gap when it returns
     interval: 1m
     input_series:
+      - *probed
       - *five
       - {series: inforce_voters_serving, values: 5x60}
       - {series: 'inforce_archive_lag_seconds{instance="1"}', values: 2x5 62+60x9 2x40}
@@ -168,6 +178,7 @@ tests:
   - name: no archiver runs
     interval: 1m
     input_series:
+      - *probed
       - *five
       - {series: inforce_voters_serving, values: 5x60}
     promql_expr_test:
@@ -175,3 +186,73 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="InforceArchiveBehind"}', value: 1}
+
+  - name: one probe of two sees a stale answer at 10m, and exits
+    interval: 1m
+    input_series:
+      - {series: 'inforce_agent_probe_age_seconds{instance="1"}', values: 9x9 9+60x50}
+      - {series: 'inforce_agent_probe_stale{instance="1"}', values: 0x9 1x50}
+      - {series: 'inforce_agent_probe_age_seconds{instance="2"}', values: 9x60}
+      - {series: 'inforce_agent_probe_stale{instance="2"}', values: 0x60}
+    promql_expr_test:
+      - expr: &probes count by (alertname, instance) (ALERTS{alertname=~"Inforce(Stale|Probe).*", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *probes
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="InforceStaleAnswer", instance="1"}', value: 1}]
+      - expr: *probes
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="InforceStaleAnswer", instance="1"}', value: 1}
+          - {labels: '{alertname="InforceProbeFailing", instance="1"}', value: 1}
+
+  - name: no probe runs
+    interval: 1m
+    input_series: [*five]
+    promql_expr_test:
+      - expr: *probes
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="InforceProbeFailing"}', value: 1}]
+
+  - name: one node's clock is outvoted, and the time that another has agreed on is 1 minute slow
+    interval: 1m
+    input_series:
+      - {series: 'inforce_wall_clock_skew_seconds{instance="1"}', values: 6x10}
+      - {series: 'inforce_wall_clock_timestamp_seconds{instance="1"}', values: 0+60x10}
+      - {series: 'inforce_wall_clock_skew_seconds{instance="2"}', values: 0x10}
+      - {series: 'inforce_wall_clock_timestamp_seconds{instance="2"}', values: -60+60x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="InforceClockSkew", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="1"}', value: 1}, {labels: '{instance="2"}', value: 1}]
+
+  - name: backups stop after the one at 1h, and only one node hears from the archiver
+    interval: 1m
+    input_series:
+      - {series: 'inforce_backup_timestamp_seconds{instance="1"}', values: 1x59 3600x200}
+      - {series: 'inforce_backup_timestamp_seconds{instance="2"}', values: 0x260}
+    promql_expr_test:
+      - expr: &backups count(ALERTS{alertname="InforceBackupOld", alertstate="firing"})
+        eval_time: 3h20m
+        exp_samples: []
+      - expr: *backups
+        eval_time: 3h40m
+        exp_samples: [{value: 1}]
+
+  - name: nobody replaces a token, and one node sees it used after 26h
+    interval: 1m
+    input_series:
+      - {series: inforce_tokens_expiring, values: 1x1559 0x10}
+      - {series: 'inforce_tokens_expired{instance="1"}', values: 0x1559 1x10}
+      - {series: 'inforce_tokens_expired{instance="2"}', values: 0x1570}
+    promql_expr_test:
+      - expr: &tokens count by (alertname) (ALERTS{alertname=~"InforceToken.*", alertstate="firing"})
+        eval_time: 24h
+        exp_samples: []
+      - expr: *tokens
+        eval_time: 25h30m
+        exp_samples: [{labels: '{alertname="InforceTokenExpiring"}', value: 1}]
+      - expr: *tokens
+        eval_time: 26h1m
+        exp_samples: [{labels: '{alertname="InforceTokenExpired"}', value: 1}]

@@ -128,10 +128,17 @@ async fn a_server_that_freezes_passes_through_every_state_that_the_gauge_of_cach
 #[tokio::test]
 #[ignore = "it needs Prometheus; `cargo xtask test deploy` runs it"]
 async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts() {
-    let cluster = Cluster::start_with(|config| (config.servers, config.server.http) = (3, true));
+    let probe_dir = tempfile::tempdir().unwrap();
+    let report = probe_dir.path().join("report");
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 3;
+        config.server.http = true;
+        config.server.args = vec![format!("--probe-report={}", report.display())];
+    });
     let cluster = cluster.await;
     let (prometheus, nodes) = (Prometheus::watch(&cluster), cluster.nodes());
     let _archiver = cluster.archiver().await;
+    let _probe = cluster.inforce("probe --report").arg(&report).spawn();
     let busy = cluster.under_load(async |_| {
         prometheus.sees("sum(up) == 6").await;
         prometheus.sees("sum(rate(inforce_write_wait_seconds_count[1m])) > 0").await;
@@ -157,6 +164,11 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
     let open = "break-glass open read ward/4 --reason drill";
     cluster.run_all(&["grant root break-glass:read ward/4", open]).await;
     prometheus.raises(&["GlassBroken"]).await;
+
+    let issue = "admin issue-token okta --expires";
+    cluster.run_all(&["admin appoint okta --provision", &format!("{issue} 20d")]).await;
+    cluster.run_all(&[&format!("{issue} 3s")]).await;
+    prometheus.raises(&["TokenExpiring", "TokenExpired"]).await;
 
     cluster.server(2).kill();
     nodes[2].kill();
