@@ -71,6 +71,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Versions](versions.md) | How do 2 releases run side by side, and what notices a change of format? |
 | [Packages](packages.md) | How does inforce get onto a machine without Rust, and how do the tests leave a machine as they found it? |
 | [The fake](the-fake.md) | How does a unit test get the real evaluator, with no cluster and on any system? |
+| [Silent failures](silent-failures.md) | How does an operator learn of an expired token, a dead probe or a failed backup, and when is a dead agent no longer counted? |
 | [Operating](operating.md) | How do you test deployment files, and the pages that operators follow? |
 
 | testing and measuring | asks |

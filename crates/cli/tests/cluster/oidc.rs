@@ -210,3 +210,24 @@ async fn a_node_that_hears_late_does_not_call_a_new_administrator_a_stranger() {
     let request = http(Method::GET, format!("{}/v1/status", cluster.nodes()[0].url));
     assert_eq!(request.bearer_auth(token).send().await.unwrap().status(), 200);
 }
+
+#[tokio::test]
+async fn a_deactivation_ends_an_administrators_rights_only_if_the_claim_is_the_user_name() {
+    for (claim, name, afterwards) in
+        [("email", "maria@larkspur.example", Some(ProblemKind::Forbidden)), ("sub", "00u17", None)]
+    {
+        let (provider, cluster) = Provider::naming_by(claim).await;
+        let key = Key::new("one");
+        provider.publish(&key);
+        cluster.inforce(&format!("admin appoint {name} --change")).run().await.succeeded();
+        let email = "maria@larkspur.example";
+        let claims = json!({"sub": "00u17", "email": email, "email_verified": true});
+        let token = key.sign(Algorithm::ES256, &provider.claims(claims));
+        assert_eq!(refusal(&cluster, &token).await, None);
+
+        let user = json!({"userName": email, "externalId": "00u17", "active": false});
+        let deactivate = cluster.http(0, Method::POST, "/scim/v2/Users").json(&user);
+        assert_eq!(reply(deactivate).await.0, 201);
+        assert_eq!(refusal(&cluster, &token).await, afterwards, "by {claim}");
+    }
+}

@@ -97,6 +97,16 @@ mod tests {
     }
 
     #[test]
+    fn snapshots_that_begin_together_exceed_the_burst_and_are_paid_for_afterwards() {
+        let start = Instant::now();
+        let server = Allowance::new(start, 64);
+        (0..128).for_each(|_| server.admit_snapshot(start).unwrap());
+        (0..128).for_each(|_| server.charge_snapshot(start, 400 << 20));
+        server.admit_snapshot(start + Duration::from_secs(22 * 60)).unwrap_err();
+        server.admit_snapshot(start + Duration::from_secs(23 * 60)).unwrap();
+    }
+
+    #[test]
     fn a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews() {
         let start = Instant::now();
         let (server, hour) = (Allowance::new(start, 64), Duration::from_secs(3_600));

@@ -148,6 +148,18 @@ mod tests {
         spend("1", "first", KEPT_MS).unwrap();
     }
 
+    /// SECURITY.md admits this: an invitation is for a name, and not for one token.
+    #[test]
+    fn any_token_for_a_name_takes_that_names_one_valid_invitation() {
+        let mut all = Enrolments::default();
+        let may_operate = |_: &Actor, issued_ms| issued_ms == 1;
+        all.invite("web".into(), Invitation { expires_ms: 9, ..invitation(0) });
+        all.spend(("web", "ended", "thief"), 0, may_operate).unwrap_err();
+        all.invite("web".into(), invitation(1));
+        all.spend(("web", "ended", "thief"), 1, may_operate).unwrap();
+        all.spend(("web", "valid", "server"), 1, may_operate).unwrap_err();
+    }
+
     #[test]
     fn expired_tokens_stay_so_and_a_server_that_renews_outlasts_idle_ones() {
         let mut all = Enrolments::default();
