@@ -1,6 +1,8 @@
 //! Why the ledger refuses a request. Stores and safeguards each judge their own part.
 
-use inforce_api::Safeguard;
+use foldhash::HashSet;
+use inforce_api::{MAX_CHANGES, Safeguard};
+use inforce_index::{Relation, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ledger, Op};
@@ -75,6 +77,10 @@ pub enum Hazard {
     DropsCondition,
     /// The tuple exists with another condition, context or expiry, which was to be kept.
     OtherCondition,
+
+    // Roles.
+    /// The roles that the request defines have too many actions already.
+    TooManyActions,
 }
 
 /// Why a request is refused.
@@ -102,8 +108,24 @@ impl Ledger {
         };
         let joins = changes.iter().position(adds_to_a_user).map(|it| (Hazard::NotAGroup, it));
         let (hazard, change) = joins
+            .or_else(|| self.first_to_replace_too_much(changes))
             .or_else(|| self.first_unfit(changes))
             .or_else(|| self.first_unsafe(changes, safeguards, exists))?;
         Some(Objection { hazard, change: change as u32 })
+    }
+
+    /// Defining a role removes the actions that it had, each from a record of its own. One role
+    /// always fits.
+    fn first_to_replace_too_much(&self, changes: &[Op<'_>]) -> Option<(Hazard, usize)> {
+        let view = self.index.view();
+        let mut seen = HashSet::default();
+        let mut replaced = 0;
+        let change = changes.iter().position(|op| {
+            let Op::DefineRole { role, .. } = *op else { return false };
+            let role = view.id(Space::Action, role).filter(|&role| seen.insert(role));
+            replaced += role.map_or(0, |role| view.edges(Relation::Actions, role).count());
+            replaced > MAX_CHANGES
+        })?;
+        Some((Hazard::TooManyActions, change))
     }
 }

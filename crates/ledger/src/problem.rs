@@ -1,6 +1,6 @@
 //! Tells an administrator why the ledger did not apply a request, and what to do instead.
 
-use inforce_api::{DEACTIVATED, Problem, ProblemKind};
+use inforce_api::{DEACTIVATED, MAX_CHANGES, Problem, ProblemKind};
 use inforce_model::Plan;
 
 use crate::{Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey};
@@ -67,6 +67,10 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
         Hazard::NotAGroup => (
             ProblemKind::NotAGroup,
             format!("{name:?} is or was a user of the identity provider, so it cannot have members"),
+        ),
+        Hazard::TooManyActions => (
+            ProblemKind::BadRequest,
+            format!("a request may redefine roles that have {MAX_CHANGES} actions in all; split it"),
         ),
         _ => in_store(hazard, op),
     };
