@@ -13,7 +13,7 @@ use inforce_ledger::{
     Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, also_covered, condition_bytes,
 };
 
-use crate::Error;
+use crate::{Error, MAX_UNLISTED};
 
 /// Collects the changes of one position.
 pub(crate) struct Access<'a> {
@@ -25,12 +25,14 @@ pub(crate) struct Access<'a> {
     changes: Vec<Change>,
     /// How many of them count towards the limits on a request, and the bytes of their names.
     counted: (usize, usize),
+    /// Whether they leave members that the operation must still take out.
+    pub(crate) is_partial: bool,
 }
 
 impl<'a> Access<'a> {
     pub(crate) fn new(ledger: &'a Ledger, is_administrator: &'a dyn Fn(&str) -> bool) -> Self {
         let (pin, changes, counted) = Default::default();
-        Self { ledger, pin, is_administrator, changes, counted }
+        Self { ledger, pin, is_administrator, changes, counted, is_partial: false }
     }
 
     pub(crate) fn finish(self) -> Vec<Change> {
@@ -52,6 +54,10 @@ impl<'a> Access<'a> {
 
     pub(crate) fn has_members(&self, name: &Name) -> bool {
         self.ledger.members_of(name, 2).any(|member| member != *name)
+    }
+
+    pub(crate) fn has_members_from(&self, name: &Name, count: usize) -> bool {
+        self.ledger.members_of(name, count).count() == count
     }
 
     pub(crate) fn is_handed_over(&self, name: &Name) -> bool {
@@ -127,6 +133,14 @@ impl<'a> Access<'a> {
         // After `revoke_all`, a `leave` offboards its bound tuple, and so lifts no block.
         self.offboard(group);
         self.remove(self.ledger.members_of(group, usize::MAX), [group; 2]);
+    }
+
+    /// Vacates a group's name, and takes out the `listed` members, or some others if there are none.
+    pub(crate) fn disband_partly(&mut self, group: &Name, listed: Vec<Name>) {
+        self.is_partial = true;
+        self.vacate(group);
+        let others = if listed.is_empty() { MAX_UNLISTED } else { 0 };
+        self.remove(listed.into_iter().chain(self.ledger.members_of(group, others)), [group; 2]);
     }
 
     /// Vacates a name, and treats the tuples whose object it is as `revoke_all` treats its own.

@@ -12,7 +12,7 @@ use inforce_ledger::Ledger;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::provision::Provisioned;
+pub use self::provision::{MAX_UNLISTED, Provisioned};
 use crate::removals::LastRemovals;
 use crate::schema::{EMAILS, EXTERNAL_ID, items};
 use crate::{Id, Kind, Object, PlainGroups};

@@ -19,7 +19,7 @@ mod revision;
 mod schema;
 mod view;
 
-pub use directory::{Directory, Provisioned, Resource};
+pub use directory::{Directory, MAX_UNLISTED, Provisioned, Resource};
 pub use error::Error;
 pub use id::{Id, Kind};
 pub use operation::Operation;

@@ -8,11 +8,12 @@ use inforce_audit::{Event, EventKind, InForceStamp, SegmentStore, Trail, TrailIn
 use inforce_ledger::{Op, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor};
-use inforce_scim::{Id, Operation, Projection, View};
+use inforce_scim::{Id, MAX_UNLISTED, Operation, Projection, View};
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 
 use crate::state::command::{Command, Provision};
+use crate::state::provision::{Answer, Progress};
 use crate::state::{Consequences, State};
 
 /// Memory, as docs/guarantees.md states it.
@@ -53,6 +54,8 @@ pub(super) struct Runner {
     _directory: TempDir,
     /// The longest hold of the log, and by what.
     longest: (Duration, String),
+    /// The reply to the last entry.
+    reply: Bytes,
     applied: usize,
     refused: usize,
 }
@@ -68,6 +71,7 @@ impl Runner {
             store: SegmentStore::open(directory.path()).unwrap(),
             _directory: directory,
             longest: Default::default(),
+            reply: Bytes::new(),
             applied: 0,
             refused: 0,
         }
@@ -98,8 +102,15 @@ impl Runner {
             Operation::Revise(id, ref revision) if revision.clears_members() => self.members(id),
             _ => None,
         };
-        self.allowance.items += emptied.unwrap_or(0);
-        self.run(what, &entry.concat().into(), operation.members())
+        let entry = entry.concat().into();
+        loop {
+            self.allowance.items += emptied.unwrap_or(0).min(MAX_UNLISTED);
+            let applied = self.run(what, &entry, operation.members());
+            if !matches!(postcard::from_bytes::<Answer>(&self.reply), Ok(Ok(Ok(Progress::Partial))))
+            {
+                return applied;
+            }
+        }
     }
 
     /// How many members the provider has given a resource, if it exists.
@@ -139,7 +150,8 @@ impl Runner {
         let (_shared, mut held) = (self.state.administrators.clone(), Duration::ZERO);
         let applying = allocation_counter::measure(|| {
             let started = thread_time();
-            self.state.execute(position, self.now_ms, entry, &mut consequences).unwrap();
+            self.reply =
+                self.state.execute(position, self.now_ms, entry, &mut consequences).unwrap();
             held = thread_time() - started;
         });
         if self.state.ledger.position() < position {

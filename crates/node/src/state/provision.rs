@@ -10,12 +10,21 @@ use inforce_ledger::{Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Context, Need, Refusal};
 use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource};
+use serde::{Deserialize, Serialize};
 
 use super::command::Provision;
 use super::{Consequences, State};
 
 /// What became of an operation, if its actor had the right.
-pub(crate) type Answer = Result<Result<Option<Resource>, Error>, Refusal>;
+pub(crate) type Answer = Result<Result<Progress, Error>, Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Progress {
+    /// What to reply with.
+    Done(Option<Resource>),
+    /// It has taken some members out of a huge group. The same command must be logged again.
+    Partial,
+}
 
 impl State {
     /// Carries out an operation that the leader appended at `unix_ms`, and returns its [`Answer`].
@@ -37,8 +46,11 @@ impl State {
                 Ok(self.directory.apply(operation, &self.ledger, is_administrator, entry))
             });
         let reason = operation.reason();
+        // Only the last part takes the command's own idempotency key.
+        let is_partial = matches!(judged, Ok(Ok(Provisioned { is_partial: true, .. })));
+        let id = if is_partial { format!("{id}-{position}") } else { id.to_string() };
         let mut request = Request {
-            id,
+            id: &id,
             actor: &actor.name,
             reason: Some(&reason),
             preconditions: Vec::new(),
@@ -65,7 +77,10 @@ impl State {
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let (in_force, api_token) = (*in_force, self.administrators.token(actor.credential));
         news.push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
-        encode(&judged.map(|applied| applied.map(|provisioned| provisioned.resource)))
+        let progress = |it: Provisioned| {
+            if is_partial { Progress::Partial } else { Progress::Done(it.resource) }
+        };
+        encode(&judged.map(|applied| applied.map(progress)))
     }
 }
 

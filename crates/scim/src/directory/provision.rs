@@ -12,6 +12,10 @@ use crate::removals::Entitlement;
 use crate::schema::ACTIVE;
 use crate::{Error, Id, Kind, LogEntry, Object, Operation, Revision};
 
+/// The members that one entry takes out of a group without their being named. A group may have
+/// millions, and each membership is in its member's own record.
+pub const MAX_UNLISTED: usize = 50_000;
+
 /// The result of an operation.
 pub struct Provisioned {
     /// The directory after the operation.
@@ -20,6 +24,8 @@ pub struct Provisioned {
     pub changes: Vec<Change>,
     /// What to reply with. A group is left out after a patch, since it may be huge.
     pub resource: Option<Resource>,
+    /// Whether members are left to take out, so that the operation must be applied again.
+    pub is_partial: bool,
 }
 
 impl Directory {
@@ -56,12 +62,13 @@ impl Directory {
                     self.record(id).ok_or(Error::NotFound)?;
                 }
                 directory.revise(id, revision, entry, &mut access)?;
-                let is_shown = revision.is_whole || id.kind == Kind::User;
+                let is_shown = (revision.is_whole && !access.is_partial) || id.kind == Kind::User;
                 is_shown.then(|| directory.resource(id, true)).flatten()
             }
             Operation::Delete(id) => directory.delete(id, entry, &mut access).map(|()| None)?,
         };
-        Ok(Provisioned { directory, changes: access.finish(), resource })
+        let is_partial = access.is_partial;
+        Ok(Provisioned { directory, changes: access.finish(), resource, is_partial })
     }
 
     fn revise(
@@ -186,10 +193,13 @@ impl Directory {
         if revision.clears_members {
             self.removals.record(Entitlement::Group(group), entry);
         }
-        let cleared = paired(&self.members, group).take_while(|_| revision.clears_members);
         // The last word on each member counts.
-        let wanted = cleared.map(|member| (member, false)).chain(revision.members.iter().copied());
-        let wanted = BTreeMap::from_iter(wanted);
+        let mut wanted = BTreeMap::from_iter(revision.members.iter().copied());
+        let cleared = paired(&self.members, group).take_while(|_| revision.clears_members);
+        let cleared = cleared.filter(|member| !wanted.contains_key(member));
+        let cleared = Vec::from_iter(cleared.take(MAX_UNLISTED));
+        access.is_partial = cleared.len() == MAX_UNLISTED;
+        wanted.extend(cleared.into_iter().map(|member| (member, false)));
         let mut leaving = Vec::new();
         for (member, is_in) in wanted {
             let Some(record) = self.record(member).cloned() else { continue };
@@ -215,6 +225,9 @@ impl Directory {
     }
 
     fn delete(&mut self, id: Id, entry: LogEntry, access: &mut Access<'_>) -> Result<(), Error> {
+        if id.kind == Kind::Group && self.shrink(id, access) {
+            return Ok(());
+        }
         let record = self.take(id).ok_or(Error::NotFound)?;
         match id.kind {
             Kind::User => {
@@ -225,6 +238,20 @@ impl Directory {
         }
         self.unlink(id);
         Ok(())
+    }
+
+    /// If a group has too many members to be deleted at once, takes away all that it holds, and some
+    /// of those members: first the provider's, and then those whom an administrator has put there.
+    fn shrink(&mut self, group: Id, access: &mut Access<'_>) -> bool {
+        let Some(record) = self.record(group).cloned() else { return false };
+        let listed = Vec::from_iter(paired(&self.members, group).take(MAX_UNLISTED));
+        if listed.len() < MAX_UNLISTED && !access.has_members_from(&record.subject, MAX_UNLISTED) {
+            return false;
+        }
+        let names = listed.iter().filter_map(|&member| Some(self.record(member)?.subject.clone()));
+        access.disband_partly(&record.subject, names.collect());
+        listed.into_iter().for_each(|member| self.set_member(group, member, false));
+        true
     }
 
     /// The subject that these attributes name, unless another resource has it.

@@ -90,7 +90,7 @@ impl Hospital {
         let provisioned = self.directory.apply(&logged, &self.ledger, &|_| false, entry)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);
-        Ok(())
+        if provisioned.is_partial { self.apply(operation) } else { Ok(()) }
     }
 
     pub(crate) fn get(&self, id: Id) -> Value {

@@ -2,7 +2,7 @@
 
 use inforce_index::relate::Scope;
 use inforce_model::Tuple;
-use inforce_scim::{Id, Kind, Operation};
+use inforce_scim::{Id, Kind, MAX_UNLISTED, Operation};
 use serde_json::{Value, json};
 
 use crate::harness::Hospital;
@@ -97,6 +97,46 @@ fn a_deleted_group_gives_nothing_to_its_members_or_to_a_namesakes() {
         hospital.change(tuple("group:locums#member", "prescriber", "ward:4"));
         assert_eq!(hospital.duties("ana"), NEITHER);
     }
+}
+
+/// Half of its members are the provider's, and an administrator has put the others there.
+fn huge_group(hospital: &mut Hospital) -> Id {
+    let group = hospital.create(Kind::Group, json!({"displayName": "staff"})).unwrap();
+    let users = Vec::from_iter((0..=MAX_UNLISTED).map(|n| hospital.user(&n.to_string())));
+    let members = Value::from_iter(users.iter().map(|it| json!({"value": it.to_string()})));
+    hospital.patch(group, json!([{"op": "add", "path": "members", "value": members}])).unwrap();
+    let join = |n| json!({"op": "join", "subject": format!("locum-{n}"), "group": "group/staff"});
+    hospital.write(serde_json::from_value((0..=MAX_UNLISTED).map(join).collect()).unwrap());
+    hospital.change(tuple("group:staff#member", "prescriber", "ward:4"));
+    hospital.written.clear();
+    group
+}
+
+#[test]
+fn a_huge_group_is_deleted_in_parts_which_lift_no_block() {
+    let mut hospital = pharmacy(true);
+    let staff = huge_group(&mut hospital);
+    hospital.apply(&Operation::Delete(staff)).unwrap();
+    assert_eq!(hospital.written.len(), 4);
+    assert!(hospital.written.iter().all(|part| part.len() <= MAX_UNLISTED + 1));
+    assert_eq!(hospital.ledger.members_of("group/staff", 1).next(), None);
+    for n in [0, MAX_UNLISTED] {
+        let duties = [n.to_string(), format!("locum-{n}")].map(|user| hospital.duties(&user));
+        assert_eq!(duties, [NEITHER; 2]);
+    }
+}
+
+#[test]
+fn a_huge_groups_members_are_replaced_in_parts() {
+    let mut hospital = pharmacy(true);
+    let staff = huge_group(&mut hospital);
+    let members = json!([{"value": hospital.user("ana").to_string()}]);
+    hospital.put(staff, json!({"displayName": "staff", "members": members})).unwrap();
+    assert!(hospital.written.iter().all(|part| part.len() <= MAX_UNLISTED + 1));
+    assert_eq!(hospital.get(staff)["members"].as_array().unwrap().len(), 1);
+    let last = MAX_UNLISTED.to_string();
+    let duties = ["ana", "locum-0", "0", &last].map(|user| hospital.duties(user));
+    assert_eq!(duties, [PRESCRIBES, PRESCRIBES, VERIFIES, VERIFIES]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use inforce_scim::{Error, Id, Object, Operation, Revision};
 
 use super::{Documents, Reply, Scim, Target, document};
 use crate::http::{Api, Shared};
-use crate::state::provision::Answer;
+use crate::state::provision::{Answer, Progress};
 use crate::write::Proposal;
 
 /// SCIM: create a user or a group
@@ -94,10 +94,14 @@ async fn submit(
 /// An error waits to be in force too: a provider takes a 404 to mean that the user is gone.
 async fn commit(api: &Api, scim: &Scim, proposal: Proposal) -> Reply {
     let proposed = Instant::now();
-    let (answer, _, census) =
-        api.node.writer.commit::<Answer>(proposal, |_, _| true).await.map_err(Problem::from)?;
-    let resource = answer.map_err(Problem::from)??;
-    api.metrics.written(proposed.elapsed(), census);
+    let resource = loop {
+        let committing = api.node.writer.commit::<Answer>(proposal.clone(), |_, _| true);
+        let (answer, _, census) = committing.await.map_err(Problem::from)?;
+        if let Progress::Done(resource) = answer.map_err(Problem::from)?? {
+            api.metrics.written(proposed.elapsed(), census);
+            break resource;
+        }
+    };
     Ok(match resource {
         Some(resource) => document(StatusCode::OK, scim.view.show(&resource)),
         None => StatusCode::NO_CONTENT.into_response(),
