@@ -101,6 +101,9 @@ pub struct AuditQuery {
     pub limit: PageSize,
     /// The most changes, and effects, to show of each entry. All of them, unless given.
     pub changes_each: Option<usize>,
+    /// Leaves out every effect but those on tuples. Only a node's own searches can ask for this.
+    #[serde(skip)]
+    pub only_tuples: bool,
 }
 
 /// Entries of the trail. A page can be short or empty and not be the last: each takes a bounded time.

@@ -18,7 +18,7 @@ use crate::segment::ChainedRecord;
 const ROLE_EFFECTS_BYTES: usize = 32 << 20;
 
 /// Past this [`weight`] an entry shows no more facts of any kind. One request's own changes fit, but
-/// nothing limits what a `revoke_all` removes.
+/// nothing limits what a `revoke_all` or an expiry removes.
 const EFFECTS_BYTES: usize = 128 << 20;
 
 /// What a name takes in a reply besides its text.
@@ -61,7 +61,10 @@ fn covered(wanted: &Name) -> Vec<Name> {
 pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
     let changes = || record.request.changes.iter().filter(|op| change_matches(op, filter));
-    let effects = || record.effects().filter(|(fact, _)| fact_matches(fact, filter));
+    let is_wanted = |fact: &Fact<&str>| {
+        (fact.kind == FactKind::Tuple || !filter.query.only_tuples) && fact_matches(fact, filter)
+    };
+    let effects = || record.effects().filter(|(fact, _)| is_wanted(fact));
     let matches = is_among(filter.query.actor.as_slice(), &[record.request.actor])
         && (filter.has(administrator(&record).as_slice(), &[])
             || changes().next().is_some()

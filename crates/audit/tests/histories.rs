@@ -1,5 +1,6 @@
 //! Random histories, whose trail must tell what the ledger said at the time.
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use inforce_api::{
@@ -60,14 +61,21 @@ fn change(random: &mut StdRng, now_ms: u64) -> Change {
 
 impl World {
     fn live(seed: u64, dir: &Path) -> Self {
+        Self::of(Ledger::new().unwrap(), seed, dir)
+    }
+
+    fn of(ledger: Ledger, seed: u64, dir: &Path) -> Self {
         let (mut random, (writer, archive)) =
             (StdRng::seed_from_u64(seed), TrailWriter::start(dir).unwrap());
         let answers = vec![checks().map(|_| Verdict::Deny).collect()];
-        let mut world = Self { ledger: Ledger::new().unwrap(), writer, archive, answers };
+        let mut world = Self { ledger, writer, archive, answers };
         for step in 1..=STEPS {
             let (position, now_ms) = (Position(step), step * STEP_MS);
             let kind = if step % 5 == 0 {
                 world.ledger.expire(position, now_ms).unwrap();
+                EventKind::Expiry(world.ledger.take_effects())
+            } else if step % 7 == 0 && world.ledger.needs_sweep() {
+                world.ledger.sweep(position).unwrap();
                 EventKind::Expiry(world.ledger.take_effects())
             } else {
                 let changes = (0..random.random_range(0..6)).map(|_| change(&mut random, now_ms));
@@ -126,11 +134,24 @@ impl World {
 
 #[test]
 fn the_past_is_what_the_ledger_said_at_the_time() {
+    compare_the_past(World::live);
+}
+
+#[test]
+fn a_large_removal_is_in_the_trail_where_it_took_effect() {
+    compare_the_past(|seed, dir| {
+        let mut ledger = Ledger::new().unwrap();
+        ledger.limit_removals(NonZeroUsize::MIN);
+        World::of(ledger, seed, dir)
+    });
+}
+
+fn compare_the_past(live: fn(u64, &Path) -> World) {
     let mut allowed = 0;
     for seed in 0..12 {
         println!("seed {seed}");
         let dir = tempfile::tempdir().unwrap();
-        let world = World::live(seed, dir.path());
+        let world = live(seed, dir.path());
         let trail = world.trail();
         (0..=STEPS).for_each(|step| world.assert_remembers(&trail, step));
         allowed += world.answers.iter().flatten().filter(|&&it| it == Verdict::Allow).count();

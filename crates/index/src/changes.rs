@@ -10,7 +10,7 @@ use std::collections::BinaryHeap;
 
 use self::section::Section;
 use crate::edge::Key;
-use crate::{Id, Relation, Space};
+use crate::{Deadline, Id, Relation, Space};
 
 /// A window ends with the record that brings it to this many changes.
 const WINDOW: usize = 2048;
@@ -28,12 +28,22 @@ pub(crate) struct Change {
     pub(crate) owner: Id,
     pub(crate) part: Part,
     pub(crate) key: Key,
-    pub(crate) present: bool,
+    pub(crate) assignment: Assignment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Assignment {
+    Absent,
+    Until(Deadline),
+    /// Every key that the set has so far ends, whatever the change's own key.
+    EndSet,
 }
 
 impl Change {
-    fn place(&self) -> (Id, Part, Key) {
-        (self.owner, self.part, if self.part == Part::Name { Key(0) } else { self.key })
+    /// A change to a whole part comes before those to its keys.
+    fn place(&self) -> (Id, Part, Option<Key>) {
+        let is_to_whole = self.part == Part::Name || self.assignment == Assignment::EndSet;
+        (self.owner, self.part, (!is_to_whole).then_some(self.key))
     }
 }
 
@@ -106,6 +116,14 @@ impl<'a> Changes<'a> {
 
 /// Merges changes from deltas that were put end to end.
 fn keep_the_latest(changes: &mut Vec<Change>) {
+    for of_one_set in changes.chunk_by_mut(|a, b| (a.owner, a.part) == (b.owner, b.part)) {
+        let end = of_one_set.iter().rposition(|it| it.assignment == Assignment::EndSet);
+        for earlier in &mut of_one_set[..end.unwrap_or(0)] {
+            if let Assignment::Until(deadline) = &mut earlier.assignment {
+                *deadline = Deadline::ENDED;
+            }
+        }
+    }
     // The stable sort merges sorted runs in linear time, and keeps later assignments later.
     changes.sort_by_key(Change::place);
     changes.dedup_by(|later, kept| {

@@ -1,16 +1,24 @@
 //! What a range of positions changed, and its form on the wire.
 //!
 //! An encoded delta is a list of sections, each a tag, a count and that many entries. Names come
-//! first, by space, and then edges, by relation. Entries are sorted, and their numbers are varints
+//! first, by space, then the sets that end, and then edges, by relation. Entries are sorted, and their numbers are varints
 //! of the gap from the entry before, so a revocation takes two to six bytes. Encodings put end to end
 //! mean the same as the deltas merged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Edge, Id, Relation, Space};
+use crate::changes::Assignment;
+use crate::{Deadline, Edge, Id, Relation, Space};
 
 /// Section tags below this are spaces; from here on they are relations.
 pub(crate) const FIRST_RELATION_TAG: u64 = Space::ALL.len() as u64;
+
+/// The low bits of an entry's last number give its kind. A deadline follows one of kind [`UNTIL`].
+pub(crate) const KIND_BITS: u32 = 2;
+pub(crate) const ABSENT: u32 = 0;
+pub(crate) const LASTING: u32 = 1;
+pub(crate) const UNTIL: u32 = 2;
+const END_SET: u32 = 3;
 
 /// Assignments over ids, of which the last one wins.
 ///
@@ -21,12 +29,14 @@ pub(crate) const FIRST_RELATION_TAG: u64 = Space::ALL.len() as u64;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delta {
     names: BTreeMap<(Space, Id), Option<Box<str>>>,
-    edges: BTreeMap<Edge, bool>,
+    /// Their edges end before those of `edges` are assigned.
+    ended_sets: BTreeSet<(Relation, Id)>,
+    edges: BTreeMap<Edge, Option<Deadline>>,
 }
 
 /// Quicker than setting the edges one by one, if they come in order.
-impl FromIterator<(Edge, bool)> for Delta {
-    fn from_iter<I: IntoIterator<Item = (Edge, bool)>>(edges: I) -> Self {
+impl FromIterator<(Edge, Option<Deadline>)> for Delta {
+    fn from_iter<I: IntoIterator<Item = (Edge, Option<Deadline>)>>(edges: I) -> Self {
         Self { edges: edges.into_iter().collect(), ..Self::default() }
     }
 }
@@ -45,17 +55,41 @@ impl Delta {
 
     /// Says whether `edge` exists.
     pub fn set_edge(&mut self, edge: Edge, present: bool) {
-        self.edges.insert(edge, present);
+        self.assign(edge, present.then_some(Deadline::NEVER));
+    }
+
+    /// Says until when `edge` exists, if it does.
+    pub fn assign(&mut self, edge: Edge, deadline: Option<Deadline>) {
+        self.edges.insert(edge, deadline);
+    }
+
+    /// Ends every edge whose deadline is `time` or earlier. Those must all have been removed before
+    /// the clock goes back, or they count again.
+    pub fn set_clock(&mut self, time: Deadline) {
+        self.assign(Edge::CLOCK, Some(time).filter(|&time| time != Deadline::ENDED));
+    }
+
+    /// Ends every edge that the set has so far. Applying this costs the same however many those are.
+    pub fn end_set(&mut self, relation: Relation, from: Id) {
+        self.ended_sets.insert((relation, from));
+        let onward = self.edges.range_mut(Edge::link(relation, from, Id(0))..);
+        let of_set = onward.take_while(|(edge, _)| (edge.relation, edge.from) == (relation, from));
+        of_set.for_each(|(_, deadline)| *deadline = deadline.and(Some(Deadline::ENDED)));
     }
 
     /// What the delta says of `edge`, if anything.
     pub fn edge(&self, edge: Edge) -> Option<bool> {
-        self.edges.get(&edge).copied()
+        self.edges.get(&edge).map(Option::is_some)
     }
 
-    /// Every edge that the delta speaks of, in order, and whether it exists.
+    /// Every edge that the delta speaks of, in order, and whether it is stored.
     pub fn edges(&self) -> impl Iterator<Item = (Edge, bool)> {
-        self.edges.iter().map(|(&edge, &present)| (edge, present))
+        self.assignments().map(|(edge, deadline)| (edge, deadline.is_some()))
+    }
+
+    /// The same, with the deadline of each that is stored.
+    pub fn assignments(&self) -> impl Iterator<Item = (Edge, Option<Deadline>)> {
+        self.edges.iter().map(|(&edge, &deadline)| (edge, deadline))
     }
 
     /// Every id that the delta names or frees, in order.
@@ -69,13 +103,14 @@ impl Delta {
             *self = later;
         } else {
             self.names.extend(later.names);
+            later.ended_sets.into_iter().for_each(|(relation, from)| self.end_set(relation, from));
             self.edges.extend(later.edges);
         }
     }
 
     /// The number of assignments.
     pub fn len(&self) -> usize {
-        self.names.len() + self.edges.len()
+        self.names.len() + self.ended_sets.len() + self.edges.len()
     }
 
     /// Whether it changes nothing but the position.
@@ -91,19 +126,21 @@ impl Delta {
         for section in names.chunk_by(|a, b| a.0 == b.0) {
             encode_names(&mut out, section);
         }
-        let mut edges: Vec<_> = self.edges().collect();
-        edges.extend(self.reversed_roles());
-        for section in edges.chunk_by(|a, b| a.0.relation == b.0.relation) {
-            encode_edges(&mut out, section);
-        }
+        let ends =
+            self.ended_sets.iter().map(|&(relation, from)| Edge::link(relation, from, Id(0)));
+        encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)).collect());
+        let edges = self.assignments().chain(self.reversed_roles());
+        let edges =
+            edges.map(|(edge, it)| (edge, it.map_or(Assignment::Absent, Assignment::Until)));
+        encode_sections(&mut out, edges.collect());
         out
     }
 
     /// Checks walk roles both ways, so an encoding says of `Actions` whatever it says of `Roles`.
-    fn reversed_roles(&self) -> BTreeMap<Edge, bool> {
+    fn reversed_roles(&self) -> BTreeMap<Edge, Option<Deadline>> {
         let onward = self.edges.range(Edge::link(Relation::Roles, Id(0), Id(0))..);
         let roles = onward.take_while(|(edge, _)| edge.relation == Relation::Roles);
-        roles.filter_map(|(edge, &present)| Some((edge.reversed()?, present))).collect()
+        roles.filter_map(|(edge, &deadline)| Some((edge.reversed()?, deadline))).collect()
     }
 }
 
@@ -120,16 +157,32 @@ fn encode_names(out: &mut Vec<u8>, section: &[(Space, Id, Option<&str>)]) {
     }
 }
 
-fn encode_edges(out: &mut Vec<u8>, section: &[(Edge, bool)]) {
+fn encode_sections(out: &mut Vec<u8>, edges: Vec<(Edge, Assignment)>) {
+    for section in edges.chunk_by(|a, b| a.0.relation == b.0.relation) {
+        encode_edges(out, section);
+    }
+}
+
+fn encode_edges(out: &mut Vec<u8>, section: &[(Edge, Assignment)]) {
     let relation: Relation = section[0].0.relation;
     put(out, FIRST_RELATION_TAG + relation as u64);
     put(out, section.len() as u64);
     let mut previous = Edge::link(relation, Id(0), Id(0));
-    for &(edge, present) in section {
+    for &(edge, assignment) in section {
         let base = if edge.from == previous.from { previous.to.0 } else { 0 };
         put(out, u64::from(edge.from.0 - previous.from.0));
         put(out, u64::from(edge.to.0 - base));
-        put(out, u64::from(edge.action.0) << 1 | u64::from(present));
+        let action = |kind| u64::from(edge.action.0) << KIND_BITS | u64::from(kind);
+        match assignment {
+            Assignment::Absent => put(out, action(ABSENT)),
+            Assignment::Until(Deadline::NEVER) => put(out, action(LASTING)),
+            Assignment::Until(deadline) => {
+                put(out, action(UNTIL));
+                put(out, deadline.unix_ms() >> u32::BITS);
+                put(out, u64::from(deadline.unix_ms() as u32));
+            }
+            Assignment::EndSet => put(out, action(END_SET)),
+        }
         previous = edge;
     }
 }

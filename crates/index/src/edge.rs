@@ -73,11 +73,13 @@ pub enum Relation {
     Text,
     /// Beside a tuple at its home, which then grants nothing and still blocks whom it blocked.
     Tombstones,
+    /// Holds only [`Edge::CLOCK`].
+    Clock,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -96,6 +98,7 @@ impl Relation {
         Self::Shares,
         Self::Text,
         Self::Tombstones,
+        Self::Clock,
     ];
 
     /// The space that its edges leave from.
@@ -104,7 +107,7 @@ impl Relation {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
             Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
             Self::Users | Self::Shares | Self::Tombstones => Space::Subject,
-            Self::Roles | Self::Actions | Self::Plan | Self::Text => Space::Action,
+            Self::Roles | Self::Actions | Self::Plan | Self::Text | Self::Clock => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
     }
@@ -134,6 +137,7 @@ impl Relation {
         match self {
             Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
             Self::Tombstones => None,
+            Self::Clock => Some(Self::Clock),
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
             Self::Users => Some(Self::Objects),
@@ -164,6 +168,10 @@ pub struct Edge {
 }
 
 impl Edge {
+    /// Its [deadline](crate::Deadline) is the state's clock. It mentions no name, and is its own
+    /// reverse, since the reverse index needs the clock too.
+    pub const CLOCK: Self = Self::link(Relation::Clock, Id(0), Id(0));
+
     /// `subject` may do `action` on `resource`.
     pub const fn grant(subject: Id, action: Id, resource: Id) -> Self {
         Self { relation: Relation::Grants, from: subject, to: resource, action }

@@ -15,11 +15,13 @@
 //! | `region` | the file, its header and the memory orderings; the only `unsafe`, and all that is tied to Linux |
 //! | `layout` | how records, sets and tables are laid out in words, and how to read them safely |
 //! | `write` | allocation, and rewriting records |
+//! | `deadline` | how any number of edges end at one position, before they are removed |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
 //! | [`relate`] | what tuples mean under a model |
 
 mod changes;
+mod deadline;
 mod decide;
 mod delta;
 mod edge;
@@ -37,6 +39,7 @@ mod walk;
 mod write;
 mod writer;
 
+pub use deadline::Deadline;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};

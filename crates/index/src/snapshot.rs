@@ -25,13 +25,13 @@ pub(crate) use self::load::load;
 pub use self::load::no_room_for;
 use crate::edge::{IdLimits, Key};
 use crate::error::Damaged;
-use crate::layout::node::Node;
+use crate::layout::node::{self, Node};
 use crate::layout::record::Record;
-use crate::layout::set::leaf_for;
+use crate::layout::set::Leaf;
 use crate::layout::state::State;
 use crate::region::word::Word;
 use crate::write::catalog::LOOKAHEAD;
-use crate::{Id, Relation, Space, WriteError};
+use crate::{Deadline, Id, Relation, Space, WriteError};
 
 const END_OF_SPACE: u64 = u64::MAX;
 const MORE_LEAVES: u64 = 1 << 63;
@@ -87,11 +87,25 @@ fn write_record(
     for root in roots {
         let mut next = Some(Key::FIRST);
         while let Some(first) = next {
-            let leaf;
-            (leaf, next) = leaf_for(state.region, root, first)?;
-            let shape = leaf.shape.to_word() | next.map_or(0, |_| MORE_LEAVES);
-            frames.put([shape].into_iter().chain(leaf.payload.iter().map(Word::get)))?;
+            let leaf = Leaf::of(state.region, root, first)?;
+            write_leaf(leaf, frames)?;
+            next = leaf.following;
         }
     }
     Ok(())
+}
+
+/// A snapshot has no branches, so a leaf takes their limit on its deadlines with it.
+fn write_leaf(leaf: Leaf, frames: &mut FrameWriter<impl Write>) -> Result<(), WriteError> {
+    let Leaf { node, limit, following } = leaf;
+    let more = following.map_or(0, |_| MORE_LEAVES);
+    if limit != Deadline::ENDED {
+        let shape = node.shape.to_word() | more;
+        return Ok(frames.put([shape].into_iter().chain(node.payload.iter().map(Word::get)))?);
+    }
+    let entries = Vec::from_iter(node.entries().map(|entry| entry.until(limit)));
+    let mut words = Vec::new();
+    node::encode(node.shape.relation, 0, &entries, &mut words);
+    words[0] |= more;
+    Ok(frames.put(words)?)
 }

@@ -12,11 +12,12 @@ use inforce_protocol::Position;
 use crate::edge::{IdLimits, Key};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
+use crate::layout::set::Keys;
 use crate::layout::state::State;
 use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
-use crate::{Edge, Id, Relation, Space, Verdict, WriteError, decide, snapshot};
+use crate::{Deadline, Edge, Id, Relation, Space, Verdict, WriteError, decide, snapshot};
 
 /// More than this would push the first out of the CPU's nearest cache again.
 const MAX_PREFETCH: usize = 96;
@@ -133,18 +134,31 @@ impl<'a> View<'a> {
         self.edges_from(edge).next() == Some(edge)
     }
 
-    /// [`contains`](Self::contains), for edges that are asked about in order. One that follows the
-    /// last in its set takes a step, and not a search.
-    pub fn contains_each(self) -> impl FnMut(Edge) -> bool + use<'a> {
+    /// The time up to which edges have ended.
+    pub fn clock(self) -> Deadline {
+        intact(self.state.clock())
+    }
+
+    /// Looks up the deadline of each edge that is stored, whether it has ended or not. One that
+    /// follows the last in its set takes a step, and not a search.
+    pub fn deadlines(self) -> impl FnMut(Edge) -> Option<Deadline> + use<'a> {
         let mut after_last = None;
         move |edge| {
-            after_last.as_mut().and_then(Iterator::next) == Some(edge) || {
-                let mut onward = self.edges_from(edge);
-                let exists = onward.next() == Some(edge);
-                after_last = exists.then_some(onward);
-                exists
-            }
+            let deadline = |(found, deadline)| (found == edge).then_some(deadline);
+            after_last.as_mut().and_then(Iterator::next).and_then(deadline).or_else(|| {
+                let mut onward = self.stored_from(edge);
+                let found = onward.next().and_then(deadline);
+                after_last = found.map(|_| onward);
+                found
+            })
         }
+    }
+
+    /// Like [`edges_from`](Self::edges_from), with deadlines, and with the edges that have ended.
+    pub fn stored_from(self, first: Edge) -> impl Iterator<Item = (Edge, Deadline)> + use<'a> {
+        let mut keys = self.keys_from(first);
+        std::iter::from_fn(move || intact(keys.as_mut()?.next_stored()))
+            .map(move |it| (Edge::with_key(first.relation, first.from, it.key), it.deadline))
     }
 
     /// The edges of one relation that leave `from`, in order.
@@ -154,11 +168,9 @@ impl<'a> View<'a> {
 
     /// The same, starting at `first` or, if that does not exist, the next edge of its set.
     pub fn edges_from(self, first: Edge) -> impl Iterator<Item = Edge> + use<'a> {
-        let Edge { relation, from, .. } = first;
-        let record = self.stored(relation.space(), from);
-        let mut keys = record.and_then(|it| intact(self.state.keys(it, relation, first.key())));
+        let mut keys = self.keys_from(first);
         std::iter::from_fn(move || intact(keys.as_mut()?.next()))
-            .map(move |key| Edge::with_key(relation, from, key))
+            .map(move |key| Edge::with_key(first.relation, first.from, key))
     }
 
     /// Every edge of one relation, in order.
@@ -206,6 +218,11 @@ impl<'a> View<'a> {
             path.reverse();
             path
         })
+    }
+
+    fn keys_from(self, first: Edge) -> Option<Keys<'a>> {
+        let record = self.stored(first.relation.space(), first.from)?;
+        intact(self.state.keys(record, first.relation, first.key()))
     }
 
     pub(crate) fn stored(self, space: Space, id: Id) -> Option<Record<'a>> {

@@ -6,17 +6,20 @@
 
 mod conditions;
 mod preview;
+mod removals;
 mod stores;
 mod tombstones;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
-use inforce_index::{Delta, Edge, Id, Pinned, Relation, Space, View};
+use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation, Space, View};
 
 pub(crate) use self::preview::Preview;
-use crate::effects::{Implication, kind_of};
+pub(crate) use self::removals::{MAX_REMOVALS, Remains};
+use crate::effects::{Ending, Implication, kind_of};
 use crate::expiries::Expiries;
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
@@ -51,6 +54,15 @@ pub(crate) struct Batch<'a> {
     steps_filed: usize,
     /// Each subject that a `revoke_all` emptied, after that change's index.
     offboarded: Vec<(u32, Id)>,
+    /// How many more edges may be removed unasked, before the rest are [ended](removals).
+    removals_left: usize,
+    /// The sets whose old edges have ended, and the index of the change that ended each.
+    ended_sets: BTreeMap<(Relation, Id), u32>,
+    /// What has ended by the clock.
+    endings: Vec<Ending>,
+    /// The clock of the state before the batch, and the one afterwards if that differs.
+    clock: Deadline,
+    new_clock: Option<Deadline>,
     /// How many changes have been pushed.
     changes: u32,
 }
@@ -72,6 +84,14 @@ pub(crate) enum Presence {
     Until(u64),
 }
 
+/// An edge that the index must store otherwise than it does.
+#[derive(Clone, Copy)]
+struct Difference {
+    edge: Edge,
+    before: Option<Deadline>,
+    after: Option<Deadline>,
+}
+
 /// What one change can empty: all that a subject holds, or all that a role includes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Owner {
@@ -83,6 +103,11 @@ impl<'a> Batch<'a> {
     pub(crate) fn new(view: View<'a>, names: &'a mut Names, stores: &'a mut Stores) -> Self {
         Self {
             view,
+            removals_left: stores.remains.limit,
+            ended_sets: BTreeMap::new(),
+            endings: Vec::new(),
+            clock: view.clock(),
+            new_clock: None,
             reverse_pin: None,
             names,
             stores,
@@ -122,6 +147,11 @@ impl<'a> Batch<'a> {
         self.step(edge, Presence::Present);
     }
 
+    /// Adds an edge that lasts as long as `tuple`, which the state has.
+    pub(crate) fn add_beside(&mut self, tuple: Edge, edge: Edge) {
+        self.step(edge, self.presence_before(tuple));
+    }
+
     pub(crate) fn remove(&mut self, edge: Edge) {
         self.step(edge, Presence::Absent);
     }
@@ -130,7 +160,8 @@ impl<'a> Batch<'a> {
     pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
         let steps = self.last_steps();
         steps.iter().for_each(|step| expiries.set(step.edge, step.outcome.expiry()));
-        let changed = self.changed_by(&steps);
+        let differences = self.differences(&steps);
+        let changed = Vec::from_iter(differences.iter().filter_map(|it| it.change(self.clock)));
         let mut effects = effects(self.changes, &steps, &changed);
         drop(steps);
         self.imply_tombstones(&changed, &mut effects);
@@ -139,13 +170,15 @@ impl<'a> Batch<'a> {
             effects.of_stores = facts;
         }
         self.dropped_labels.iter().for_each(|label| _ = self.stores.labels.remove(label));
-        let edges = |present| changed.iter().filter(move |it| it.1 == present).map(|it| it.0);
-        let mut delta: Delta = changed.iter().copied().collect();
+        let mut delta = self.end(&mut effects);
+        delta.merge(differences.iter().map(|it| (it.edge, it.after)).collect());
 
         // Only once every new mention is counted can a name be seen to have none left.
-        edges(true).for_each(|edge| self.names.mention_all(edge));
-        let unused =
-            edges(false).flat_map(mentioned_by).filter(|it| self.names.release(it.0, it.1));
+        let added = differences.iter().filter(|it| it.before.is_none());
+        added.for_each(|it| self.names.mention_all(it.edge));
+        let removed = differences.iter().filter(|it| it.after.is_none());
+        let mentions = removed.flat_map(|it| mentioned_by(it.edge));
+        let unused = mentions.filter(|it| self.names.release(it.0, it.1));
         delta.set_names(unused.map(|(space, id)| (space, id, None)));
         // In the delta's own order, so that encoding it reads memory from front to back.
         let mut fresh = Vec::from_iter(self.fresh);
@@ -157,6 +190,7 @@ impl<'a> Batch<'a> {
 
     fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
         use Presence::{Absent, Present, Until};
+        let unix_ms = unix_ms.max(self.clock.unix_ms());
         let until = |expiry| match expiry {
             None => Present,
             Some(time) if time > unix_ms => Until(time),
@@ -197,11 +231,9 @@ impl<'a> Batch<'a> {
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
         keep_the_last(&mut steps);
-        self.cancel_empty_tombstones(&mut steps);
+        self.match_tombstones(&mut steps);
         let mirrors = steps.iter().filter_map(|step| {
-            let outcome =
-                if step.outcome == Presence::Absent { step.outcome } else { Presence::Present };
-            Some(Step { edge: self.stores.mirror(step.edge)?, outcome, is_spelled: false, ..*step })
+            Some(Step { edge: self.stores.mirror(step.edge)?, is_spelled: false, ..*step })
         });
         steps.append(&mut mirrors.collect());
         let mut of_terms = self.steps_of_terms(&steps);
@@ -209,13 +241,26 @@ impl<'a> Batch<'a> {
         steps
     }
 
-    /// The edges that `steps` really add or remove, and whether each is there afterwards.
-    fn changed_by(&self, steps: &[Step]) -> Vec<(Edge, bool)> {
+    /// What `steps` change in the index. An edge whose set ends must be assigned again to last.
+    fn differences(&self, steps: &[Step]) -> Vec<Difference> {
         let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
         let steps = prefetched(self.view, steps.iter(), owner);
-        let after = steps.map(|step| (step.edge, step.outcome != Presence::Absent));
-        let mut exists = self.view.contains_each();
-        after.filter(|&(edge, present)| present != exists(edge)).collect()
+        let mut stored = self.view.deadlines();
+        let all = steps.map(|&Step { edge, outcome, .. }| Difference {
+            edge,
+            before: stored(edge),
+            after: outcome.deadline(),
+        });
+        let ends = |edge: Edge| self.ended_sets.contains_key(&(edge.relation, edge.from));
+        all.filter(|it| it.before != it.after || (it.after.is_some() && ends(it.edge))).collect()
+    }
+
+    fn presence_before(&self, edge: Edge) -> Presence {
+        match self.view.deadlines()(edge).filter(|deadline| deadline.is_after(self.clock)) {
+            None => Presence::Absent,
+            Some(Deadline::NEVER) => Presence::Present,
+            Some(deadline) => Presence::Until(deadline.unix_ms()),
+        }
     }
 
     fn grant(&mut self, grant: Triple<'a>, outcome: Presence) {
@@ -271,12 +316,15 @@ impl<'a> Batch<'a> {
 
     fn revoke_all(&mut self, subject: &str) {
         let (view, subject) = (self.view, self.built_id(Space::Subject, subject));
-        let held = [Relation::Grants, Relation::Groups, Relation::Objects];
+        let held = [Relation::Groups, Relation::Objects];
         let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
         let (lock, stores) = (self.lock_of(subject), self.stores.clone());
         let reverse = self.reverse_pin.clone();
         let held = held.chain(reverse.iter().flat_map(|it| stores.shares(it.view(), subject)));
         let before = self.first_emptying(Owner::Subject(subject)).then_some(held);
+        if before.is_some() {
+            self.empty(Relation::Grants, subject);
+        }
         let given = (self.take_given(Owner::Subject(subject)).into_iter())
             .filter(|&edge| edge.relation != Relation::Usersets || stores.is_share(edge));
         for edge in before.into_iter().flatten().chain(given).filter(|&edge| Some(edge) != lock) {
@@ -348,6 +396,22 @@ impl<'a> Batch<'a> {
 impl Presence {
     pub(crate) fn expiry(self) -> Option<u64> {
         if let Self::Until(unix_ms) = self { Some(unix_ms) } else { None }
+    }
+
+    fn deadline(self) -> Option<Deadline> {
+        match self {
+            Self::Absent => None,
+            Self::Present => Some(Deadline::NEVER),
+            Self::Until(unix_ms) => Some(Deadline::at(unix_ms)),
+        }
+    }
+}
+
+impl Difference {
+    /// The edge and whether it is there afterwards, if a reader sees it come or go.
+    fn change(self, clock: Deadline) -> Option<(Edge, bool)> {
+        let was_there = self.before.is_some_and(|deadline| deadline.is_after(clock));
+        (was_there != self.after.is_some()).then_some((self.edge, !was_there))
     }
 }
 

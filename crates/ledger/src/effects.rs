@@ -1,11 +1,14 @@
 //! What one position really added and removed, by name, for the audit trail.
 
+use std::ops::RangeInclusive;
+
 use foldhash::HashMap;
 use inforce_api::FactKind;
 use inforce_index::relate::plan;
-use inforce_index::{Edge, Id, Pinned, Relation, Space, View};
+use inforce_index::{Deadline, Edge, Id, Pinned, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
+use crate::expiries::Expiries;
 use crate::names::mentioned_by;
 use crate::pin::name_of;
 use crate::stores::from_user;
@@ -60,12 +63,40 @@ pub(crate) struct Implication {
     pub(crate) added: bool,
 }
 
-/// What one position did. Looking names up is left to whoever asks, on a thread of their own.
+/// Facts that were removed together, and may be too many to list while the log waits.
+pub(crate) enum Ending {
+    /// The grants of a subject, but for those that the same position wrote or removed itself.
+    Grants(Id),
+    /// Those that expire within these Unix times.
+    Due(Expiries, RangeInclusive<u64>),
+}
+
+impl Ending {
+    fn edges<'a>(
+        &'a self,
+        before: View<'a>,
+        after: View<'a>,
+    ) -> Box<dyn Iterator<Item = Edge> + 'a> {
+        match self {
+            &Self::Grants(subject) => {
+                let mut deadline = after.deadlines();
+                let grants = before.edges(Relation::Grants, subject);
+                Box::new(grants.filter(move |&it| deadline(it) == Some(Deadline::ENDED)))
+            }
+            Self::Due(expiries, times) => {
+                Box::new(expiries.within(times.clone()).filter(move |&it| before.contains(it)))
+            }
+        }
+    }
+}
+
+/// What one position did. Listing endings and looking names up is left to whoever asks, on a thread of their own.
 #[derive(Default)]
 pub struct Effects {
     pub(crate) effective: Vec<bool>,
     pub(crate) implied: Vec<Implication>,
-    /// The states before and after, which name the edges of `implied`, if there are any.
+    pub(crate) endings: Vec<Ending>,
+    /// The states before and after, which name the edges of those two, if there are any.
     pub(crate) states: Option<[Pinned; 2]>,
     /// The facts about stores and models, which are no edges.
     pub(crate) of_stores: Vec<(Fact<String>, bool)>,
@@ -81,7 +112,14 @@ impl Effects {
     pub fn implied(&self) -> Implied<String> {
         let Some([before, after]) = &self.states else { return self.implied_of_stores() };
         let (mut names, mut places) = (vec![String::new()], HashMap::default());
-        let facts = self.implied.iter().map(|&Implication { kind, edge, added }| {
+        let ended = self.endings.iter().flat_map(|it| it.edges(before.view(), after.view()));
+        let ended = ended.map(|edge| Implication {
+            kind: kind_in(before.view(), edge),
+            edge,
+            added: false,
+        });
+        let implied = self.implied.iter().copied().chain(ended);
+        let facts = implied.map(|Implication { kind, edge, added }| {
             let view = if added { after } else { before }.view();
             let place = |(space, id)| {
                 *places.entry((space, id, added)).or_insert_with(|| {
@@ -109,12 +147,16 @@ impl Effects {
 
     /// Whether the position had no change, and added and removed no fact.
     pub fn is_empty(&self) -> bool {
-        self.effective.is_empty() && self.implied.is_empty()
+        self.effective.is_empty() && !self.implies_any()
+    }
+
+    pub(crate) fn implies_any(&self) -> bool {
+        !self.implied.is_empty() || !self.endings.is_empty()
     }
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.effective.len() + size_of_val(&self.implied[..])
+        self.effective.len() + size_of_val(&self.implied[..]) + size_of_val(&self.endings[..])
     }
 }
 
@@ -185,6 +227,14 @@ pub(crate) fn kind_of(edge: Edge) -> Option<FactKind> {
     KINDS.iter().find(|it| it.1 == edge.relation && !is_covering).map(|it| it.0)
 }
 
+/// The same for an edge that is a fact of `view`, where a tuple may be a tombstone.
+fn kind_in(view: View<'_>, edge: Edge) -> FactKind {
+    match kind_of(edge).expect("it is no reverse") {
+        FactKind::Tuple if view.contains(edge.tombstone()) => FactKind::Tombstone,
+        kind => kind,
+    }
+}
+
 /// A name as facts have it, in which a label lacks its NUL.
 fn public_name(view: View<'_>, space: Space, id: Id) -> String {
     let name = name_of(view, space, id);
@@ -225,11 +275,8 @@ impl Pin {
     }
 
     fn fact(&self, edge: Edge) -> Fact<String> {
-        let kind = match kind_of(edge).expect("it is no reverse") {
-            FactKind::Tuple if self.is_tombstone(edge) => FactKind::Tombstone,
-            kind => kind,
-        };
-        fact_of(kind, edge, |(space, id)| public_name(self.index.view(), space, id))
+        let view = self.index.view();
+        fact_of(kind_in(view, edge), edge, |(space, id)| public_name(view, space, id))
     }
 }
 

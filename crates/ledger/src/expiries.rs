@@ -1,16 +1,23 @@
 //! The expiry times of grants, indexed by grant and by time.
 
-use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use inforce_index::Edge;
+use imbl::{OrdMap, OrdSet};
+use inforce_index::{Deadline, Edge, Id, Relation};
+
+/// The sets that are the homes of edges which expire. A mirror or a tombstone goes with its tuple.
+pub(crate) const EXPIRING: [Relation; 3] =
+    [Relation::Grants, Relation::Objects, Relation::Usersets];
 
 /// A Unix time in milliseconds for each expiring grant. A clone shares them.
-pub(crate) type ExpiryByGrant = imbl::OrdMap<Edge, u64>;
+pub(crate) type ExpiryByGrant = OrdMap<Edge, u64>;
 
-#[derive(Default)]
+/// A grant stays here until it is removed, which for one that has ended is the sweep's work. A clone
+/// shares everything.
+#[derive(Clone, Default)]
 pub(crate) struct Expiries {
     by_grant: ExpiryByGrant,
-    by_time: BTreeSet<(u64, Edge)>,
+    by_time: OrdSet<(u64, Edge)>,
 }
 
 impl Expiries {
@@ -25,18 +32,24 @@ impl Expiries {
             self.by_grant.remove(&grant);
             self.by_time.remove(&(old, grant));
         }
-        if let Some(new) = unix_ms {
+        if let Some(new) = unix_ms.filter(|_| EXPIRING.contains(&grant.relation)) {
             self.by_grant.insert(grant, new);
             self.by_time.insert((new, grant));
         }
     }
 
-    pub(crate) fn next(&self) -> Option<u64> {
-        self.by_time.first().map(|&(unix_ms, _)| unix_ms)
+    /// The first time that `clock` has not reached.
+    pub(crate) fn next(&self, clock: Deadline) -> Option<u64> {
+        self.from(clock.unix_ms() + 1).next().map(|&(unix_ms, _)| unix_ms)
     }
 
-    /// The grants whose time has come, the most overdue first.
-    pub(crate) fn due(&self, unix_ms: u64) -> impl Iterator<Item = Edge> {
-        self.by_time.iter().take_while(move |&&(time, _)| time <= unix_ms).map(|&(_, grant)| grant)
+    /// The grants that expire within these Unix times, the earliest first.
+    pub(crate) fn within(&self, times: RangeInclusive<u64>) -> impl Iterator<Item = Edge> {
+        let onward = self.from(*times.start());
+        onward.take_while(move |(time, _)| times.contains(time)).map(|&(_, grant)| grant)
+    }
+
+    fn from(&self, unix_ms: u64) -> impl Iterator<Item = &(u64, Edge)> {
+        self.by_time.range((unix_ms, Edge::grant(Id(0), Id(0), Id(0)))..)
     }
 }

@@ -1,11 +1,10 @@
 //! The `Ledger` state machine, and how a log entry changes it: apply, refuse or expire.
 
 use std::io::{self, Read};
+use std::num::NonZeroUsize;
 use std::thread;
 
-use inforce_api::{MAX_REQUEST_BYTES, Name};
-use inforce_index::relate::plan;
-use inforce_index::{Delta, Edge, Relation, Space, Verdict, View, WriteError, Writer};
+use inforce_index::{Delta, Edge, Space, Verdict, View, WriteError, Writer};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -22,16 +21,6 @@ use crate::search_cache::SearchCache;
 use crate::snapshot::OwnPart;
 use crate::stores::Stores;
 use crate::{Effects, Hazard, Objection, Pin, Snapshot};
-
-/// The grants that expire at one position. Their names then fit in a request however long they are,
-/// which bounds the audit entry that every watcher reads.
-pub(crate) const MAX_EXPIRIES: usize = MAX_REQUEST_BYTES / (3 * Name::MAX_BYTES);
-
-/// What removing `edge` counts towards [`MAX_EXPIRIES`]. Each piece of a tuple's context is a name.
-pub(crate) fn removal_weight(view: View<'_>, edge: Edge) -> usize {
-    let terms = edge.mirrored().and_then(|_| view.id(Space::Action, &plan::terms_name(edge)));
-    1 + terms.map_or(0, |record| view.edges(Relation::Text, record).count() / 3)
-}
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -242,21 +231,22 @@ impl Ledger {
 
     /// The Unix time, in milliseconds, of the first expiry that has not been applied.
     pub fn next_expiry(&self) -> Option<u64> {
-        self.expiries.next()
+        self.expiries.next(self.index.view().clock())
     }
 
-    /// Revokes the grants that are due at `unix_ms`, but no more than one request could.
+    /// Revokes all the grants that are due at `unix_ms`.
     pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
         self.pass(position);
-        let (view, mut weight) = (self.index.view(), 0);
-        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
-        let fits = |&grant: &Edge| {
-            weight += removal_weight(view, grant);
-            weight <= MAX_EXPIRIES
-        };
-        self.expiries.due(unix_ms).take_while(fits).for_each(|grant| batch.remove(grant));
+        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
+        batch.expire(&self.expiries, unix_ms);
         let finished = batch.finish(&mut self.expiries);
         self.publish(finished)
+    }
+
+    /// Has each entry remove at most `limit` edges unasked, and leave more to the [sweep](Self::sweep),
+    /// so that a test's small removals go the way of large ones. Snapshots keep the limit.
+    pub fn limit_removals(&mut self, limit: NonZeroUsize) {
+        self.stores.remains.limit = limit.get();
     }
 
     /// What the last position added and removed. It can be taken once.
@@ -303,7 +293,7 @@ impl Ledger {
     }
 
     pub(crate) fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
-        let before = (!effects.implied.is_empty()).then(|| self.index.pin());
+        let before = effects.implies_any().then(|| self.index.pin());
         if !delta.is_empty() {
             self.index.apply(&delta.encode(), self.position)?;
             self.reverse.follow(&delta)?;

@@ -98,6 +98,7 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         | Relation::Shares
         | Relation::Tombstones => &[Subject, Action, Subject],
         Relation::Plan => &[Action],
+        Relation::Clock => &[],
         Relation::Text => &[Action, Action],
     };
     // The target of a text's edge is only a number.

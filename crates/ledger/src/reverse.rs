@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use inforce_index::{Delta, Edge, Pinned, WriteError, Writer, read_snapshot};
+use inforce_index::{Deadline, Delta, Edge, Pinned, WriteError, Writer, read_snapshot};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -25,7 +25,7 @@ pub(crate) struct Reverse(Mutex<Lagging>);
 #[derive(Default)]
 struct Lagging {
     /// Forward edges that the region has not been told of, oldest first.
-    backlog: Vec<(Edge, bool)>,
+    backlog: Vec<(Edge, Option<Deadline>)>,
     /// `None` while the thread in `working` owns it.
     writer: Option<Writer>,
     working: Option<JoinHandle<Result<Writer, WriteError>>>,
@@ -68,7 +68,7 @@ impl Reverse {
     /// Waits only if the thread has not finished the last backlog yet.
     pub(crate) fn follow(&mut self, delta: &Delta) -> Result<(), WriteError> {
         let this = self.0.get_mut();
-        this.backlog.extend(delta.edges());
+        this.backlog.extend(delta.assignments());
         this.loading &= this.working.as_ref().is_some_and(|thread| !thread.is_finished());
         if this.backlog.len() >= BACKLOG && !this.loading {
             let (writer, backlog) = (this.take_writer()?, std::mem::take(&mut this.backlog));
@@ -134,10 +134,10 @@ fn spawn<T: Send + 'static>(
 }
 
 /// The region counts its own batches, since one may span many positions of the log.
-fn apply(mut writer: Writer, backlog: Vec<(Edge, bool)>) -> Result<Writer, WriteError> {
+fn apply(mut writer: Writer, backlog: Vec<(Edge, Option<Deadline>)>) -> Result<Writer, WriteError> {
     let mut delta = Delta::default();
-    for (edge, present) in backlog {
-        edge.reversed().inspect(|&reversed| delta.set_edge(reversed, present));
+    for (edge, deadline) in backlog {
+        edge.reversed().inspect(|&reversed| delta.assign(reversed, deadline));
     }
     writer.apply(&delta.encode(), writer.position().next())?;
     Ok(writer)

@@ -5,22 +5,20 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use inforce_index::{Edge, Id, Relation};
+use inforce_index::{Edge, Id};
 use inforce_protocol::Position;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::LogClock;
-use crate::expiries::Expiries;
+use crate::expiries::{EXPIRING, Expiries};
 use crate::idempotency::Attempts;
 use crate::names::Mentions;
 use crate::pin::{Pin, io_error};
 use crate::stores::Stores;
 
-const TAG: &[u8; 8] = b"ledger\0\x05";
-/// The sets that can hold an edge which expires. Each has a list of its own.
-const EXPIRING: [Relation; 3] = [Relation::Grants, Relation::Objects, Relation::Usersets];
+const TAG: &[u8; 8] = b"ledger\0\x06";
 const ITEMS_PER_FRAME: usize = 4_096;
 const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 

@@ -33,6 +33,7 @@ pub use self::pages::{Selection, TupleCursor};
 pub(crate) use self::queries::from_user;
 use self::sweep::Sweep;
 pub use self::tuple::StoredTuple;
+use crate::batch::Remains;
 use crate::{Fact, Op, Request, TupleKey};
 
 /// The most stores of a cluster.
@@ -68,6 +69,7 @@ pub(crate) struct Stores {
     /// By the id of their records.
     pub(crate) labels: OrdMap<u32, Label>,
     pub(crate) sweep: Sweep,
+    pub(crate) remains: Remains,
     pub(crate) models_written: u64,
     /// By the id of their stores.
     pub(crate) bindings: OrdMap<String, Binding>,

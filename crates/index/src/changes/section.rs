@@ -1,9 +1,9 @@
 //! Reading one section of an encoded delta, a stretch at a time.
 
-use super::{Change, Part};
-use crate::delta::FIRST_RELATION_TAG;
+use super::{Assignment, Change, Part};
+use crate::delta::{ABSENT, FIRST_RELATION_TAG, KIND_BITS, LASTING, UNTIL};
 use crate::edge::Key;
-use crate::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
+use crate::{Deadline, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 
 /// What is left of a run of changes to one part of one space's records, in ascending order.
 #[derive(Clone, Copy)]
@@ -57,33 +57,42 @@ impl<'a> Section<'a> {
                 (section.owner, section.to, section.least) = (owner, Id(0), 0);
             }
             (section.input, section.unread) = (input, section.unread - 1);
-            let (key, present) = match section.part {
+            let (key, assignment) = match section.part {
                 Part::Name => section.read_name()?,
                 Part::Set(relation) => section.read_edge(relation)?,
             };
-            take(Change { owner, part: section.part, key, present });
+            take(Change { owner, part: section.part, key, assignment });
         }
         *self = section;
         Some(())
     }
 
     #[inline(always)]
-    fn read_name(&mut self) -> Option<(Key, bool)> {
+    fn read_name(&mut self) -> Option<(Key, Assignment)> {
         let length = self.input.number()?;
         let whereabouts = Key((self.input.0.len() as u64) << u16::BITS | u64::from(length));
         self.input.0.split_off(..length as usize)?;
         let is_first = std::mem::replace(&mut self.least, 1) == 0;
-        (is_first && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, length > 0))
+        let named = Assignment::Until(Deadline::NEVER);
+        (is_first && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, named))
     }
 
     #[inline(always)]
-    fn read_edge(&mut self, relation: Relation) -> Option<(Key, bool)> {
+    fn read_edge(&mut self, relation: Relation) -> Option<(Key, Assignment)> {
         self.to = self.input.id_after(self.to)?;
         let flagged = self.input.number()?;
-        let edge = Edge { relation, from: self.owner, to: self.to, action: Id(flagged >> 1) };
+        let action = Id(flagged >> KIND_BITS);
+        let edge = Edge { relation, from: self.owner, to: self.to, action };
         let key = ((edge.to.0 | edge.action.0) < Id::LIMIT).then(|| edge.key())?;
         let ascends = std::mem::replace(&mut self.least, key.0 + 1) <= key.0;
-        ascends.then_some((key, flagged & 1 == 1))
+        let assignment = match flagged % (1 << KIND_BITS) {
+            ABSENT => Assignment::Absent,
+            LASTING => Assignment::Until(Deadline::NEVER),
+            UNTIL => Assignment::Until(self.input.deadline()?),
+            // Nothing may come before it in its section.
+            _ => (key == Key::FIRST).then_some(Assignment::EndSet)?,
+        };
+        ascends.then_some((key, assignment))
     }
 }
 
@@ -108,6 +117,12 @@ impl Input<'_> {
             }
         }
         None
+    }
+
+    fn deadline(&mut self) -> Option<Deadline> {
+        let high = self.number()?;
+        let low = self.number()?;
+        Some(Deadline::at(u64::from(high) << u32::BITS | u64::from(low)))
     }
 
     #[inline(always)]

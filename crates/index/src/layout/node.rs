@@ -3,15 +3,18 @@
 //! A leaf packs its keys with no more bits than its largest target and action need, which comes to
 //! three bytes a grant among a million resources. A branch has two words for each child: the
 //! child's first key, and its address.
+//!
+//! If any entry has a [`Deadline`], a word follows with a bit for each that has, and then a word for
+//! each of those deadlines.
 
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::Address;
 use crate::region::word::Word;
-use crate::{Id, Relation};
+use crate::{Deadline, Id, Relation};
 
 /// Small enough that changing one key of a huge set copies little.
-const MAX_KEYS: usize = 64;
+const MAX_KEYS: usize = u64::BITS as usize;
 const MAX_CHILDREN: usize = 24;
 
 /// More than the largest region could fill.
@@ -29,6 +32,15 @@ pub(crate) const fn capacity(height: u8) -> usize {
 pub(crate) struct Entry {
     pub(crate) key: Key,
     pub(crate) child: Address,
+    pub(crate) deadline: Deadline,
+}
+
+impl Entry {
+    /// The same, ending no later than `limit`.
+    #[inline]
+    pub(crate) fn until(self, limit: Deadline) -> Self {
+        Self { deadline: self.deadline.min(limit), ..self }
+    }
 }
 
 /// What a node's first word says.
@@ -39,28 +51,36 @@ pub(crate) struct Shape {
     count: u8,
     to_bits: u8,
     action_bits: u8,
+    /// How many entries have a deadline.
+    deadlines: u8,
 }
 
 impl Shape {
     #[inline]
     pub(crate) fn from_word(word: u64) -> Result<Self, Damaged> {
-        let [relation, height, count, to_bits, action_bits, ..] = word.to_le_bytes();
+        let [relation, height, count, to_bits, action_bits, deadlines, ..] = word.to_le_bytes();
         let relation = *Relation::ALL.get(usize::from(relation)).ok_or(Damaged)?;
         let valid = height <= MAX_HEIGHT
             && (1..=capacity(height)).contains(&usize::from(count))
             && (1..=MAX_ID_BITS).contains(&to_bits)
             && action_bits <= MAX_ID_BITS;
-        valid.then_some(Self { relation, height, count, to_bits, action_bits }).ok_or(Damaged)
+        let shape = Self { relation, height, count, to_bits, action_bits, deadlines };
+        valid.then_some(shape).ok_or(Damaged)
     }
 
     pub(crate) fn to_word(self) -> u64 {
-        let Self { relation, height, count, to_bits, action_bits } = self;
-        u64::from_le_bytes([relation as u8, height, count, to_bits, action_bits, 0, 0, 0])
+        let Self { relation, height, count, to_bits, action_bits, deadlines } = self;
+        u64::from_le_bytes([relation as u8, height, count, to_bits, action_bits, deadlines, 0, 0])
     }
 
     /// How many words follow the shape.
     #[inline]
     pub(crate) fn payload_words(self) -> usize {
+        self.key_words() + usize::from(self.deadlines > 0) + usize::from(self.deadlines)
+    }
+
+    #[inline]
+    fn key_words(self) -> usize {
         let count = usize::from(self.count);
         if self.height == 0 { (count * self.key_bits()).div_ceil(64) } else { 2 * count }
     }
@@ -68,6 +88,14 @@ impl Shape {
     /// The first key of a leaf whose payload starts with `word`.
     pub(crate) fn first_key(self, word: u64) -> Key {
         self.unpack(word)
+    }
+
+    /// When the last key ends, of a leaf that has this `payload`.
+    pub(crate) fn last_deadline(self, payload: &[u64]) -> Deadline {
+        if self.deadlines < self.count {
+            return Deadline::NEVER;
+        }
+        Deadline::at(payload[self.key_words() + 1..].iter().copied().fold(0, u64::max))
     }
 
     #[inline]
@@ -119,7 +147,21 @@ impl<'a> Node<'a> {
     #[inline]
     pub(crate) fn entry(self, nth: usize) -> Entry {
         let child = if self.shape.height > 0 { self.payload[2 * nth + 1].get() } else { 0 };
-        Entry { key: self.key(nth), child: child as Address }
+        Entry { key: self.key(nth), child: child as Address, deadline: self.deadline(nth) }
+    }
+
+    #[inline]
+    fn deadline(self, nth: usize) -> Deadline {
+        if self.shape.deadlines == 0 {
+            return Deadline::NEVER;
+        }
+        let words = &self.payload[self.shape.key_words()..];
+        let having = words[0].get();
+        if having >> nth & 1 == 0 {
+            return Deadline::NEVER;
+        }
+        let earlier = (having & ((1 << nth) - 1)).count_ones() as usize;
+        words.get(1 + earlier).map_or(Deadline::ENDED, |word| Deadline::at(word.get()))
     }
 
     pub(crate) fn entries(self) -> impl Iterator<Item = Entry> {
@@ -150,15 +192,26 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
     let used = Key(entries.iter().fold(0, |used, entry| used | entry.key.0));
     let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
     let (to_bits, action_bits) = (bits(used.to()).max(1), bits(used.action()));
-    let shape = Shape { relation, height, count: entries.len() as u8, to_bits, action_bits };
+    let ending = entries.iter().enumerate().filter(|(_, entry)| entry.deadline != Deadline::NEVER);
+    let count = entries.len() as u8;
+    let deadlines = ending.clone().count() as u8;
+    let shape = Shape { relation, height, count, to_bits, action_bits, deadlines };
     out.push(shape.to_word());
     if height > 0 {
         out.extend(entries.iter().flat_map(|entry| [entry.key.0, u64::from(entry.child)]));
-        return;
+    } else {
+        pack_keys(shape, entries, out);
     }
+    if deadlines > 0 {
+        out.push(ending.clone().map(|(nth, _)| 1 << nth).sum());
+        out.extend(ending.map(|(_, entry)| entry.deadline.unix_ms()));
+    }
+}
+
+fn pack_keys(shape: Shape, entries: &[Entry], out: &mut Vec<u64>) {
     let (mut word, mut filled) = (0, 0);
     for Entry { key, .. } in entries {
-        let packed = u64::from(key.to().0) << action_bits | u64::from(key.action().0);
+        let packed = u64::from(key.to().0) << shape.action_bits | u64::from(key.action().0);
         word |= packed << filled;
         filled += shape.key_bits();
         if filled >= 64 {

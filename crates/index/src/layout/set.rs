@@ -2,9 +2,15 @@
 //!
 //! A set is a B-tree whose root lies in its owner's record. Nearly every set is a single leaf, and
 //! is read with the record at no further cache miss.
+//!
+//! A key ends at the earliest [`Deadline`] on the path to it, and a branch's deadline for a child is
+//! exactly that of the last key under it to end. So a writer ends a whole set by rewriting its root,
+//! and a reader passes over any number of ended keys without visiting them.
 
 use super::block::{self, Kind};
-use super::node::Node;
+use super::node::{Entry, Node};
+use super::state::State;
+use crate::Deadline;
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::{Address, Region};
@@ -16,50 +22,111 @@ pub(crate) fn child(region: &Region, at: Address, above: u8) -> Result<Node<'_>,
     if node.shape.height + 1 == above { Ok(node) } else { Err(Damaged) }
 }
 
-/// The leaf in which `key` belongs, and the first key of the leaf after it, if there is one.
-#[inline]
-pub(crate) fn leaf_for<'a>(
-    region: &'a Region,
-    root: Node<'a>,
-    key: Key,
-) -> Result<(Node<'a>, Option<Key>), Damaged> {
-    let (mut node, mut following) = (root, None);
-    while node.shape.height > 0 {
-        let nth = node.partition_point(|first| first <= key).saturating_sub(1);
-        if nth + 1 < node.len() {
-            following = Some(node.key(nth + 1));
+/// A leaf, and what the path to it says.
+#[derive(Clone, Copy)]
+pub(crate) struct Leaf<'a> {
+    pub(crate) node: Node<'a>,
+    /// The earliest deadline on that path.
+    pub(crate) limit: Deadline,
+    /// The first key of the leaf after it, if there is one.
+    pub(crate) following: Option<Key>,
+}
+
+impl<'a> Leaf<'a> {
+    /// The leaf in which `key` belongs.
+    #[inline]
+    pub(crate) fn of(region: &'a Region, root: Node<'a>, key: Key) -> Result<Self, Damaged> {
+        let mut leaf = Self { node: root, limit: Deadline::NEVER, following: None };
+        while leaf.node.shape.height > 0 {
+            let branch = leaf.node;
+            let nth = branch.partition_point(|first| first <= key).saturating_sub(1);
+            if nth + 1 < branch.len() {
+                leaf.following = Some(branch.key(nth + 1));
+            }
+            let entry = branch.entry(nth);
+            leaf.limit = leaf.limit.min(entry.deadline);
+            leaf.node = child(region, entry.child, branch.shape.height)?;
         }
-        node = child(region, node.entry(nth).child, node.shape.height)?;
+        // Keys rise from leaf to leaf, so no scan can loop.
+        if leaf.following.is_some_and(|next| next <= key) { Err(Damaged) } else { Ok(leaf) }
     }
-    // Keys rise from leaf to leaf, so no scan can loop.
-    if following.is_some_and(|next| next <= key) { Err(Damaged) } else { Ok((node, following)) }
 }
 
 /// The keys of a set in ascending order, from a given one on.
 pub(crate) struct Keys<'a> {
-    region: &'a Region,
+    state: State<'a>,
     root: Node<'a>,
-    leaf: Node<'a>,
+    leaf: Leaf<'a>,
     nth: usize,
-    following: Option<Key>,
 }
 
 impl<'a> Keys<'a> {
     #[inline(always)]
-    pub(crate) fn from(region: &'a Region, root: Node<'a>, first: Key) -> Result<Self, Damaged> {
-        let (leaf, following) = leaf_for(region, root, first)?;
-        let nth = leaf.partition_point(|key| key < first);
-        Ok(Self { region, root, leaf, nth, following })
+    pub(crate) fn from(state: State<'a>, root: Node<'a>, first: Key) -> Result<Self, Damaged> {
+        let leaf = Leaf::of(state.region, root, first)?;
+        let nth = leaf.node.partition_point(|key| key < first);
+        Ok(Self { state, root, leaf, nth })
     }
 
+    /// The next key that has not ended. Only one that has a deadline pays for a look at the clock.
     #[inline]
     pub(crate) fn next(&mut self) -> Result<Option<Key>, Damaged> {
-        if self.nth == self.leaf.len() {
-            let Some(first) = self.following else { return Ok(None) };
-            (self.leaf, self.following) = leaf_for(self.region, self.root, first)?;
+        match self.next_stored()? {
+            Some(entry) if entry.deadline != Deadline::NEVER => self.pass_ended(entry),
+            entry => Ok(entry.map(|entry| entry.key)),
+        }
+    }
+
+    /// The next key, whether it has ended or not.
+    #[inline]
+    pub(crate) fn next_stored(&mut self) -> Result<Option<Entry>, Damaged> {
+        if self.nth == self.leaf.node.len() {
+            let Some(first) = self.leaf.following else { return Ok(None) };
+            self.leaf = Leaf::of(self.state.region, self.root, first)?;
             self.nth = 0;
         }
         self.nth += 1;
-        Ok(Some(self.leaf.key(self.nth - 1)))
+        Ok(Some(self.leaf.node.entry(self.nth - 1).until(self.leaf.limit)))
+    }
+
+    /// The key of `entry`, which was read last, or else the next that has not ended.
+    #[inline(never)]
+    fn pass_ended(&mut self, entry: Entry) -> Result<Option<Key>, Damaged> {
+        let clock = self.state.clock()?;
+        if entry.deadline.is_after(clock) {
+            return Ok(Some(entry.key));
+        }
+        let Some(key) = first_live(self.state.region, self.root, entry.key, clock)? else {
+            self.leaf.following = None;
+            self.nth = self.leaf.node.len();
+            return Ok(None);
+        };
+        *self = Self::from(self.state, self.root, key)?;
+        // Keys rise, so no scan can loop.
+        let is_found = self.next_stored()?.is_some_and(|it| it.key == key && key > entry.key);
+        if is_found { Ok(Some(key)) } else { Err(Damaged) }
+    }
+}
+
+/// The first key under `node`, from `first` on, that has not ended by `clock`.
+fn first_live(
+    region: &Region,
+    node: Node,
+    first: Key,
+    clock: Deadline,
+) -> Result<Option<Key>, Damaged> {
+    let start = node.partition_point(|key| key <= first).saturating_sub(1);
+    let onward = (start..node.len()).map(|nth| node.entry(nth));
+    let mut live = onward.filter(|entry| entry.deadline.is_after(clock));
+    if node.shape.height == 0 {
+        return Ok(live.map(|entry| entry.key).find(|&key| key >= first));
+    }
+    let search = |entry: Entry| {
+        first_live(region, child(region, entry.child, node.shape.height)?, first, clock)
+    };
+    // The live keys of one child may all come before `first`, but not those of the next.
+    match live.next().map(search).transpose()?.flatten() {
+        None => live.next().map(|entry| search(entry)?.ok_or(Damaged)).transpose(),
+        found => Ok(found),
     }
 }

@@ -11,7 +11,7 @@ use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::header::Header;
 use crate::region::{Address, Region};
-use crate::{Id, Relation, Space};
+use crate::{Deadline, Edge, Id, Relation, Space};
 
 /// What it reads is right for as long as the horizon has not passed its position.
 #[derive(Clone, Copy)]
@@ -110,7 +110,7 @@ impl<'a> State<'a> {
         first: Key,
     ) -> Result<Option<Keys<'a>>, Damaged> {
         let Some(root) = record.set(relation)? else { return Ok(None) };
-        Ok(Some(Keys::from(self.region, root, first)?))
+        Ok(Some(Keys::from(self, root, first)?))
     }
 
     /// The first of those keys.
@@ -122,6 +122,14 @@ impl<'a> State<'a> {
         first: Key,
     ) -> Result<Option<Key>, Damaged> {
         self.keys(record, relation, first)?.map_or(Ok(None), |mut keys| keys.next())
+    }
+
+    /// The time up to which edges have ended. It is the deadline of [`Edge::CLOCK`].
+    pub(crate) fn clock(self) -> Result<Deadline, Damaged> {
+        let Edge { relation, from, .. } = Edge::CLOCK;
+        let record = self.record(relation.space(), from)?;
+        let root = record.map(|record| record.set(relation)).transpose()?.flatten();
+        Ok(root.map_or(Deadline::ENDED, |root| root.entry(0).deadline))
     }
 
     #[inline]

@@ -31,7 +31,8 @@ pub fn read<S: Source>(source: &S, name: &str) -> Result<Option<String>, Damaged
     let (mut text, mut piece) = (Vec::new(), Vec::new());
     for nth in 0..MAX_PIECES {
         let Some(found) = source.seek(record, edge(owner, nth, Id(0)))? else {
-            return String::from_utf8(text).map(Some).map_err(|_| Damaged);
+            // A record keeps its name for as long as it stores pieces that have ended.
+            return (nth > 0).then(|| String::from_utf8(text).map_err(|_| Damaged)).transpose();
         };
         source.copy_name(source.record(Space::Action, found.action)?, &mut piece);
         text.extend_from_slice(piece.strip_prefix(PREFIX.as_bytes()).ok_or(Damaged)?);

@@ -14,7 +14,7 @@ type Bytes = [u8; 8];
 const MAGIC: Bytes = *b"inforceS";
 
 /// Changes with anything that would make one release misread another's snapshot.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 
 /// A frame is sent once it has this many words, which still fit in a core's own cache.
 const FULL_WORDS: usize = 1 << 14;

@@ -138,7 +138,8 @@ impl<R: Read> Loader<'_, R> {
             }
             let leaf = &self.body[start..];
             let child = self.batch.heap.put(self.batch.region, Kind::Node, leaf)?;
-            leaves.push(Entry { key: shape.first_key(leaf[1]), child });
+            let deadline = shape.last_deadline(&leaf[1..]);
+            leaves.push(Entry { key: shape.first_key(leaf[1]), child, deadline });
             self.body.truncate(start);
             if !more {
                 let (batch, levels) = (&mut self.batch, &mut Levels::default());

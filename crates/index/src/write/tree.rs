@@ -5,12 +5,12 @@
 //! that one step.
 
 use super::Batch;
-use crate::changes::Change;
+use crate::changes::{Assignment, Change};
 use crate::layout::block::{self, Kind};
 use crate::layout::node::{self, Entry, Node, capacity};
 use crate::layout::set;
 use crate::layout::tables::Extent;
-use crate::{Relation, WriteError};
+use crate::{Deadline, Relation, WriteError};
 
 /// Fewer entries than this fraction of a node take in their neighbour instead of standing alone.
 const MIN_FILL_DIVISOR: usize = 4;
@@ -48,8 +48,12 @@ impl<'b> Tree<'_, 'b> {
         changes: &[Change],
         out: &mut Vec<u64>,
     ) -> Result<(), WriteError> {
+        let (limit, changes) = match changes {
+            [Change { assignment: Assignment::EndSet, .. }, later @ ..] => (Deadline::ENDED, later),
+            _ => (Deadline::NEVER, changes),
+        };
         match root {
-            Some(root) => self.pour(root, changes)?,
+            Some(root) => self.pour(root, limit, changes)?,
             None => merge(std::iter::empty(), changes, self.levels.at(0)),
         }
         self.finish(root.map_or(0, |root| root.shape.height), out)
@@ -61,11 +65,17 @@ impl<'b> Tree<'_, 'b> {
         self.finish(1, out)
     }
 
-    /// Adds what `node` holds after `changes` to the loose entries of its height.
-    fn pour(&mut self, node: Node<'b>, mut changes: &[Change]) -> Result<(), WriteError> {
+    /// Adds what `node` holds after `changes` to the loose entries of its height. Its old keys end no
+    /// later than `limit`, which each entry takes with it, so that a new key beside it is not limited.
+    fn pour(
+        &mut self,
+        node: Node<'b>,
+        limit: Deadline,
+        mut changes: &[Change],
+    ) -> Result<(), WriteError> {
         let height = node.shape.height;
         let Some(below) = height.checked_sub(1) else {
-            merge(node.entries(), changes, self.levels.at(0));
+            merge(node.entries().map(|entry| entry.until(limit)), changes, self.levels.at(0));
             return Ok(());
         };
         for nth in 0..node.len() {
@@ -77,13 +87,14 @@ impl<'b> Tree<'_, 'b> {
             };
             let (own, later) = changes.split_at(count);
             changes = later;
+            let entry = node.entry(nth).until(limit);
             let too_few = 1..capacity(below) / MIN_FILL_DIVISOR;
             if own.is_empty() && !too_few.contains(&self.levels.at(below).len()) {
                 self.cut(below)?;
-                self.levels.at(height).push(node.entry(nth));
+                self.levels.at(height).push(entry);
             } else {
-                let child = self.retire(node.entry(nth), height)?;
-                self.pour(child, own)?;
+                let child = self.retire(entry, height)?;
+                self.pour(child, entry.deadline, own)?;
             }
         }
         self.cut(below)
@@ -101,7 +112,8 @@ impl<'b> Tree<'_, 'b> {
             self.levels.body.clear();
             node::encode(self.relation, height, entries, &mut self.levels.body);
             let child = self.batch.heap.put(self.batch.region, Kind::Node, &self.levels.body)?;
-            self.levels.at(height + 1).push(Entry { key: entries[0].key, child });
+            let deadline = entries.iter().map(|it| it.deadline).fold(Deadline::ENDED, Ord::max);
+            self.levels.at(height + 1).push(Entry { key: entries[0].key, child, deadline });
         }
         loose.clear();
         *self.levels.at(height) = loose;
@@ -120,7 +132,7 @@ impl<'b> Tree<'_, 'b> {
             self.levels.at(height).clear();
             let child = self.retire(only, height)?;
             height -= 1;
-            self.levels.at(height).extend(child.entries());
+            self.levels.at(height).extend(child.entries().map(|entry| entry.until(only.deadline)));
         }
         let loose = self.levels.at(height);
         if !loose.is_empty() {
@@ -141,7 +153,10 @@ impl<'b> Tree<'_, 'b> {
 
 /// Appends the keys of a leaf as they are after `changes`.
 fn merge(old: impl Iterator<Item = Entry>, mut changes: &[Change], out: &mut Vec<Entry>) {
-    let added = |change: &Change| change.present.then_some(Entry { key: change.key, child: 0 });
+    let added = |change: &Change| match change.assignment {
+        Assignment::Until(deadline) => Some(Entry { key: change.key, child: 0, deadline }),
+        Assignment::Absent | Assignment::EndSet => None,
+    };
     for entry in old {
         let mut replaced = false;
         while let [change, later @ ..] = changes

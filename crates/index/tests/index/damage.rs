@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use inforce_index::{OpenError, ReadError, Reader, Writer, boottime};
+use inforce_index::{Delta, OpenError, ReadError, Reader, Writer, boottime};
 use rand::RngExt;
 
 use crate::history::History;
@@ -22,10 +22,18 @@ struct Victim {
 
 impl Victim {
     fn new(seed: u64) -> Self {
+        Self::after(seed, |_| Delta::default())
+    }
+
+    fn after(seed: u64, last_step: fn(&mut History) -> Delta) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let place = folder.path().join("cache");
         let (mut history, mut writer) = (History::new(seed), open_writer(Some(&place)));
         (0..50).for_each(|_| apply(&mut writer, &history.step()));
+        let last = last_step(&mut history);
+        if !last.is_empty() {
+            apply(&mut writer, &last);
+        }
         let questions = (0..60).map(|_| {
             let question = history.question();
             let allowed = history.model.allows(question.each_ref().map(String::as_str));
@@ -75,9 +83,18 @@ impl Victim {
 
 #[test]
 fn random_damage_never_allows_or_denies_wrongly() {
+    damage_at_random(Victim::new);
+}
+
+#[test]
+fn random_damage_neither_revives_a_grant_that_has_ended_nor_ends_one() {
+    damage_at_random(|seed| Victim::after(seed, History::end_some));
+}
+
+fn damage_at_random(victim: fn(u64) -> Victim) {
     let mut refusals = 0;
     for seed in 0..10 {
-        let mut victim = Victim::new(seed);
+        let mut victim = victim(seed);
         let reader = Reader::open(&victim.place).unwrap();
         for _ in 0..3_000 {
             let (offset, bytes) = victim.any_damage();

@@ -1,6 +1,6 @@
 //! Random histories such as a node would write: every kind of edge, and ids and names reused.
 
-use inforce_index::{Delta, Edge, Id, MAX_NAME_BYTES, Relation, Space};
+use inforce_index::{Deadline, Delta, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -39,6 +39,23 @@ impl History {
             }
         }
         std::mem::take(&mut self.delta)
+    }
+
+    /// A delta that ends one set and some scattered grants, and gives others a later deadline.
+    pub(crate) fn end_some(&mut self) -> Delta {
+        let mut delta = Delta::default();
+        let emptied = self.id(Space::Subject);
+        delta.merge(std::mem::take(&mut self.delta));
+        delta.set_clock(Deadline::at(5));
+        self.model.edges.retain(|&edge| {
+            let time = self.random.random_range(4..8);
+            if edge.relation == Relation::Grants && time < 7 {
+                delta.assign(edge, Some(Deadline::at(time)));
+            }
+            edge.relation != Relation::Grants || (time > 5 && edge.from != emptied)
+        });
+        delta.end_set(Relation::Grants, emptied);
+        delta
     }
 
     pub(crate) fn question(&mut self) -> [String; 3] {

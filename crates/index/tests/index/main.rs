@@ -2,6 +2,7 @@
 
 mod damage;
 mod decoders;
+mod endings;
 mod fork;
 mod history;
 mod lifecycle;

@@ -1,6 +1,6 @@
 //! Checks through very deep and very wide hierarchies.
 
-use inforce_index::{Delta, Edge, Id, Relation, Space};
+use inforce_index::{Deadline, Delta, Edge, Id, Relation, Space};
 
 use crate::{ANA_READS_CHART, ana_reads_chart, apply, check, open_writer};
 
@@ -30,7 +30,7 @@ fn a_cycle_of_any_length_is_walked_to_its_end() {
             assert_eq!(writer.view().reach(relation, Id(0)).len(), length as usize);
 
             let last = Edge::link(relation, Id(length - 2), Id(length - 1));
-            apply(&mut writer, &Delta::from_iter([(last, false)]));
+            apply(&mut writer, &Delta::from_iter([(last, None)]));
             assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(false));
         }
     }
@@ -49,10 +49,10 @@ fn among_ten_thousand_roles_only_those_that_include_the_action_allow_it() {
     let mut writer = open_writer(None);
     apply(&mut writer, &delta);
     for held in [0, 1, WIDE, head, chief, clerk, file] {
-        let grant = |present| Delta::from_iter([(Edge::grant(Id(0), Id(held), Id(0)), present)]);
-        apply(&mut writer, &grant(true));
+        let grant = |until| Delta::from_iter([(Edge::grant(Id(0), Id(held), Id(0)), until)]);
+        apply(&mut writer, &grant(Some(Deadline::NEVER)));
         assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(held < clerk), "{held}");
-        apply(&mut writer, &grant(false));
+        apply(&mut writer, &grant(None));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::relate::{Terms, text};
-use inforce_index::{Id, Space};
+use inforce_index::{Id, Relation, Space};
 use inforce_model::Plan;
 
 use super::{Batch, Presence, Step, keep_the_last};
@@ -40,7 +40,9 @@ impl Batch<'_> {
                 continue;
             }
             let record = plan::terms_name(edge);
-            self.view.id(Space::Action, &record).map(|old| self.erase(old));
+            if let Some(old) = self.view.id(Space::Action, &record) {
+                self.empty(Relation::Text, old);
+            }
             if let Some(&(name, context)) = self.terms.get(&edge)
                 && outcome != Presence::Absent
             {

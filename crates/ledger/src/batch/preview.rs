@@ -1,6 +1,7 @@
 //! Ends a batch without committing it, so that a receipt reads the very steps that the ledger takes.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use inforce_index::relate::Terms;
@@ -18,6 +19,8 @@ pub(crate) struct Preview<'a> {
     pub(crate) asked: Vec<Step>,
     /// The last step on each edge, with mirrors and terms, sorted by edge.
     pub(crate) last: Vec<Step>,
+    /// The sets whose old edges are all gone, though `last` does not list them.
+    pub(crate) ended_sets: BTreeMap<(Relation, Id), u32>,
     /// For each change, whether it altered anything when its turn came.
     pub(crate) altered: Vec<bool>,
     /// Names that the state does not have yet.
@@ -33,21 +36,24 @@ impl<'a> Batch<'a> {
         let altered = self.altered(ops, expiries);
         let mut last = self.last_steps();
         last.sort_by_key(|step| step.edge);
-        let Self { stores, fresh, offboarded, .. } = self;
-        Preview { stores, asked, last, altered, fresh, offboarded }
+        let Self { stores, fresh, offboarded, ended_sets, .. } = self;
+        Preview { stores, asked, last, ended_sets, altered, fresh, offboarded }
     }
 
     /// Replays the steps on each edge. Of one change's steps on an edge, only the last counts.
     fn altered(&mut self, ops: &[Op<'_>], expiries: &ExpiryByGrant) -> Vec<bool> {
-        self.steps.sort_by_key(|step| step.edge);
+        self.spell_out_endings();
+        // What no change asked for came first.
+        self.steps.sort_by_key(|step| (step.edge, step.change != UNASKED, step.change));
         let mut altered = vec![false; ops.len()];
-        let mut exists = self.view.contains_each();
+        let mut stored = self.view.deadlines();
         let by_edge = self.steps.chunk_by(|one, other| one.edge == other.edge);
         let owner = |steps: &&[Step]| (steps[0].edge.relation.space(), steps[0].edge.from);
         for steps in crate::pin::prefetched(self.view, by_edge, owner) {
             let edge = steps[0].edge;
-            let mut presence = Presence::of(exists(edge), || expiries.get(&edge).copied());
-            let mut terms = self.terms_before(edge);
+            let exists = stored(edge).is_some_and(|deadline| deadline.is_after(self.clock));
+            let mut presence = Presence::of(exists, || expiries.get(&edge).copied());
+            let mut terms = self.terms_before(edge).filter(|_| exists);
             for of_one_change in steps.chunk_by(|one, other| one.change == other.change) {
                 let Step { outcome, change, .. } = of_one_change[of_one_change.len() - 1];
                 if change == UNASKED {
@@ -69,6 +75,21 @@ impl<'a> Batch<'a> {
             }
         }
         altered
+    }
+
+    /// Gives each change that ended a set the steps that tell what it altered: one on each edge of the
+    /// set that has other steps, and one on the first that has none.
+    fn spell_out_endings(&mut self) {
+        let ender = |edge: Edge| self.ended_sets.get(&(edge.relation, edge.from)).copied();
+        let stepped = self.steps.iter().map(|step| step.edge).filter(|&it| ender(it).is_some());
+        let stepped = BTreeSet::from_iter(stepped);
+        let others = self.ended_sets.keys().filter_map(|&(relation, owner)| {
+            self.view.edges(relation, owner).find(|edge| !stepped.contains(edge))
+        });
+        let steps = stepped.iter().copied().chain(others).filter_map(|edge| {
+            Some(Step { edge, outcome: Presence::Absent, change: ender(edge)?, is_spelled: false })
+        });
+        self.steps.extend(steps);
     }
 
     /// Whether `edge` is there once that change has had its turn. The steps are sorted by edge.

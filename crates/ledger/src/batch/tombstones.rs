@@ -33,21 +33,19 @@ impl Batch<'_> {
         }
     }
 
-    /// Cancels each tombstone whose tuple will not be there. `last` has one step to an edge, sorted.
-    pub(super) fn cancel_empty_tombstones(&self, last: &mut [Step]) {
+    /// Has each tombstone last as long as its tuple, which cancels it if that will not be there.
+    /// `last` has one step to an edge, sorted.
+    pub(super) fn match_tombstones(&self, last: &mut [Step]) {
         for place in 0..last.len() {
             let Step { edge, outcome, .. } = last[place];
             if edge.relation != Relation::Tombstones || outcome == Presence::Absent {
                 continue;
             }
             let tuple = self.stores.tuple_of(edge);
-            let is_there = match last.binary_search_by_key(&tuple, |step| step.edge) {
-                Ok(written) => last[written].outcome != Presence::Absent,
-                Err(_) => self.view.contains(tuple),
+            last[place].outcome = match last.binary_search_by_key(&tuple, |step| step.edge) {
+                Ok(written) => last[written].outcome,
+                Err(_) => self.presence_before(tuple),
             };
-            if !is_there {
-                last[place].outcome = Presence::Absent;
-            }
         }
     }
 

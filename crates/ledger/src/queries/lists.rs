@@ -53,7 +53,8 @@ impl Pin {
     }
 
     pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
-        self.region(relation).edges(relation, from)
+        let edges = self.region(relation).edges(relation, from);
+        edges.filter(|&edge| !self.stores.remains.include(self.view(), edge))
     }
 
     pub(super) fn region(&self, relation: Relation) -> View<'_> {

@@ -27,8 +27,8 @@ pub(super) struct Overlay<'a> {
     assigned: [&'a [Step]; Relation::ALL.len()],
     /// The edges that those steps leave present, and their reverses, sorted likewise.
     added: [Vec<Edge>; Relation::ALL.len()],
-    /// Subjects whose old grants need not be read, since all of them are gone.
-    offboarded: HashSet<Id>,
+    /// The sets whose old edges need not be read, since all of them are gone.
+    emptied: HashSet<(Relation, Id)>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
     /// The most that any search is allowed.
@@ -54,7 +54,7 @@ impl<'a> Overlay<'a> {
             fresh_names: HashMap::default(),
             assigned: Default::default(),
             added: Default::default(),
-            offboarded: HashSet::default(),
+            emptied: HashSet::default(),
             steps: Cell::new(usize::MAX),
             max_steps: usize::MAX,
             terms: Err(Damaged),
@@ -73,7 +73,8 @@ impl<'a> Overlay<'a> {
             || batch.fresh.iter().map(|((space, name), &id)| (*space, Cow::as_ref(name), id));
         after.fresh_ids.extend(fresh().map(|(space, name, id)| ((space, name), id)));
         after.fresh_names.extend(fresh().map(|(space, name, id)| ((space, id), name)));
-        after.offboarded.extend(batch.offboarded.iter().map(|&(_, subject)| subject));
+        after.emptied.extend(batch.offboarded.iter().map(|&(_, it)| (Relation::Grants, it)));
+        after.emptied.extend(batch.ended_sets.keys());
         for steps in batch.last.chunk_by(|one, other| one.edge.relation == other.edge.relation) {
             after.assigned[steps[0].edge.relation as usize] = steps;
         }
@@ -131,9 +132,7 @@ impl<'a> Overlay<'a> {
         first: Edge,
         wanted: impl Fn(&Edge) -> bool + Copy,
     ) -> impl Iterator<Item = Edge> {
-        let is_emptied =
-            first.relation == Relation::Grants && self.offboarded.contains(&first.from);
-        let old = (self.step() && !is_emptied).then(|| self.old_from(first)).into_iter().flatten();
+        let old = self.step().then(|| self.old_from(first)).into_iter().flatten();
         let old = old.take_while(move |edge| wanted(edge) && self.step());
         let new = self.added_from(first).take_while(move |edge| wanted(edge) && self.step());
         old.filter(|&edge| self.is_untouched(edge)).chain(new)
@@ -177,7 +176,11 @@ impl<'a> Overlay<'a> {
 
     fn old_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
         let view = if is_in_index(first.relation) { self.before } else { self.reverse() };
-        view.edges_from(first)
+        (!self.is_emptied(first)).then(|| view.edges_from(first)).into_iter().flatten()
+    }
+
+    fn is_emptied(&self, edge: Edge) -> bool {
+        self.emptied.contains(&(edge.relation, edge.from))
     }
 
     fn added_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
@@ -189,7 +192,10 @@ impl<'a> Overlay<'a> {
     /// What the batch says of a forward edge, if anything.
     fn assignment(&self, edge: Edge) -> Option<Presence> {
         let steps = self.assigned[edge.relation as usize];
-        steps.binary_search_by_key(&edge, |step| step.edge).ok().map(|place| steps[place].outcome)
+        match steps.binary_search_by_key(&edge, |step| step.edge) {
+            Ok(place) => Some(steps[place].outcome),
+            Err(_) => self.is_emptied(edge).then_some(Presence::Absent),
+        }
     }
 
     /// Whether the batch says nothing of an edge, in either direction.

@@ -175,7 +175,8 @@ impl<'a> Paths<'a> {
         let state = self.state;
         let above = self.left_behind(Space::Resource, resource, parent);
         let holders = |on| state.reverse().edges(Relation::Holders, on);
-        let mut grants = above.into_iter().flat_map(holders).take_while(|_| state.step());
+        let grants = above.into_iter().flat_map(holders).take_while(|_| state.step());
+        let mut grants = grants.filter(|&held| !state.stores.remains.include(state.before, held));
         grants.find_map(|held| self.allowing(Edge::grant(held.to, held.action, resource)))
     }
 

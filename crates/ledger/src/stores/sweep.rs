@@ -1,7 +1,8 @@
 //! Work on every tuple of a label, a bounded piece to each log entry: removing those of a deleted
 //! store, and copying to their objects those that a new model starts to follow.
 //!
-//! It also erases the plans of retired models, and fills and empties bound relations.
+//! It also reclaims the edges that have ended, erases the plans of retired models, and fills and
+//! empties bound relations.
 //!
 //! No index lists tuples by label, so a pass reads all tuples, for many labels at once.
 
@@ -12,8 +13,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use super::{Binding, HOMES, MAX_LABELS, Mirror, Stores};
-use crate::batch::Batch;
-use crate::ledger::{MAX_EXPIRIES, removal_weight};
+use crate::batch::{Batch, MAX_REMOVALS};
 use crate::{Error, Ledger, Op};
 
 /// The records and tuples that one entry reads: a few tens of milliseconds.
@@ -52,7 +52,8 @@ impl Sweep {
             self.current.iter().for_each(|label| _ = self.waiting.remove(label));
             self.cursor = Default::default();
         }
-        let (mut found, mut reads, mut weight) = (Vec::new(), 0, 0);
+        let mut found = Vec::new();
+        let mut reads = 0;
         while self.cursor[0] < view.id_limit(Space::Subject) {
             let [subject, home, label, end] = self.cursor;
             let first = Edge::tuple(HOMES[home as usize], Id(subject), Id(label), Id(end));
@@ -60,9 +61,8 @@ impl Sweep {
                 reads += 1;
                 if self.current.contains(&tuple.to.0) {
                     found.push(tuple);
-                    weight += removal_weight(view, tuple);
                 }
-                if reads >= READS || weight >= MAX_EXPIRIES {
+                if reads >= READS || found.len() >= MAX_REMOVALS {
                     self.cursor = [subject, home, tuple.to.0, tuple.action.0 + 1];
                     return (found, false);
                 }
@@ -80,8 +80,9 @@ impl Sweep {
 impl Ledger {
     /// Whether [`sweep`](Self::sweep) has work to do.
     pub fn needs_sweep(&self) -> bool {
-        let Stores { sweep, bindings, .. } = &self.stores;
-        sweep.has_labels()
+        let Stores { sweep, remains, bindings, .. } = &self.stores;
+        remains.are_left(self.index.view())
+            || sweep.has_labels()
             || !sweep.retired.is_empty()
             || bindings.values().any(Binding::needs_sweep)
     }
@@ -91,8 +92,11 @@ impl Ledger {
         self.pass(position);
         let view = self.index.view();
         let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
-        // Tuples first, since a model may be waiting for them.
-        if batch.stores.sweep.has_labels() {
+        // A pass does not see a tuple that has ended, and so must not finish while one is stored.
+        // Passes come next, since a model may be waiting for one.
+        if batch.stores.remains.are_left(view) {
+            batch.reclaim(&self.expiries);
+        } else if batch.stores.sweep.has_labels() {
             batch.sweep_tuples(view);
         } else if !batch.sweep_binding(view) {
             batch.erase_retired();
@@ -124,7 +128,7 @@ impl Batch<'_> {
             if self.stores.labels[&tuple.to.0].is_dead {
                 self.remove(tuple);
             } else if let Some(mirror) = self.stores.mirror(tuple) {
-                self.add(mirror);
+                self.add_beside(tuple, mirror);
             }
         }
         if is_over {

@@ -1,5 +1,7 @@
 //! What random histories over a few names never reach: hours, bounds, many names, damage.
 
+use std::num::NonZeroUsize;
+
 use inforce_api::{
     DEACTIVATED, Grant, HoldersQuery, ImpactRequest, Name, PageSize, PermissionsQuery,
 };
@@ -79,18 +81,53 @@ fn a_renewed_grant_outlives_its_old_expiry() {
     assert_eq!(ledger.next_expiry(), None);
 }
 
+/// What the log and every cache wait for is the delta, so its length must not grow with the removal.
 #[test]
-fn a_mass_expiry_is_split_so_that_no_audit_entry_is_larger_than_a_request() {
-    let names = Vec::from_iter((0..30_000).map(|n| n.to_string()));
+fn a_large_removal_is_one_assignment_and_a_later_grant_survives_the_sweep() {
+    let names = Vec::from_iter((0..50_000).map(|n| n.to_string()));
     let expiring =
-        |subject| Op::Grant { grant: Triple { subject, ..ANA }, expires_unix_ms: Some(NOON + 1) };
-    let mut ledger = Ledger::new().unwrap();
-    send(&mut ledger, NOON, "grant", names.iter().map(String::as_str).map(expiring).collect());
-    for _ in 0..2 {
-        assert!(ledger.next_expiry().is_some());
-        ledger.expire(ledger.position().next(), NOON + 1).unwrap();
+        |resource| Op::Grant { grant: Triple { resource, ..ANA }, expires_unix_ms: Some(NOON + 1) };
+    for is_expiry in [true, false] {
+        let mut ledger = Ledger::new().unwrap();
+        let resources = names.iter().map(String::as_str).chain([ANA.resource]);
+        send(&mut ledger, NOON, "grant", resources.map(expiring).collect());
+        let delta = if is_expiry {
+            ledger.expire(Position(2), NOON + 1).unwrap()
+        } else {
+            send(&mut ledger, NOON, "revoke", vec![Op::RevokeAll { subject: "ana" }]).1
+        };
+        assert_eq!(delta.len(), 1);
+        assert_eq!(ledger.take_effects().implied().facts.len(), 50_001);
+        assert!(!ana_reads(&ledger));
+
+        send(&mut ledger, NOON + 1, "again", vec![grant(ANA)]);
+        while ledger.needs_sweep() {
+            assert!(ledger.sweep(ledger.position().next()).unwrap().len() < 50_000);
+            assert!(ledger.take_effects().is_empty());
+        }
+        assert!(ana_reads(&ledger));
+        assert_eq!(Replica::of(&ledger.pin()).names(), 3);
+        assert_eq!(ledger.next_expiry(), None);
     }
-    assert_eq!(ledger.next_expiry(), None);
+}
+
+/// A leader whose clock was a year ahead has ended many grants, and the next one's is right.
+#[test]
+fn a_clock_that_goes_back_revives_nothing_and_does_no_harm_after_the_sweep() {
+    let mut ledger = Ledger::new().unwrap();
+    ledger.limit_removals(NonZeroUsize::MIN);
+    let brief =
+        |subject| Op::Grant { grant: Triple { subject, ..ANA }, expires_unix_ms: Some(NOON + 10) };
+    send(&mut ledger, NOON, "grant", vec![brief("ana"), brief("bo"), brief("cy")]);
+    ledger.expire(Position(2), NOON + YEAR).unwrap();
+    ledger.expire(Position(3), NOON).unwrap();
+    while ledger.needs_sweep() {
+        assert!(!ana_reads(&ledger));
+        ledger.sweep(ledger.position().next()).unwrap();
+    }
+    assert!(!ana_reads(&ledger));
+    send(&mut ledger, NOON, "again", vec![brief("ana")]);
+    assert!(ana_reads(&ledger));
 }
 
 #[test]

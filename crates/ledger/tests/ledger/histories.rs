@@ -4,6 +4,7 @@
 //! receipts and exports must all agree with the reference model, and so with each other.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 
 use inforce_api::{
     AccessPage, Because, Change, Cursor, Grant, HeldGrant, HoldersQuery, Must, Name, NameKind,
@@ -25,18 +26,33 @@ const NAMES: [&str; 6] = ["a", "ab", "b", "3.b", "ward/4", "é"];
 
 #[test]
 fn every_answer_agrees_with_the_reference_model() {
+    compare_with_the_reference_model(History::new);
+}
+
+/// Nearly every `revoke_all` and expiry goes the way of a large one, and the sweep lags behind.
+#[test]
+fn every_answer_agrees_while_removals_wait_for_the_sweep() {
+    compare_with_the_reference_model(|seed| {
+        let mut history = History::new(seed);
+        history.ledger.limit_removals(NonZeroUsize::MIN);
+        history.restored.limit_removals(NonZeroUsize::MIN);
+        history
+    });
+}
+
+fn compare_with_the_reference_model(history: fn(u64) -> History) {
     let (mut allowed, mut denied) = (0, 0);
     let mut receipts = Vec::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
-        let mut history = History::new(seed);
+        let mut history = history(seed);
         for _ in 0..ROUNDS {
             history.advance();
             // The pin must go on showing its own position while the ledger moves on.
             let pin = history.ledger.pin();
             let expected: BTreeSet<_> = checks().filter(|c| history.model.allows(c)).collect();
             assert_checks(&history, &pin);
-            assert_names_and_export(&history.model, &pin);
+            assert_names_and_export(&history.model, &pin, history.ledger.needs_sweep());
             history.advance();
             assert_lists(&pin, &expected, &mut history.random);
             allowed += expected.len();
@@ -99,7 +115,9 @@ impl History {
     fn append(&mut self) -> Delta {
         self.now += self.random.random_range(0..4);
         let (at, now) = (self.ledger.position().next(), self.now as u64);
-        let [delta, again] = if self.random.random_ratio(1, 8) {
+        let [delta, again] = if self.ledger.needs_sweep() && self.random.random_ratio(1, 3) {
+            [&mut self.ledger, &mut self.restored].map(|ledger| ledger.sweep(at).unwrap())
+        } else if self.random.random_ratio(1, 8) {
             self.model.expire(self.now);
             [&mut self.ledger, &mut self.restored].map(|ledger| ledger.expire(at, now).unwrap())
         } else {
@@ -127,7 +145,11 @@ impl History {
         };
         assert_eq!(delta.encode(), again.encode(), "a restored node chose other ids");
         let next_expiry = self.model.grants.values().flatten().min().map(|&time| time as u64);
-        assert_eq!([self.ledger.next_expiry(), self.restored.next_expiry()], [next_expiry; 2]);
+        let found = self.ledger.next_expiry();
+        assert_eq!(found, self.restored.next_expiry());
+        // A grant that has ended with its set keeps its place among the expiries until it is swept.
+        let is_early = found.is_some_and(|time| next_expiry.is_none_or(|next| time < next));
+        assert!(found == next_expiry || (is_early && self.ledger.needs_sweep()));
         delta
     }
 
@@ -282,7 +304,8 @@ fn all_pages(page: impl Fn(Option<Cursor>) -> AccessPage) -> Vec<Grant> {
         .collect()
 }
 
-fn assert_names_and_export(model: &Model, pin: &Pin) {
+/// A search may find a name that only ended grants mention, until those are swept.
+fn assert_names_and_export(model: &Model, pin: &Pin, needs_sweep: bool) {
     use NameKind::{Action, Group, Resource, Role, Subject};
     let kinds = [Subject, Group, Action, Role, Resource];
     let searches = |kind| [(kind, "", ""), (kind, "a", ""), (kind, "", "B"), (kind, "", "1")];
@@ -299,7 +322,10 @@ fn assert_names_and_export(model: &Model, pin: &Pin) {
         };
         let pages =
             std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
-        let listed: Vec<_> = pages.flat_map(|page| page.names).collect();
+        let mut listed: Vec<_> = pages.flat_map(|page| page.names).collect();
+        if needs_sweep {
+            listed.retain(|name| model.names(kind).contains(&name));
+        }
         let expected = model
             .names(kind)
             .into_iter()

@@ -11,6 +11,7 @@ mod naive;
 mod names;
 mod random;
 mod reasons;
+mod removals;
 mod tombstones;
 mod verdicts;
 

@@ -1,7 +1,7 @@
 //! A cache's copy of the state: built only from what a node would send it.
 
 use inforce_api::Grant;
-use inforce_index::{Delta, Space, Verdict, Writer};
+use inforce_index::{Delta, Id, Space, Verdict, Writer};
 use inforce_ledger::Pin;
 use inforce_protocol::{Incarnation, Origin, Position};
 
@@ -30,6 +30,13 @@ impl Replica {
             return false;
         };
         matches!(view.decide(subject, action, resource), Verdict::Granted(_))
+    }
+
+    pub(crate) fn names(&self) -> usize {
+        let view = self.0.view();
+        let named =
+            |space| (0..view.id_limit(space)).filter_map(move |id| view.name(space, Id(id)));
+        Space::ALL.into_iter().flat_map(named).count()
     }
 
     /// How many ids this copy has ever had to make room for.

@@ -38,16 +38,12 @@ impl State {
                 let (done, kind) = self.act((position, unix_ms), act, rest, consequences)?;
                 (done.map(outcome_of), kind, in_force)
             }
-            Command::Expire(in_force) => {
-                let expired = self.ledger.expire(position, unix_ms).map_err(io::Error::other)?;
-                if expired.is_empty() {
-                    return Ok(Bytes::new());
-                }
-                consequences.delta.merge(expired);
-                (Ok(Outcome::Applied), EventKind::Expiry(self.ledger.take_effects()), in_force)
-            }
-            Command::Sweep(in_force) => {
-                consequences.delta.merge(self.ledger.sweep(position).map_err(io::Error::other)?);
+            Command::Expire(in_force) | Command::Sweep(in_force) => {
+                let delta = match decoded {
+                    Command::Expire(_) => self.ledger.expire(position, unix_ms),
+                    _ => self.ledger.sweep(position),
+                };
+                consequences.delta.merge(delta.map_err(io::Error::other)?);
                 let effects = self.ledger.take_effects();
                 if effects.is_empty() {
                     return Ok(Bytes::new());

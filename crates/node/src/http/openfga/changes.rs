@@ -89,7 +89,9 @@ impl Search<'_> {
     fn after(&self, position: Position) -> AuditQuery {
         let since = self.query.start_time.filter(|_| self.query.continuation_token.is_none());
         let (after, limit) = (Some(position), PageSize::default());
-        AuditQuery { since, after, limit, oldest_first: true, ..AuditQuery::default() }
+        // Millions of grants that end together would otherwise make their entry too large to list.
+        let only_tuples = true;
+        AuditQuery { since, after, limit, only_tuples, oldest_first: true, ..AuditQuery::default() }
     }
 
     /// Adds as many of an entry's changes as fit, and moves the cursor past them.
