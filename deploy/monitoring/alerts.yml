@@ -191,6 +191,13 @@ groups:
           summary: "An emergency access has waited {{ $value | humanizeDuration }} for its review."
           runbook: somebody-broke-the-glass
 
+      - alert: InforceStateFillingUp
+        expr: max(inforce_state_bytes / inforce_state_ceiling_bytes) >= 0.75
+        labels: {severity: warning}
+        annotations:
+          summary: "The state takes {{ $value | humanizePercentage }} of its ceiling, at which grants are refused."
+          runbook: a-full-state
+
       - alert: InforceAuditVolumesMissing
         expr: inforce_audit_volumes_missing > 0
         for: 30m

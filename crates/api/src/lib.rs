@@ -24,6 +24,7 @@ mod query;
 mod receipt;
 mod rights;
 mod roster;
+mod size;
 mod status;
 mod stored;
 mod stores;
@@ -65,6 +66,7 @@ pub use rights::{
     TokenRequest,
 };
 pub use roster::{Drain, Progress};
+pub use size::{CeilingRequest, StateSize};
 pub use status::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status,
     TokenWarning, Waits,

@@ -63,6 +63,8 @@ pub enum ProblemKind {
     Conflict,
     /// A check under a model would go too deep or too wide. It is neither allowed nor denied.
     TooComplex,
+    /// The state has reached its ceiling, or the sender has used their share of it.
+    NoRoom,
     /// A fault in the server, or a kind that this version does not know.
     #[serde(other)]
     Internal,
@@ -96,6 +98,7 @@ impl ProblemKind {
             Self::Overloaded => (429, "Too many requests"),
             Self::Internal => (500, "Internal error"),
             Self::Unavailable => (503, "Unavailable"),
+            Self::NoRoom => (507, "No room"),
             Self::NotCurrent => (503, "Check refused"),
         }
     }

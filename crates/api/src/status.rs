@@ -57,6 +57,8 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub token_warnings: Vec<TokenWarning>,
+    /// The size of the state, and its ceiling.
+    pub size: Option<crate::StateSize>,
 }
 
 /// The lengths of the caches' latest leases, which grow with load and with late renewals.

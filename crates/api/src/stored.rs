@@ -113,6 +113,8 @@ pub enum Administration {
         #[schema(value_type = String)]
         server: CacheName,
     },
+    /// A new ceiling on the size of the state.
+    SetCeiling { bytes: u64 },
 }
 
 impl Administration {

@@ -97,6 +97,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::Enrol { .. }
         | Administration::RenewCertificate { .. }
         | Administration::RevokeServer { .. }
+        | Administration::SetCeiling { .. }
         | Administration::RevokeCertificate { .. } => None,
     }
 }

@@ -23,7 +23,7 @@ const SPARE_THREAD_NICENESS: i32 = 7;
 /// Why a cache has stopped. Its workers refuse from then on.
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {
-    /// The region could not be made or written, most often for lack of shared memory.
+    /// The region could not be made or written. A mere lack of shared memory stops no cache.
     #[error(transparent)]
     Region(#[from] inforce_index::WriteError),
     /// The cache's thread or timer could not be started, or another cache owns its directory.

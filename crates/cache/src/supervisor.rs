@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_index::{Reader, WriteError, boottime};
-use inforce_protocol::NodeAddress;
 use inforce_protocol::cache::Reload;
+use inforce_protocol::{Moment, NodeAddress};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -25,6 +25,10 @@ const LOCK_BACKOFF: Duration = Duration::from_millis(20);
 
 /// How often the supervisor checks that the region's file is still at its path.
 const PATH_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Each try to fit the state into shared memory is a download, and a whole fleet may be trying.
+const FIRST_PAUSE_FOR_ROOM: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE_FOR_ROOM: Duration = Duration::from_secs(60);
 
 /// What all of a process's incarnations share.
 pub(crate) struct Supervisor {
@@ -45,27 +49,27 @@ impl Supervisor {
         let mut known = self.config.nodes.clone();
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
+        let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {
             lapses.loading(boottime());
-            let loading = self.stop.run_until_cancelled(async {
-                if let Some(dir) = &mut dir {
-                    dir.ensure().await;
+            if let Some(dir) = &mut dir {
+                self.stop.run_until_cancelled(dir.ensure()).await;
+            }
+            let began = Instant::now();
+            let ended =
+                self.run_incarnation(started, &mut checkpoints, &mut known, &mut lapses).await;
+            if let Err(CacheError::Region(error @ WriteError::NoRoom { .. })) = ended {
+                if began.elapsed() > LONGEST_PAUSE_FOR_ROOM {
+                    pause = FIRST_PAUSE_FOR_ROOM;
                 }
-                self.load(&mut checkpoints, &known).await
-            });
-            let Some(state) = loading.await.transpose()? else { return Ok(()) };
-            let end = self.stop.child_token();
-            let _watch = self.publish(&state, &end)?;
-            let driver = Driver::new(
-                &self.config,
-                &end,
-                &self.progress,
-                started,
-                state,
-                &mut checkpoints,
-                &mut lapses,
-            );
-            match (driver.run(&mut known).await?, self.config.layout.path()) {
+                tracing::error!(%error, "refusing checks, and trying again in about {pause:?}");
+                // The log since the checkpoint leads through the state that did not fit.
+                checkpoints.discard();
+                self.wait_for_room(pause).await?;
+                pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
+                continue;
+            }
+            match (ended?, self.config.layout.path()) {
                 (Some(reload), _) => {
                     tracing::warn!("loading the state again: {reload}");
                     let is_foreign = u64::from(reload == Reload::Foreign);
@@ -80,6 +84,33 @@ impl Supervisor {
                 (None, _) => return Ok(()),
             }
         }
+    }
+
+    /// Loads the state and serves it, until told to stop or until it must be loaded again.
+    async fn run_incarnation(
+        &self,
+        started: Moment,
+        checkpoints: &mut Checkpoints,
+        known: &mut Vec<NodeAddress>,
+        lapses: &mut Lapses,
+    ) -> Result<Option<Reload>, CacheError> {
+        let loading = self.stop.run_until_cancelled(self.load(checkpoints, known));
+        let Some(state) = loading.await.transpose()? else { return Ok(None) };
+        let end = self.stop.child_token();
+        let _watch = self.publish(&state, &end)?;
+        Driver::new(&self.config, &end, &self.progress, started, state, checkpoints, lapses)
+            .run(known)
+            .await
+    }
+
+    /// Frees the last region, and leaves time for somebody to remove data or to add memory.
+    async fn wait_for_room(&self, pause: Duration) -> Result<(), CacheError> {
+        if let Some(path) = self.config.layout.path() {
+            self.leave_for_predecessor(path).await?;
+        }
+        let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
+        self.stop.run_until_cancelled(sleep(jittered)).await;
+        Ok(())
     }
 
     /// Lets workers find the region, and cancels `end` once new ones no longer can. An unlinked

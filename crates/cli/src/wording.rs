@@ -7,6 +7,9 @@ use inforce_api::{
 
 use crate::output::{harmless, warn};
 
+/// The unit in which sizes are given and shown.
+pub(crate) const MEGABYTE: u64 = 1_000_000;
+
 /// A change as the command that would make it.
 pub(crate) fn change(change: &Change) -> String {
     let with_id = |id: &Option<_>| id.as_ref().map(|id| format!(" as {id}")).unwrap_or_default();
@@ -105,6 +108,7 @@ pub(crate) fn administration(action: &Administration) -> String {
         Administration::RenewCertificate { key, issuer } => {
             format!("renew the certificate: key {key}, signed by {issuer}")
         }
+        Administration::SetCeiling { bytes } => format!("admin ceiling {}", bytes / MEGABYTE),
         Administration::RevokeServer { server } => format!("cert revoke-server {server}"),
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }

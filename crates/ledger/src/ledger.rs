@@ -18,6 +18,7 @@ use crate::region::new_region;
 use crate::request::{Condition, Op, Request, Triple};
 use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
+use crate::size::name_bytes_after;
 use crate::snapshot::OwnPart;
 use crate::stores::Stores;
 use crate::{Effects, Hazard, Objection, Pin, Snapshot};
@@ -29,6 +30,8 @@ pub struct Ledger {
     pub(crate) reverse: Reverse,
     pub(crate) parents: Parents,
     pub(crate) names: Names,
+    /// The names' part of the [size](Self::size).
+    pub(crate) name_bytes: u64,
     pub(crate) stores: Stores,
     search_cache: SearchCache,
     pub(crate) expiries: Expiries,
@@ -85,6 +88,7 @@ impl Ledger {
             reverse: Reverse::new(new_region()?),
             parents: Parents::default(),
             names: Names::default(),
+            name_bytes: 0,
             stores: Stores::default(),
             search_cache: SearchCache::default(),
             expiries: Expiries::default(),
@@ -97,7 +101,7 @@ impl Ledger {
     /// Reads what [`Snapshot::write`] wrote, and not a byte more. After a power cut every check
     /// waits for this, so all that the index does not need is done beside it or afterwards.
     pub fn restore(mut from: impl Read) -> Result<Self, Error> {
-        let OwnPart { position, clock, expiries, attempts, mentions, stores } =
+        let OwnPart { position, clock, name_bytes, expiries, attempts, mentions, stores } =
             OwnPart::read(&mut from)?;
         thread::scope(|scope| {
             let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
@@ -117,6 +121,7 @@ impl Ledger {
                 reverse,
                 parents,
                 names,
+                name_bytes,
                 stores,
                 search_cache,
                 expiries,
@@ -269,7 +274,13 @@ impl Ledger {
     /// A pin, and the rest of the ledger. Taking one copies 4 bytes for each name.
     pub fn snapshot(&self) -> Snapshot {
         let (attempts, mentions) = (self.idempotency.attempts().clone(), self.names.mentions());
-        Snapshot { pin: self.pin(), clock: self.clock, attempts, mentions }
+        Snapshot {
+            pin: self.pin(),
+            clock: self.clock,
+            name_bytes: self.name_bytes,
+            attempts,
+            mentions,
+        }
     }
 
     /// Decides the request's outcome, and stores it under the idempotency key. The outcome is
@@ -295,6 +306,7 @@ impl Ledger {
     pub(crate) fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
         let before = effects.implies_any().then(|| self.index.pin());
         if !delta.is_empty() {
+            self.name_bytes = name_bytes_after(self.name_bytes, self.index.view(), &delta);
             self.index.apply(&delta.encode(), self.position)?;
             self.reverse.follow(&delta)?;
             self.parents.follow(delta.edges());

@@ -28,6 +28,7 @@ mod region;
 mod request;
 mod reverse;
 mod search_cache;
+mod size;
 mod snapshot;
 mod stores;
 mod subjects;
@@ -43,6 +44,7 @@ pub use objection::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;
 pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
+pub use size::Growth;
 pub use snapshot::Snapshot;
 pub use stores::{
     ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_LISTED, MAX_MODELS,

@@ -20,6 +20,8 @@ struct Ids {
     skipped: u32,
     /// How many times edges mention each id.
     mentions: Vec<u32>,
+    /// The sum of `mentions`.
+    total: u64,
     free: BinaryHeap<Reverse<Id>>,
 }
 
@@ -27,7 +29,9 @@ impl Names {
     pub(crate) fn of(mentions: Mentions) -> Self {
         Self(mentions.map(|mentions| {
             let unused = (0..).zip(&mentions).filter(|&(_, &count)| count == 0);
-            Ids { skipped: 0, free: unused.map(|(id, _)| Reverse(Id(id))).collect(), mentions }
+            let free = unused.map(|(id, _)| Reverse(Id(id))).collect();
+            let total = mentions.iter().copied().map(u64::from).sum();
+            Ids { skipped: 0, mentions, total, free }
         }))
     }
 
@@ -47,7 +51,8 @@ impl Names {
 
     /// Takes the lowest unused id. The taker holds one mention of it, and must release that.
     pub(crate) fn take(&mut self, space: Space) -> Id {
-        let Ids { skipped, mentions, free } = self.ids(space);
+        let Ids { skipped, mentions, total, free } = self.ids(space);
+        *total += 1;
         let Reverse(id) = free.pop().unwrap_or_else(|| {
             mentions.push(0);
             Reverse(Id(mentions.len() as u32 - 1))
@@ -57,7 +62,16 @@ impl Names {
     }
 
     pub(crate) fn mention_all(&mut self, edge: Edge) {
-        mentioned_by(edge).for_each(|(space, id)| self.ids(space).mentions[id.0 as usize] += 1);
+        for (space, id) in mentioned_by(edge) {
+            let ids = self.ids(space);
+            ids.mentions[id.0 as usize] += 1;
+            ids.total += 1;
+        }
+    }
+
+    /// How many times edges mention any name.
+    pub(crate) fn mention_count(&self) -> u64 {
+        self.0.iter().map(|ids| ids.total).sum()
     }
 
     pub(crate) fn mentions_of(&self, space: Space, id: Id) -> u32 {
@@ -66,7 +80,8 @@ impl Names {
 
     /// Drops one mention, and says whether it was the last, which frees the id.
     pub(crate) fn release(&mut self, space: Space, id: Id) -> bool {
-        let Ids { mentions, free, .. } = self.ids(space);
+        let Ids { mentions, total, free, .. } = self.ids(space);
+        *total -= 1;
         let count = &mut mentions[id.0 as usize];
         *count -= 1;
         if *count == 0 {

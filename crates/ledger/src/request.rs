@@ -165,6 +165,12 @@ pub enum Op<'a> {
 pub struct BadRequest(#[from] postcard::Error);
 
 impl<'a> Request<'a> {
+    /// The actor of an encoded request, which is found without reading its changes.
+    pub fn actor_of(encoded: &'a [u8]) -> Result<&'a str, BadRequest> {
+        let (_id, actor): (&str, &str) = postcard::from_bytes(encoded)?;
+        Ok(actor)
+    }
+
     /// What `actor` asked for over HTTP.
     pub fn new(request: &'a WriteRequest, actor: &'a str) -> Self {
         Self {

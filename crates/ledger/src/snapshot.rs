@@ -26,6 +26,7 @@ const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 pub struct Snapshot {
     pub(crate) pin: Pin,
     pub(crate) clock: LogClock,
+    pub(crate) name_bytes: u64,
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Mentions,
 }
@@ -33,9 +34,9 @@ pub struct Snapshot {
 impl Snapshot {
     /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
     pub fn write(&self, mut to: impl Write) -> io::Result<()> {
-        let Self { pin, clock, attempts, mentions } = self;
+        let Self { pin, clock, name_bytes, attempts, mentions } = self;
         to.write_all(TAG)?;
-        write_frame(&mut to, &(pin.position, clock))?;
+        write_frame(&mut to, &(pin.position, clock, name_bytes))?;
         let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
         for relation in EXPIRING {
             let expiries = pin.expiries.iter().filter(|(edge, _)| edge.relation == relation);
@@ -54,6 +55,7 @@ impl Snapshot {
 pub(crate) struct OwnPart {
     pub(crate) position: Position,
     pub(crate) clock: LogClock,
+    pub(crate) name_bytes: u64,
     pub(crate) expiries: Expiries,
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Mentions,
@@ -65,7 +67,7 @@ impl OwnPart {
         if read_array(from)? != *TAG {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
-        let (position, clock) = read_frame(from)?;
+        let (position, clock, name_bytes) = read_frame(from)?;
         let (mut expiries, mut attempts) = (Expiries::default(), Attempts::new());
         for relation in EXPIRING {
             read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
@@ -79,7 +81,7 @@ impl OwnPart {
         for counts in &mut mentions {
             read_list(from, |count| counts.push(count))?;
         }
-        Ok(Self { position, clock, expiries, attempts, mentions, stores })
+        Ok(Self { position, clock, name_bytes, expiries, attempts, mentions, stores })
     }
 }
 

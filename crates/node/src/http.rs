@@ -6,6 +6,7 @@ mod auth;
 mod authzen;
 mod backup;
 mod break_glass;
+mod ceiling;
 mod certificates;
 mod changes;
 mod concurrency;
@@ -164,6 +165,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(certificates::revoke_certificate))
         .routes(routes!(certificates::issue_tokens))
         .routes(routes!(certificates::revoke_server))
+        .routes(routes!(ceiling::set_ceiling))
         .merge(authzen::routes())
         .merge(openfga::routes())
         .merge(scim::routes())

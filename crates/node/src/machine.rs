@@ -65,6 +65,8 @@ impl inforce_log::Machine for Machine {
         // First, so that a change of rights counts here by the time that it is in force here.
         self.rights.send_modify(|rights| {
             (rights.applied, rights.administrators) = (position, state.administrators.clone());
+            rights.accounts = state.accounts.clone();
+            rights.size = state.size();
             if !consequences.delta.is_empty() {
                 rights.suspensions = state.ledger.suspensions();
             }

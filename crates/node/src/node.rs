@@ -157,6 +157,7 @@ impl Node {
             leases: leases.clone(),
             stamper,
             min_retention: config.min_retention,
+            rights: rights.clone(),
             admission: Admission::start(&runtimes.vouches, &leases, feed.clone()),
         });
         let services = Arc::new(Services {

@@ -1,7 +1,9 @@
 //! The replicated state, and what each committed entry does to it. The code here is deterministic:
 //! it reads no clock and does no I/O.
 
+mod accounts;
 mod break_glass;
+mod capacity;
 mod certificates;
 pub(crate) mod command;
 pub(crate) mod enrolments;
@@ -18,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use inforce_api::StateSize;
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin, Suspensions};
@@ -31,6 +34,8 @@ use inforce_scim::Directory;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use self::accounts::Accounts;
+use self::capacity::Ceiling;
 use self::enrolments::Enrolments;
 use self::mode::Mode;
 use crate::receipts::Receipts;
@@ -50,6 +55,8 @@ pub(crate) struct State {
     /// The cluster version (V1).
     pub(crate) version: Version,
     pub(crate) enrolments: Enrolments,
+    pub(crate) accounts: Accounts,
+    ceiling: Ceiling,
 }
 
 /// What a batch of entries means for others.
@@ -72,12 +79,14 @@ impl Consequences {
     }
 }
 
-/// All that an administrator's rights depend on, at the last position applied.
+/// All that an administrator's rights and allowances depend on, at the last position applied.
 #[derive(Clone)]
 pub(crate) struct AppliedRights {
     pub(crate) applied: Position,
     pub(crate) administrators: Arc<Administrators>,
     pub(crate) suspensions: Suspensions,
+    pub(crate) accounts: Accounts,
+    pub(crate) size: StateSize,
 }
 
 /// Where requests can be judged without waiting for the state.
@@ -134,12 +143,20 @@ impl State {
             former_members: BTreeSet::new(),
             version: Version::default(),
             enrolments: Enrolments::default(),
+            accounts: Accounts::default(),
+            ceiling: Ceiling::default(),
         })
     }
 
     pub(crate) fn applied_rights(&self) -> AppliedRights {
         let (applied, suspensions) = (self.ledger.position(), self.ledger.suspensions());
-        AppliedRights { applied, administrators: self.administrators.clone(), suspensions }
+        AppliedRights {
+            applied,
+            administrators: self.administrators.clone(),
+            suspensions,
+            accounts: self.accounts.clone(),
+            size: self.size(),
+        }
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use self::admission::{Admission, Charge, Permit};
 use crate::audit::Stamper;
 use crate::leases::Leases;
+use crate::state::SharedRights;
 use crate::state::command::{Command, Provision};
 
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
@@ -148,6 +149,9 @@ pub(crate) enum WriteError {
     /// Nothing was applied.
     #[error("more changes are on their way than the servers can take")]
     Overloaded,
+    /// Nothing was applied.
+    #[error("you have used your allowance of the log and the audit trail, which refills with time")]
+    Overdrawn,
     /// Nothing was applied. A node that is leaving would never learn that the write is in force.
     #[error("this node is joining the cluster or has left it; use another")]
     OffTheRoster,
@@ -170,6 +174,7 @@ pub(crate) struct Writer {
     pub(crate) leases: Arc<Leases>,
     pub(crate) stamper: Arc<Stamper>,
     pub(crate) min_retention: Duration,
+    pub(crate) rights: SharedRights,
     pub(crate) admission: Admission,
 }
 
@@ -252,10 +257,8 @@ impl Writer {
         Ok((reply, position, census))
     }
 
-    async fn admit(
-        &self,
-        Proposal { changes, is_urgent, charge, since, .. }: &Proposal,
-    ) -> Result<Permit, WriteError> {
+    async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
+        let Proposal { changes, is_urgent, charge, since, .. } = proposal;
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
@@ -269,7 +272,19 @@ impl Writer {
         self.leases.yield_to_rescues().await;
         let caches = self.leases.leaseholders();
         let permit = self.admission.acquire(*changes, caches, charge.as_ref(), *is_urgent);
-        permit.await.ok_or(WriteError::Overloaded)
+        let permit = permit.await.ok_or(WriteError::Overloaded)?;
+        // Last, so that the sender's requests that were ahead in the line have been charged.
+        self.check_account(proposal)?;
+        Ok(permit)
+    }
+
+    /// Keeps an entry out of the log if its sender has used their allowance.
+    fn check_account(&self, proposal: &Proposal) -> Result<(), WriteError> {
+        let decoded = Command::decode(&proposal.command).ok();
+        let Some(sender) = decoded.and_then(|(it, rest)| it.sender(rest)) else { return Ok(()) };
+        let now_ms = self.leases.wall_clock.unix_ms();
+        let may_log = self.rights.borrow().may_log(&sender, proposal.is_urgent, now_ms);
+        may_log.then_some(()).ok_or(WriteError::Overdrawn)
     }
 
     /// Enters in the audit trail what `actor` is about to do outside the log, and judges their right
@@ -279,8 +294,9 @@ impl Writer {
         actor: Actor,
         action: Administration,
     ) -> Result<Result<(), Refusal>, WriteError> {
-        let act = Act::new(actor, action, None);
-        let decided = self.log.propose(Proposal::act(self, act).command).await?;
+        let proposal = Proposal::act(self, Act::new(actor, action, None));
+        self.check_account(&proposal)?;
+        let decided = self.log.propose(proposal.command).await?;
         let (_, outcome) = decode::<Result<Outcome, _>>(decided)?;
         Ok(outcome.map(drop))
     }

@@ -93,7 +93,7 @@ impl From<Problem> for Failure {
             ProblemKind::Forbidden => Code::Forbidden,
             ProblemKind::NotFound => Code::StoreIdNotFound,
             ProblemKind::Gone => Code::InvalidContinuationToken,
-            ProblemKind::TooLarge => Code::ExceededEntityLimit,
+            ProblemKind::TooLarge | ProblemKind::NoRoom => Code::ExceededEntityLimit,
             ProblemKind::Overloaded => Code::ResourceExhausted,
             ProblemKind::Unavailable | ProblemKind::NotCurrent => Code::Unavailable,
             ProblemKind::InvalidModel => Code::InvalidAuthorizationModel,

@@ -110,6 +110,9 @@ pub enum Refusal {
     /// They may break the glass, but that would not give them the access.
     #[error("the glass was not broken, and nothing changed: {0}")]
     OpensNothing(String),
+    /// The state or the list of revoked certificates is full, or their share of it is.
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 impl Refusal {
@@ -127,6 +130,7 @@ impl Refusal {
             Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
             Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
+            Self::NoRoom(_) => ProblemKind::NoRoom,
             Self::Sealed => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,

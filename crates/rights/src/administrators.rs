@@ -163,7 +163,8 @@ impl Administrators {
             .map_or(Ok(rights), |it| Err(Refusal::Issuer(it.to_string())))
     }
 
-    fn issuers_of(&self, credential: Credential) -> &[Name] {
+    /// Those who have seen the API token behind `credential`, and so could be using it.
+    pub fn issuers_of(&self, credential: Credential) -> &[Name] {
         let Credential::Token(id) = credential else { return &[] };
         self.tokens.get(&id).map_or(&[], |token| &token.issuers)
     }
@@ -186,6 +187,11 @@ impl Administrators {
         let rights = self.rights_of(request.actor, credential, context)?;
         Need::Change.check(rights)?;
         if rights.change { Ok(()) } else { scope::check(request, &rights.change_under, ledger) }
+    }
+
+    /// What `name` was appointed to, whether or not they are locked out. Root was never appointed.
+    pub fn rights(&self, name: &str) -> Option<&Rights> {
+        self.rights.get(name).map(Arc::as_ref)
     }
 
     /// Whether `name` has been appointed, and not dismissed.
@@ -277,6 +283,7 @@ impl Administrators {
             | Administration::Enrol { .. }
             | Administration::RenewCertificate { .. }
             | Administration::RevokeServer { .. }
+            | Administration::SetCeiling { .. }
             | Administration::RevokeCertificate { .. } => Ok(()),
         }
     }

@@ -41,6 +41,16 @@ impl Operation {
         }
     }
 
+    /// If it deactivates a user, the operation that does nothing else.
+    pub fn deactivation(&self) -> Option<Self> {
+        match self {
+            Self::Revise(id, revision) if revision.active() == Some(false) => {
+                Some(Self::Revise(*id, Revision::deactivation()))
+            }
+            _ => None,
+        }
+    }
+
     /// The members that it names.
     pub fn members(&self) -> usize {
         match self {

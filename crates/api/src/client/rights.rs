@@ -2,8 +2,9 @@
 
 use super::{Client, Error};
 use crate::{
-    Administrator, Administrators, EnrolmentRequest, EnrolmentTokens, RevokeCertificateRequest,
-    RevokeServerRequest, RightsRequest, TokenReply, TokenRequest, WriteReply,
+    Administrator, Administrators, CeilingRequest, EnrolmentRequest, EnrolmentTokens,
+    RevokeCertificateRequest, RevokeServerRequest, RightsRequest, TokenReply, TokenRequest,
+    WriteReply,
 };
 
 impl Client {
@@ -41,6 +42,11 @@ impl Client {
     /// Revokes every certificate and enrolment token of a server.
     pub async fn revoke_server(&self, request: &RevokeServerRequest) -> Result<WriteReply, Error> {
         self.post("/v1/servers/revocations", request).await
+    }
+
+    /// Sets the ceiling on the size of the state.
+    pub async fn set_ceiling(&self, request: &CeilingRequest) -> Result<WriteReply, Error> {
+        self.post("/v1/ceiling", request).await
     }
 
     /// Makes an API token.

@@ -17,7 +17,7 @@ use super::change::Write;
 use crate::connection::Connection;
 use crate::output::{Output, harmless, table, warn};
 use crate::times::future;
-use crate::wording::{self, issuers};
+use crate::wording::{self, MEGABYTE, issuers};
 
 /// Appoint and dismiss administrators, and issue their tokens
 #[derive(clap::Subcommand)]
@@ -58,6 +58,17 @@ pub(crate) enum Command {
         name: Name,
         /// The number in the token, which `inforce admin list` shows too.
         token: u64,
+        #[command(flatten)]
+        write: Write,
+    },
+    /// Set the size at which the state stops growing
+    ///
+    /// At the ceiling, only removals, lock-outs, blocks and breaking the glass apply. It is 4,000 MB
+    /// until it is set, and `inforce status` shows how near it is.
+    #[command(after_help = "Example:\n  inforce admin ceiling 1500 --cluster demo")]
+    Ceiling {
+        /// At most 75% of the shared memory of your smallest server.
+        megabytes: u32,
         #[command(flatten)]
         write: Write,
     },
@@ -132,6 +143,9 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::RevokeToken { name, token, write } => {
             write.send_rights(RightsChange::RevokeToken { name, id: Position(token) }, output).await
+        }
+        Command::Ceiling { megabytes, write } => {
+            write.send_ceiling(u64::from(megabytes) * MEGABYTE, output).await
         }
         Command::IssueToken(args) => issue(args, output).await,
         Command::List(connection) => {

@@ -6,8 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Change, Name, OldCondition, Outcome, Reason, RequestId, RightsChange, RightsRequest, Safeguard,
-    StoreName, Timestamp, TupleCondition, WriteReply, WriteRequest, WriteVerdict, client,
+    CeilingRequest, Change, Name, OldCondition, Outcome, Reason, RequestId, RightsChange,
+    RightsRequest, Safeguard, StoreName, Timestamp, TupleCondition, WriteReply, WriteRequest,
+    WriteVerdict, client,
 };
 
 use crate::connection::Connection;
@@ -279,6 +280,13 @@ impl Previewable {
 
 impl Write {
     /// Sends a change to who may administer, and says that it is in force.
+    pub(super) async fn send_ceiling(self, bytes: u64, output: Output) -> Result<()> {
+        let id = self.id.unwrap_or_else(RequestId::random);
+        let request = CeilingRequest { id, bytes, reason: self.reason };
+        let reply = advise(self.connection.client()?.set_ceiling(&request).await, &request.id)?;
+        output.show(&reply, describe(&reply))
+    }
+
     pub(super) async fn send_rights(self, change: RightsChange, output: Output) -> Result<()> {
         let id = self.id.unwrap_or_else(RequestId::random);
         let request = RightsRequest { id, reason: self.reason, change };

@@ -3,11 +3,14 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use inforce_api::{CacheState, CacheStatus, LeaseLengths, NodeState, Outage, Status, TokenWarning};
+use inforce_api::{
+    CacheState, CacheStatus, LeaseLengths, NodeState, Outage, StateSize, Status, TokenWarning,
+};
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
 use crate::output::{Output, alarm, count, table, word};
+use crate::wording::MEGABYTE;
 
 /// More caches than this are listed only when something is wrong with them.
 const SCREENFUL: usize = 20;
@@ -68,7 +71,23 @@ fn summary(status: &Status) -> String {
         let (version, awaited) = (status.version, status.upgrade_waits_for.join(", "));
         summary += &format!("\nThe cluster stays at version {version} for {awaited}.");
     }
+    if let Some(size) = status.size {
+        summary += &format!("\n{}", fullness(size));
+    }
     summary
+}
+
+fn fullness(size: StateSize) -> String {
+    let [used, ceiling] = [size.bytes, size.ceiling_bytes].map(|bytes| bytes / MEGABYTE);
+    let figures = format!("The state takes {used} of {ceiling} MB.");
+    let advice = "See \"A full state\" in docs/runbook.md.";
+    if size.is_full() {
+        format!("FULL: {figures} Only removals, lock-outs and blocks apply. {advice}")
+    } else if size.is_filling_up() {
+        format!("WARNING: {figures} At the ceiling, grants are refused. {advice}")
+    } else {
+        figures
+    }
 }
 
 fn nodes(status: &Status) -> String {

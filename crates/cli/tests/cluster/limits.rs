@@ -1,16 +1,17 @@
-//! The largest request, and the smallest shared memory.
+//! The largest request, the smallest shared memory, and the limits on what lasts.
 
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_api::{Grant, MAX_CHANGES, MAX_REQUEST_BYTES, WriteRequest};
-use inforce_faults::Wipe;
 use inforce_local::Process;
+use reqwest::Method;
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, eventually, reader};
+use crate::harness::{Cluster, Worker, eventually, reader, reply};
 
 /// Names as long as the largest request has room for, each of them new.
 fn bulky(row: usize) -> Grant {
@@ -67,7 +68,7 @@ async fn tiny_shared_memory(cluster: &Cluster) -> (Process, PathBuf) {
 }
 
 #[tokio::test]
-async fn an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refuse() {
+async fn an_agent_says_how_much_shared_memory_it_needs_and_refuses_until_the_state_fits() {
     let cluster = Cluster::start(0).await;
     let (_holder, tiny) = tiny_shared_memory(&cluster).await;
     let (server, cache) = (cluster.plan_server(&cluster.config().server).unwrap(), tiny.join("it"));
@@ -83,16 +84,59 @@ async fn an_agent_says_how_much_shared_memory_it_needs_and_its_workers_only_refu
     // The state outgrows the running agent. The names alone take 20 MB.
     cluster.write((0..100_000).map(|row| bulky(row).grant())).await;
     assert_eq!(worker.check(&reader("ana")).await, Refused);
-    eventually("the agent stops", async || !server.is_running()).await;
-    assert!(server.log_tail().contains("shared memory is too small"), "{}", server.log_tail());
+    let complains = async || server.log_tail().contains("shared memory is too small");
+    eventually("the agent says why", complains).await;
 
-    // A new one knows the whole size, and must not ask for a little more at each try.
-    server.wipe().unwrap();
-    server.start().unwrap();
-    eventually("the agent stops again", async || !server.is_running()).await;
-    let words = server.log_tail();
-    let needed = words.rsplit_once("at least ").unwrap().1.split_once(" MB").unwrap().0;
-    assert!(needed.parse::<u32>().unwrap() >= 20, "{words}");
+    // Its next try knows the whole size, and must not ask for a little more each time.
+    eventually("it asks for the whole size", async || {
+        let words = server.log_tail();
+        let needed = words.rsplit_once("at least ").unwrap().1.split_once(" MB").unwrap().0;
+        needed.parse::<u32>().unwrap() >= 20
+    })
+    .await;
     assert_eq!(worker.check(&reader("ana")).await, Refused);
+
+    cluster.write((0..100_000).map(|row| bulky(row).revoke())).await;
+    eventually("it recovers", async || worker.check(&reader("ana")).await == Allow).await;
     worker.finish().await;
+}
+
+#[tokio::test]
+async fn status_warns_before_the_ceiling_at_which_only_what_protects_applies() {
+    let cluster = Cluster::start(1).await;
+    cluster.run_all(&["admin ceiling 4"]).await;
+    let status = async || cluster.inforce("status").run().await.succeeded();
+    assert!(status().await.contains("\nThe state takes 0 of 4 MB."));
+    cluster.write((0..11_000).map(|row| bulky(row).grant())).await;
+    assert!(status().await.contains("WARNING: The state takes 3 of 4 MB."));
+
+    cluster.run_all(&["grant ana read ward/4", "admin ceiling 3"]).await;
+    assert!(status().await.contains("FULL: "));
+    let metrics = cluster.http(0, Method::GET, "/metrics").send().await.unwrap().text().await;
+    assert!(metrics.unwrap().contains("inforce_state_ceiling_bytes 3000000\n"));
+    cluster.inforce("grant bo read ward/4").run().await.ended(1, "reached its ceiling");
+    cluster.run_all(&["suspend ana"]).await;
+    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Deny);
+
+    cluster.write((0..11_000).map(|row| bulky(row).revoke())).await;
+    cluster.run_all(&["grant bo read ward/4"]).await;
+}
+
+#[tokio::test]
+async fn no_node_logs_the_requests_of_somebody_who_has_used_their_allowance() {
+    let cluster = Cluster::start(0).await;
+    let token = cluster.appoint("ana", "").await;
+    let ask = async |node: usize, id: usize| {
+        let body = json!({"id": id.to_string(), "action": "read", "resource": "ward/4", "reason": "x".repeat(4_000)});
+        let url = format!("{}/v1/break-glass", cluster.nodes()[node].url);
+        reply(crate::harness::http(Method::POST, url).bearer_auth(&token).json(&body)).await.0
+    };
+    let mut refused = 0;
+    while ask(0, refused).await == 403 {
+        refused += 1;
+        assert!(refused < 600, "nothing stops her");
+    }
+    assert!(refused >= 200, "she was stopped after {refused}");
+    // The allowance refills by one such request in 14 s.
+    assert!([ask(1, 0).await, ask(1, 0).await].contains(&429));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::response::Response;
 use inforce_api::{
-    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, Status, unix_ms,
+    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, StateSize, Status, unix_ms,
 };
 use inforce_http::Scrape;
 use inforce_protocol::{Census, Position};
@@ -175,6 +175,10 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     let expiring = status.token_warnings.len() - expired;
     scrape.gauge("tokens_expiring", "API tokens that expire within 21 days", expiring as u64);
     scrape.gauge("tokens_expired", "Expired API tokens that are still needed", expired as u64);
+    if let Some(StateSize { bytes, ceiling_bytes }) = status.size {
+        scrape.gauge("state_bytes", "About what the state takes of shared memory", bytes);
+        scrape.gauge("state_ceiling_bytes", "The size at which grants are refused", ceiling_bytes);
+    }
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);

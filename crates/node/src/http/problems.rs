@@ -8,7 +8,9 @@ use crate::write::WriteError;
 impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {
         match error {
-            WriteError::Overloaded => Self::new(ProblemKind::Overloaded, error),
+            WriteError::Overloaded | WriteError::Overdrawn => {
+                Self::new(ProblemKind::Overloaded, error)
+            }
             WriteError::OffTheRoster
             | WriteError::TooNew(_)
             | WriteError::Log(ProposeError::NotApplied) => {

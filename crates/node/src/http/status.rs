@@ -69,6 +69,7 @@ impl Api {
                 .map(delay)
                 .collect(),
             version: self.node.credentials.cluster_version(),
+            size: Some(self.node.reader.rights.borrow().size),
             upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
             token_warnings: self.token_expiry.warnings(
                 &self.node.reader.administrators().1,

@@ -1,14 +1,22 @@
 //! Who may get a certificate, and whose is revoked. Revocations reach every cache with the membership.
 
-use inforce_api::Administration;
+use std::collections::BTreeSet;
+
+use inforce_api::{Administration, Name};
 use inforce_link::Generation;
 use inforce_protocol::CertificateId;
-use inforce_rights::{Actor, Context, Done, Need, Refusal};
+use inforce_rights::{Act, Actor, Context, Credential, Done, Need, Refusal};
 
 use super::State;
 
 /// Every cache is sent the whole list, at 16 bytes each, whenever the membership changes.
-const MAX_REVOKED: usize = 10_000;
+const MAX_REVOKED: usize = 30_000;
+
+/// The rest of the list is kept for root.
+const MAX_REVOKED_BY_OPERATORS: usize = 20_000;
+
+/// An operator may take this fraction of the places that are left: 2,223 of an empty list.
+const SHARE_DIVISOR: usize = 8;
 
 impl State {
     /// Spends a server's token on its key, unless whoever issued the token has lost the right to.
@@ -28,9 +36,9 @@ impl State {
 
     /// Does its part of an act that its actor had the right to. Revoking a certificate twice changes
     /// nothing, and a server twice ends only what it was given in between.
-    pub(crate) fn revoke_certificate(&mut self, action: &Administration) -> Result<(), Refusal> {
-        let revoked = &mut self.revoked_certificates;
-        let id: CertificateId = match action {
+    pub(crate) fn revoke_certificate(&mut self, act: &Act) -> Result<(), Refusal> {
+        let revoked = &self.revoked_certificates;
+        let id: CertificateId = match &act.action {
             Administration::RevokeCertificate { id, .. } => {
                 id.parse().map_err(|_| Refusal::NoSuch("certificate".into()))?
             }
@@ -39,12 +47,35 @@ impl State {
         };
         let Err(place) = revoked.binary_search(&id) else { return Ok(()) };
         if revoked.len() == MAX_REVOKED {
-            return Err(Refusal::Invalid(format!(
+            return Err(Refusal::NoRoom(format!(
                 "the log holds {MAX_REVOKED} revoked certificates, the most: publish crl.pem instead"
             )));
         }
-        revoked.insert(place, id);
+        if act.actor.credential != Credential::Root {
+            self.charge_revocation(&act.actor)?;
+        }
+        self.revoked_certificates.insert(place, id);
         self.renew_membership();
+        Ok(())
+    }
+
+    /// Whoever issued the actor's token is charged too, or an operator could get a new share by
+    /// appointing another.
+    fn charge_revocation(&mut self, actor: &Actor) -> Result<(), Refusal> {
+        let issuers = self.administrators.issuers_of(actor.credential).iter();
+        let operators = issuers.chain([&actor.name]).filter(|it| self.administrators.contains(it));
+        let operators = BTreeSet::from_iter(operators);
+        let left = MAX_REVOKED_BY_OPERATORS.saturating_sub(self.revoked_certificates.len());
+        let has_no_share = |it: &&&Name| self.accounts.of(it).revocations * SHARE_DIVISOR >= left;
+        if let Some(name) = operators.iter().find(has_no_share) {
+            return Err(Refusal::NoRoom(format!(
+                "{name:?} has used their share of the list of revoked certificates: \
+                 ask another operator, or use the root token"
+            )));
+        }
+        for name in operators {
+            self.accounts.open(name).revocations += 1;
+        }
         Ok(())
     }
 }

@@ -1,8 +1,9 @@
 //! The commands that a log entry can hold. The order of the variants is part of the disk format.
 
 use bytes::Bytes;
-use inforce_api::RequestId;
+use inforce_api::{Name, RequestId};
 use inforce_audit::InForceStamp;
+use inforce_ledger::Request;
 use inforce_protocol::{Position, Version};
 use inforce_rights::{Act, Actor, Credential};
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,21 @@ impl Command {
             Self::Write { credential, .. } => Some(*credential),
             Self::Act(act, _) => Some(act.actor.credential),
             _ => None,
+        }
+    }
+
+    /// The administrator who is charged for it, given what follows it. A node's own command has none.
+    pub(crate) fn sender(&self, rest: &[u8]) -> Option<Name> {
+        match self {
+            Self::Write { credential: Credential::Root, .. } => None,
+            Self::Write { .. } => Name::new(Request::actor_of(rest).ok()?).ok(),
+            Self::Act(act, _) => Some(act.actor.name.clone()),
+            Self::Provision(provision) => Some(provision.actor.name.clone()),
+            Self::Expire(_)
+            | Self::Settle(_)
+            | Self::Stamp(_)
+            | Self::Upgrade(_)
+            | Self::Sweep(_) => None,
         }
     }
 

@@ -15,7 +15,8 @@ use super::command::Command;
 use super::{Consequences, State};
 
 impl State {
-    /// Carries out a command that the leader appended at `unix_ms`, and returns the reply.
+    /// Carries out a command that the leader appended at `unix_ms`, charges its sender whatever the
+    /// outcome, and returns the reply.
     pub(crate) fn execute(
         &mut self,
         position: Position,
@@ -25,17 +26,35 @@ impl State {
     ) -> io::Result<Bytes> {
         let (decoded, rest) =
             Command::decode(command).map_err(|error| unreadable(position, error))?;
+        let sender = decoded.sender(rest);
+        let size_before = self.ledger.size();
+        let news_before = consequences.news.len();
+        let rest = command.slice_ref(rest);
+        let reply = self.carry_out((position, unix_ms), decoded, rest, consequences)?;
+        if let Some(sender) = sender {
+            let recorded = consequences.news[news_before..].iter().map(recorded_bytes).sum();
+            self.charge(&sender, command.len().max(recorded), size_before, unix_ms);
+        }
+        Ok(reply)
+    }
+
+    fn carry_out(
+        &mut self,
+        at @ (position, unix_ms): (Position, u64),
+        decoded: Command,
+        rest: Bytes,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
         // Before the command, which may end the very token.
         let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, in_force } => {
-                let (at, request) = ((position, unix_ms), command.slice_ref(rest));
-                let outcome = self.write(at, credential, &request, consequences)?;
-                let kind = EventKind::Write(request, self.ledger.take_effects());
+                let outcome = self.write(at, credential, &rest, consequences)?;
+                let kind = EventKind::Write(rest, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
             Command::Act(act, in_force) => {
-                let (done, kind) = self.act((position, unix_ms), act, rest, consequences)?;
+                let (done, kind) = self.act(at, act, &rest, consequences)?;
                 (done.map(outcome_of), kind, in_force)
             }
             Command::Expire(in_force) | Command::Sweep(in_force) => {
@@ -52,8 +71,8 @@ impl State {
             }
             Command::Provision(provision) => {
                 let operation =
-                    Operation::decode(rest).map_err(|error| unreadable(position, error))?;
-                return self.provision((position, unix_ms), &provision, &operation, consequences);
+                    Operation::decode(&rest).map_err(|error| unreadable(position, error))?;
+                return self.provision(at, &provision, &operation, consequences);
             }
             Command::Settle(change) => {
                 self.rosters.settle(change);
@@ -102,9 +121,11 @@ impl State {
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = (self.mode.admit_act(&act.action))
                     .and_then(|()| administrators.apply(position, &act, min_retention, context));
-                let done =
-                    done.and_then(|done| self.revoke_certificate(&act.action).map(|()| done));
+                let done = done.and_then(|done| self.revoke_certificate(&act).map(|()| done));
                 let done = done.inspect(|_| self.enrolments.note_tokens(&act, now_ms));
+                if done == Ok(Done::Now) {
+                    self.change_capacity(&act.action);
+                }
                 done.inspect(|_| self.change_mode(&act.action))
             }
         };
@@ -156,7 +177,7 @@ impl State {
         }
     }
 
-    /// Judges the sender's rights, and then the safeguards.
+    /// Judges the sender's rights, the room, and then the safeguards.
     fn screen(
         &self,
         now_ms: u64,
@@ -167,6 +188,7 @@ impl State {
         let context = Context { now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_change()?;
+        self.admit_size(request, now_ms)?;
         let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
         Ok(self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it)))
     }
@@ -185,6 +207,12 @@ impl State {
     fn unless_applied(&self, request: &Request<'_>, refusal: Refusal) -> Result<Outcome, Refusal> {
         self.ledger.applied_at(request).map(|first| Outcome::Repeated { first }).ok_or(refusal)
     }
+}
+
+/// The bytes of a write as the audit trail is given it. A provider's short request can be a long write.
+fn recorded_bytes(news: &TrailInput) -> usize {
+    let TrailInput::Event(event) = news else { return 0 };
+    if let EventKind::Write(request, _) = &event.kind { request.len() } else { 0 }
 }
 
 fn outcome_of(done: Done) -> Outcome {

@@ -43,7 +43,9 @@ impl State {
                 self.mode.admit_change()?;
                 let (arrived, sender_may_change) = (*arrived, rights.change);
                 let entry = LogEntry { arrived, position, unix_ms, sender_may_change };
-                Ok(self.directory.apply(operation, &self.ledger, is_administrator, entry))
+                let apply =
+                    |it: &_| self.directory.apply(it, &self.ledger, is_administrator, entry);
+                self.within_ceiling(operation, apply)
             });
         let reason = operation.reason();
         // Only the last part takes the command's own idempotency key.
@@ -81,6 +83,25 @@ impl State {
             if is_partial { Progress::Partial } else { Progress::Done(it.resource) }
         };
         encode(&judged.map(|applied| applied.map(progress)))
+    }
+
+    /// In a full state a deletion still applies, and so does a deactivation, if need be without the
+    /// rest of its request.
+    fn within_ceiling(
+        &self,
+        operation: &Operation,
+        apply: impl Fn(&Operation) -> Result<Provisioned, Error>,
+    ) -> Result<Result<Provisioned, Error>, Refusal> {
+        let whole = apply(operation);
+        let is_deletion = matches!(operation, Operation::Delete(_));
+        if let Ok(Provisioned { changes, .. }) = &whole
+            && self.size().is_full()
+            && !is_deletion
+            && let Err(refusal) = self.admit_growth(&Vec::from_iter(changes.iter().map(Op::from)))
+        {
+            return operation.deactivation().map(|alone| apply(&alone)).ok_or(refusal);
+        }
+        Ok(whole)
     }
 }
 

@@ -15,6 +15,8 @@ use inforce_scim::Directory;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::accounts::Accounts;
+use super::capacity::Ceiling;
 use super::enrolments::Enrolments;
 use super::mode::Mode;
 
@@ -32,6 +34,8 @@ pub(crate) struct Snapshot {
     directory: Directory,
     revoked_certificates: Vec<CertificateId>,
     enrolments: Enrolments,
+    accounts: Accounts,
+    ceiling: Ceiling,
 }
 
 impl State {
@@ -53,6 +57,8 @@ impl State {
             directory: self.directory.clone(),
             revoked_certificates: self.revoked_certificates.clone(),
             enrolments: self.enrolments.clone(),
+            accounts: self.accounts.clone(),
+            ceiling: self.ceiling,
         };
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -84,6 +90,8 @@ impl State {
             former_members: snapshot.former_members,
             version: snapshot.version,
             enrolments: snapshot.enrolments,
+            accounts: snapshot.accounts,
+            ceiling: snapshot.ceiling,
         };
         state.set_membership(snapshot.nodes, snapshot.roster);
         if let Some(founding) = founding {

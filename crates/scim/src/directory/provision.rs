@@ -40,12 +40,7 @@ impl Directory {
     ) -> Result<Provisioned, Error> {
         let apply =
             |operation: &Operation| self.apply_whole(operation, ledger, is_administrator, entry);
-        match (apply(operation), operation) {
-            (Err(_), Operation::Revise(id, revision)) if revision.active() == Some(false) => {
-                apply(&Operation::Revise(*id, Revision::deactivation()))
-            }
-            (outcome, _) => outcome,
-        }
+        apply(operation).or_else(|error| apply(&operation.deactivation().ok_or(error)?))
     }
 
     fn apply_whole(

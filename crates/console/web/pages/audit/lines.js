@@ -105,6 +105,7 @@ function administered(action, { text, resource, time }) {
   }
   if (action.enrol) return ["Enrol with a token"];
   if (action.renew_certificate) return ["Renew the server's certificate"];
+  if (action.set_ceiling) return [`Set the ceiling to ${action.set_ceiling.bytes / 1e6} MB`];
   if (action.revoke_server) return ["Revoke the server ", text(action.revoke_server.server)];
   if (roster) {
     const added = roster.add ? [["add ", text(roster.add.name)]] : [];

@@ -1,0 +1,40 @@
+//! The size of the state, and the ceiling on it.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Reason, RequestId};
+
+/// How much of each server's shared memory the state takes, and may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StateSize {
+    /// An estimate from its names and facts, which is the same on every node.
+    pub bytes: u64,
+    /// From this size on, only removals, lock-outs, blocks and breaking the glass apply.
+    pub ceiling_bytes: u64,
+}
+
+impl StateSize {
+    /// Whether it has reached the ceiling.
+    pub fn is_full(self) -> bool {
+        self.bytes >= self.ceiling_bytes
+    }
+
+    /// Whether it has reached 75% of the ceiling, so that somebody should make room.
+    pub fn is_filling_up(self) -> bool {
+        self.bytes >= self.ceiling_bytes / 4 * 3
+    }
+}
+
+/// `POST /v1/ceiling`: a new ceiling on the size of the state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CeilingRequest {
+    /// The idempotency key. A repeat applies nothing, so a late retry cannot undo a later ceiling.
+    pub id: RequestId,
+    /// The ceiling.
+    pub bytes: u64,
+    /// Kept in the audit trail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+}

@@ -1,0 +1,121 @@
+//! How much of a server's shared memory the state takes, and which changes can make it take more.
+//!
+//! A region's true size depends on its history, so nodes would disagree about it. The size here
+//! depends only on the names and edges that there are, and so the log can judge by it.
+
+use inforce_index::{Delta, Edge, Relation, Space, View};
+
+use crate::{Ledger, Op, TupleKey};
+
+/// What a name takes besides its own bytes: its record, and its share of two tables.
+const BYTES_PER_NAME: u64 = 48;
+
+/// An edge mentions 2 or 3 names, and takes 3 to 9 bytes.
+const BYTES_PER_MENTION: u64 = 3;
+
+/// The deadline of an edge that expires.
+const BYTES_PER_EXPIRY: u64 = 8;
+
+/// No change that a scope allows makes edges that mention more names than this, but for a context.
+const MOST_MENTIONS: u64 = 16;
+
+/// What some changes can do to the size of the state, from the least to the most doubtful.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Growth {
+    /// They only remove.
+    None,
+    /// All that they add is lock-outs and blocks.
+    Protective,
+    /// They add something else.
+    Ordinary,
+}
+
+impl Op<'_> {
+    /// The most that a grant, a parent or a tuple adds to the size: as if all its names were new.
+    /// Those are all that a scope allows, and other changes count as nothing here.
+    pub fn most_growth(&self) -> u64 {
+        let cost = |names: &[&str]| {
+            let names = names.iter().map(|name| BYTES_PER_NAME + name.len() as u64);
+            names.sum::<u64>() + MOST_MENTIONS * BYTES_PER_MENTION
+        };
+        match *self {
+            Op::Grant { grant, .. } => cost(&[grant.subject, grant.action, grant.resource]),
+            Op::SetParent { resource, parent } => cost(&[resource, parent]),
+            Op::WriteTuple { tuple, condition, .. } => {
+                // A context is stored in pieces, each of which is a name.
+                let terms = condition.map_or(0, |(name, context)| 2 * cost(&[name, context]));
+                cost(&[tuple.user, tuple.object]) + terms
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl Ledger {
+    /// About how many bytes a cache needs for this state. It is the same on every node.
+    pub fn size(&self) -> u64 {
+        let expiries = self.expiries.by_grant().len() as u64;
+        self.name_bytes
+            + self.names.mention_count() * BYTES_PER_MENTION
+            + expiries * BYTES_PER_EXPIRY
+    }
+
+    /// What `changes` would add to this state.
+    pub fn growth(&self, changes: &[Op<'_>]) -> Growth {
+        changes.iter().map(|change| self.growth_by(change)).max().unwrap_or(Growth::None)
+    }
+
+    fn growth_by(&self, change: &Op<'_>) -> Growth {
+        let view = self.index.view();
+        match *change {
+            Op::Revoke { .. }
+            | Op::RevokeAll { .. }
+            | Op::Resume { .. }
+            | Op::Leave { .. }
+            | Op::UnsetParent { .. }
+            | Op::DeleteTuple { .. }
+            | Op::DeleteStore { .. }
+            | Op::RetireModel { .. }
+            | Op::BindGroups { relation: None, .. } => Growth::None,
+            Op::DefineRole { role, ref actions }
+                if actions.iter().all(|action| is_in_role(view, action, role)) =>
+            {
+                Growth::None
+            }
+            Op::Suspend { .. } => Growth::Protective,
+            Op::Join { group, .. } if self.is_suspended(group) => Growth::Protective,
+            Op::WriteTuple { tuple, .. } if self.could_block(tuple) => Growth::Protective,
+            Op::Grant { .. }
+            | Op::Join { .. }
+            | Op::DefineRole { .. }
+            | Op::SetParent { .. }
+            | Op::WriteTuple { .. }
+            | Op::CreateStore { .. }
+            | Op::WriteModel { .. }
+            | Op::BindGroups { .. } => Growth::Ordinary,
+        }
+    }
+
+    fn could_block(&self, tuple: TupleKey<'_>) -> bool {
+        let home = self.stores.home(self.index.view(), tuple);
+        home.is_some_and(|home| self.stores.labels[&home.label.0].can_deny)
+    }
+}
+
+fn is_in_role(view: View<'_>, action: &str, role: &str) -> bool {
+    let ids = view.id(Space::Action, action).zip(view.id(Space::Action, role));
+    ids.is_some_and(|(action, role)| view.contains(Edge::link(Relation::Roles, action, role)))
+}
+
+/// What the names take once `delta` is applied to `view`, in which they take `bytes`.
+pub(crate) fn name_bytes_after(mut bytes: u64, view: View<'_>, delta: &Delta) -> u64 {
+    let mut buffer = Vec::new();
+    for (space, id, name) in delta.names() {
+        if let Some(name) = name {
+            bytes += BYTES_PER_NAME + name.len() as u64;
+        } else if let Some(freed) = view.name_in(space, id, &mut buffer) {
+            bytes -= BYTES_PER_NAME + freed.len() as u64;
+        }
+    }
+    bytes
+}

@@ -1,0 +1,31 @@
+//! The route that sets the ceiling on the size of the state.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use inforce_api::{Administration, CeilingRequest, Problem, WriteReply};
+use inforce_http::Failures;
+use inforce_rights::Act;
+
+use super::Shared;
+use super::auth::Operator;
+
+/// Set the ceiling on the size of the state
+///
+/// Needs the right `operate`. At the ceiling, only removals, lock-outs, blocks and breaking the glass
+/// apply. Set it to at most 75% of the shared memory of the smallest server. `/v1/status` shows it.
+#[utoipa::path(
+    post,
+    path = "/v1/ceiling",
+    request_body = CeilingRequest,
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn set_ceiling(
+    State(api): Shared,
+    Operator(actor): Operator,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    let (CeilingRequest { id, bytes, reason }, _memory) = api.bodies.json(body).await?;
+    let action = Administration::SetCeiling { bytes };
+    api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
+}

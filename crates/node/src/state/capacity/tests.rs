@@ -1,0 +1,273 @@
+use inforce_api::{Rights, WriteRequest};
+use inforce_audit::{InForceStamp, Trail};
+use inforce_ledger::Outcome;
+use inforce_rights::{Act, Actor, Credential};
+use inforce_scim::{Id, Kind, Operation, Revision};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::*;
+use crate::state::Consequences;
+use crate::state::command::{Command, Provision};
+use crate::state::provision::Answer;
+
+const HOUR_MS: u64 = 3_600_000;
+
+type Reply = Result<Outcome, Refusal>;
+
+struct Node {
+    state: State,
+    now_ms: u64,
+}
+
+impl Node {
+    fn with_ceiling(bytes: u64) -> Self {
+        let mut node = Self { state: State::empty().unwrap(), now_ms: 1_800_000_000_000 };
+        node.act(&Actor::root(), Administration::SetCeiling { bytes }).unwrap();
+        node
+    }
+
+    fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
+        let position = self.state.ledger.position().next();
+        let entry = entry.to_vec().into();
+        let reply = self.state.execute(position, self.now_ms, &entry, &mut Consequences::default());
+        if self.state.ledger.position() < position {
+            self.state.ledger.pass(position);
+        }
+        postcard::from_bytes(&reply.unwrap()).unwrap()
+    }
+
+    fn act(&mut self, actor: &Actor, action: Administration) -> Reply {
+        self.send(Act::new(actor.clone(), action, None))
+    }
+
+    fn send(&mut self, act: Act) -> Reply {
+        self.run(&Command::Act(act.into(), InForceStamp::default()).encode())
+    }
+
+    fn appoint(&mut self, name: &str, rights: Value) -> Actor {
+        let name = Name::new(name).unwrap();
+        let rights: Rights = serde_json::from_value(rights).unwrap();
+        let change = RightsChange::Appoint { name: name.clone(), rights };
+        self.act(&Actor::root(), Administration::Rights(change)).unwrap();
+        Actor { name, credential: Credential::Provider { expires_unix_ms: u64::MAX } }
+    }
+
+    fn write(&mut self, actor: &Actor, changes: impl IntoIterator<Item = Value>) -> Reply {
+        let changes = changes.into_iter().map(|it| serde_json::from_value(it).unwrap());
+        let request = WriteRequest::new(changes.collect());
+        let command =
+            Command::Write { credential: actor.credential, in_force: InForceStamp::default() };
+        self.run(&command.encode_with(&(Request::new(&request, &actor.name), &request.refuse)))
+    }
+
+    fn given(&mut self, change: Value) {
+        assert_eq!(self.write(&Actor::root(), [change]), Ok(Outcome::Applied));
+    }
+
+    fn provision(&mut self, operation: &Operation) -> Answer {
+        let provision = Provision {
+            actor: Actor::root(),
+            id: inforce_api::RequestId::random(),
+            in_force: InForceStamp::default(),
+            arrived: self.state.ledger.position(),
+        };
+        self.run(
+            &[Command::Provision(provision.into()).encode(), operation.encode().into()].concat(),
+        )
+    }
+
+    fn break_glass(&mut self, actor: &Actor, reason: &str) -> Reply {
+        let action = json!({"break_glass": {"action": "read", "resource": "ward", "seconds": 60}});
+        let action = serde_json::from_value(action).unwrap();
+        let act = Act::new(actor.clone(), action, Some(reason.parse().unwrap()));
+        self.send(Act { id: Some(inforce_api::RequestId::random()), ..act })
+    }
+
+    fn may_log(&self, actor: &Actor, is_protective: bool) -> bool {
+        self.state.applied_rights().may_log(&actor.name, is_protective, self.now_ms)
+    }
+
+    fn restart(&mut self) {
+        let mut snapshot = Vec::new();
+        self.state.snapshot(|| Ok(Trail::default()))(&mut snapshot).unwrap();
+        self.state = State::restore(&snapshot[..], None).unwrap().0;
+    }
+
+    fn fill(&mut self) {
+        let bytes = self.state.ledger.size();
+        self.act(&Actor::root(), Administration::SetCeiling { bytes }).unwrap();
+    }
+
+    /// Makes the store `s`, in which a `reader` of a chart may be `banned` from it.
+    fn add_store(&mut self) {
+        let users = json!({"directly_related_user_types": [{"type": "user"}]});
+        let computed = |relation| json!({"computedUserset": {"relation": relation}});
+        let can_read =
+            json!({"difference": {"base": computed("reader"), "subtract": computed("banned")}});
+        let chart = json!({
+            "type": "chart",
+            "relations": {"reader": {"this": {}}, "banned": {"this": {}}, "can_read": can_read},
+            "metadata": {"relations": {"reader": users, "banned": users}},
+        });
+        let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, chart]});
+        self.given(json!({"op": "create_store", "name": "s"}));
+        self.given(json!({"op": "write_model", "store": "s", "definition": model}));
+    }
+}
+
+fn change(op: &str, subject: impl ToString) -> Value {
+    json!({"op": op, "subject": subject.to_string(), "action": "read", "resource": "ward"})
+}
+
+fn tuple(user: impl std::fmt::Display, relation: &str) -> Value {
+    let user = format!("user:{user}");
+    json!({"op": "write_tuple", "store": "s", "user": user, "relation": relation, "object": "chart:1"})
+}
+
+fn long(number: usize) -> String {
+    format!("{number:0>900}")
+}
+
+fn has_no_room<T>(reply: &Result<T, Refusal>) -> bool {
+    matches!(reply, Err(Refusal::NoRoom(_)))
+}
+
+#[test]
+fn the_size_follows_the_facts_and_not_their_history() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    node.given(change("grant", "ana"));
+    let before = node.state.ledger.size();
+    node.write(&Actor::root(), (0..100).map(|it| change("grant", long(it)))).unwrap();
+    let grown = node.state.ledger.size();
+    assert!(grown > before + 90_000);
+    node.restart();
+    assert_eq!(node.state.ledger.size(), grown);
+    node.write(&Actor::root(), (0..100).map(|it| change("revoke", long(it)))).unwrap();
+    assert_eq!(node.state.ledger.size(), before);
+}
+
+#[test]
+fn a_full_state_takes_only_what_removes_or_protects() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    node.add_store();
+    let nurse = node.appoint("nurse", json!({}));
+    let scoped = node.appoint("maria", json!({"change_under": ["ward", "tuples:s:*"]}));
+    node.given(json!({"op": "grant", "subject": "nurse", "action": "break-glass:read", "resource": "ward"}));
+    node.given(json!({"op": "define_role", "role": "carer", "actions": ["read", "write"]}));
+    node.write(&scoped, (0..10).map(|it| change("grant", long(it)))).unwrap();
+    node.fill();
+    node.restart();
+
+    let root = Actor::root();
+    for actor in [&root, &scoped] {
+        assert!(has_no_room(&node.write(actor, [change("grant", "bo")])));
+        assert!(has_no_room(&node.write(actor, [tuple("bo", "banned"), tuple("bo", "reader")])));
+        assert_eq!(node.write(actor, [tuple(&actor.name, "banned")]), Ok(Outcome::Applied));
+    }
+    assert!(has_no_room(
+        &node.write(&root, [json!({"op": "join", "subject": "bo", "group": "out"})])
+    ));
+    node.given(json!({"op": "suspend", "subject": "out"}));
+    node.given(json!({"op": "join", "subject": "bo", "group": "out"}));
+    node.given(json!({"op": "define_role", "role": "carer", "actions": ["read"]}));
+    assert_eq!(node.break_glass(&nurse, "unconscious"), Ok(Outcome::Applied));
+
+    node.write(&scoped, (0..10).map(|it| change("revoke", long(it)))).unwrap();
+    node.given(change("grant", "bo"));
+}
+
+#[test]
+fn a_full_state_takes_a_deactivation_without_the_rest_of_its_request() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    let id = Id::random(Kind::User);
+    let user =
+        |document: Value| Revision::of_replacement(Kind::User, document.as_object().unwrap());
+    node.provision(&Operation::Create(id, user(json!({"userName": "ana"})).unwrap()))
+        .unwrap()
+        .unwrap();
+    node.given(change("grant", "ana"));
+    node.fill();
+
+    let rename = user(json!({"userName": long(0)})).unwrap();
+    assert!(has_no_room(&node.provision(&Operation::Revise(id, rename))));
+    let both = user(json!({"userName": long(0), "active": false})).unwrap();
+    node.provision(&Operation::Revise(id, both)).unwrap().unwrap();
+    assert!(node.state.ledger.locks_out("ana") && node.state.directory.has_user("ana"));
+    node.provision(&Operation::Delete(id)).unwrap().unwrap();
+}
+
+#[test]
+fn a_scope_has_a_share_of_the_room_and_never_fills_the_state() {
+    let mut node = Node::with_ceiling(2_000_000);
+    let probe = node.appoint("probe", json!({"change_under": ["ward"]}));
+    let maria = node.appoint("maria", json!({"change_under": ["ward"]}));
+    let mut names = (0..).map(long);
+    let mut flood = |node: &mut Node| {
+        let applies = |name: &String| !has_no_room(&node.write(&probe, [change("grant", name)]));
+        names.by_ref().take(5_000).take_while(applies).count()
+    };
+    let first_day = flood(&mut node);
+    assert!((40..60).contains(&first_day), "{first_day}");
+    node.restart();
+    assert_eq!(flood(&mut node), 0);
+    node.write(&maria, [change("grant", "ana")]).unwrap();
+
+    node.write(&probe, (0..10).map(|it| change("revoke", long(it)))).unwrap();
+    assert_eq!(flood(&mut node), 10, "what it removes is given back");
+    for _ in 0..365 {
+        node.now_ms += 24 * HOUR_MS;
+        flood(&mut node);
+    }
+    let size = node.state.size();
+    assert!(size.is_filling_up() && size.bytes <= 1_750_000, "{size:?}");
+}
+
+#[test]
+fn blocks_beyond_a_share_have_a_small_reserve() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    node.add_store();
+    let maria = node.appoint("maria", json!({"change_under": ["tuples:s:*"]}));
+    node.fill();
+    let applies = |it: &usize| !has_no_room(&node.write(&maria, [tuple(long(*it), "banned")]));
+    let blocks = (0..5_000).take_while(applies).count();
+    assert!((900..1_100).contains(&blocks), "{blocks}");
+}
+
+#[test]
+fn refused_requests_use_up_an_allowance_of_the_log_that_refills() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    let ana = node.appoint("ana", json!({}));
+    let bo = node.appoint("bo", json!({}));
+    let reason = "x".repeat(4_000);
+    for is_protective in [false, true] {
+        assert!(node.may_log(&ana, is_protective));
+        (0..250).for_each(|_| _ = node.break_glass(&ana, &reason).unwrap_err());
+        assert!(!node.may_log(&ana, is_protective));
+    }
+    node.restart();
+    assert!(!node.may_log(&ana, true) && node.may_log(&bo, false));
+    node.now_ms += 2 * HOUR_MS;
+    assert!(node.may_log(&ana, false));
+}
+
+#[test]
+fn an_operator_and_those_whom_he_gave_tokens_cannot_use_up_the_revocations() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    let fred = node.appoint("fred", json!({"operate": true}));
+    let olga = node.appoint("olga", json!({"operate": true}));
+    let name = node.appoint("puppet", json!({"operate": true})).name;
+    let expires_at = inforce_api::time(node.now_ms + HOUR_MS);
+    let issue = Administration::IssueToken { name: name.clone(), expires_at };
+    node.send(Act { secret_hash: Some([0; 32]), ..Act::new(fred.clone(), issue, None) }).unwrap();
+    let puppet = Actor { name, credential: Credential::Token(node.state.ledger.position()) };
+
+    let mut names = (0..).map(|it| format!("nobody-{it}").parse().unwrap());
+    let mut revoke = |actor: &Actor| {
+        node.act(actor, Administration::RevokeServer { server: names.next().unwrap() })
+    };
+    assert_eq!((0..5_000).take_while(|_| revoke(&puppet).is_ok()).count(), 2_223);
+    assert!(has_no_room(&revoke(&fred)));
+    revoke(&olga).unwrap();
+    revoke(&Actor::root()).unwrap();
+}
