@@ -68,6 +68,18 @@ pub(crate) fn write(state: State, id_limits: IdLimits, out: impl Write) -> Resul
     Ok(frames.finish()?)
 }
 
+/// The lowest limit on ids, up to `limit`, that leaves out only free ones.
+pub(crate) fn limit_in_use(state: State, space: Space, limit: u32) -> Result<u32, Damaged> {
+    for id in (0..limit).rev() {
+        if let Some(record) = state.record(space, Id(id))?
+            && (record.name.length > 0 || record.sets().next()?.is_some())
+        {
+            return Ok(id + 1);
+        }
+    }
+    Ok(0)
+}
+
 fn write_record(
     state: State,
     id: Id,

@@ -61,6 +61,18 @@ impl Pinned {
         let is_freed = self.region.header()?.horizon().get() > self.position.0;
         if is_freed { Err(WriteError::Freed) } else { written }
     }
+
+    /// The same state, without the free ids at the end of each space. Each of those costs a region
+    /// 10 bytes, so a state that was once too large for a cache might otherwise never fit again.
+    pub fn trimmed(&self) -> Result<Self, WriteError> {
+        let state = State::at(&self.region, *self.position)?;
+        let mut trimmed = self.clone();
+        for space in Space::ALL {
+            let limit = &mut trimmed.id_limits[space as usize];
+            *limit = snapshot::limit_in_use(state, space, *limit)?;
+        }
+        Ok(trimmed)
+    }
 }
 
 /// Reads a state that no writer can change or reuse meanwhile.

@@ -29,7 +29,7 @@ impl Pin {
 
     /// Writes only what a cache needs, for [`Writer::load`](inforce_index::Writer::load).
     pub fn write_cache_snapshot(&self, to: impl Write) -> io::Result<()> {
-        self.index.write_snapshot(to).map_err(io_error)
+        self.index.trimmed().and_then(|index| index.write_snapshot(to)).map_err(io_error)
     }
 
     /// Calls `visit` with the subject, action and resource of every grant, subject by subject.

@@ -46,7 +46,8 @@ impl Snapshot {
         write_list(&mut to, stores.into_iter())?;
         write_list(&mut to, attempts.iter())?;
         mentions.iter().try_for_each(|counts| write_list(&mut to, counts.iter()))?;
-        pin.write_cache_snapshot(&mut to)?;
+        // Not trimmed: how far a sweep gets depends on the limits on ids, so all nodes need the same.
+        pin.index.write_snapshot(&mut to).map_err(io_error)?;
         pin.reverse.write_snapshot(to).map_err(io_error)
     }
 }
