@@ -1,0 +1,46 @@
+# What lasts
+
+**The decision.** Each administrator has an account in the replicated state, and every entry of the log is charged to it in one
+place, `State::execute`. The state has a ceiling that an operator sets. It stands.
+[docs/administrators.md](../docs/administrators.md#what-each-administrator-may-add) has the rules.
+
+## The problem
+
+Every earlier limit bounded what is in flight, and none bounded what stays. The review of a6aca4c showed 3 ways to use that. These figures are the review's.
+
+| who | did | with the result that |
+| --- | --- | --- |
+| the probe's token | wrote 640 MB of grants within its scope | an agent with 512 MB exited, and could not start again |
+| an administrator with no rights | asked to break the glass, and was refused each time | each node's trail grew by hundreds of GB a day |
+| an operator | revoked 10,000 invented names | nobody could revoke a certificate any more |
+
+## Options
+
+We built only the chosen ones. The others lost on paper.
+
+| question | option | verdict |
+| --- | --- | --- |
+| What is the size? | The bytes of the node's region. | They depend on its history and its pins, so nodes would judge the same entry differently. |
+| | **An estimate from the names, their mentions and the expiries.** | Chosen. It depends only on the facts, and costs 2 counters. |
+| Who sets the ceiling? | The agents, by reporting their shared memory. | One stolen server could then stop all grants. |
+| | A flag on the nodes. | Nodes with different flags would diverge. |
+| | **An entry in the log.** | Chosen. The cost is that an operator must know the servers. |
+| Whose bytes are they? | An owner on each edge. | It is exact, but adds to a grant that takes only 3 to 9 bytes. |
+| | A fixed quota on what somebody added less what they removed. | Expiries are never given back, so an honest program would stop for good. Enough administrators would still fill the state. |
+| | **A daily share of the room that is left.** | Chosen. Switches share their buffers by such a dynamic threshold. It needs no setting, and the sum of all shares never reaches the ceiling. |
+| Where is the log's allowance kept? | In each node's memory. | It would be multiplied by the nodes, and lost in a restart. |
+| | **In the state.** | Chosen. An entry has grown the log before it is judged, so the node that takes a request reads its copy of the account first. |
+| How are revocations kept available? | Take only names that the log knows. | An operator can enrol invented names, and a server with a certificate from the authority is unknown to the log. |
+| | **A share of the places that are left, and a reserve for root.** | Chosen. Whoever issued the token is charged too, so appointing a second operator gains nothing. |
+
+The limit of 100 emergency accesses an hour stays. It bounds how many charts one person can open, and an allowance in bytes would let
+thousands of short requests through.
+
+## Wrong guesses
+
+- **That a scoped administrator's blocks could share in room beyond the ceiling.** A block is a tuple like any other, so a patient
+  attacker would have crossed the ceiling with them, and stopped root's grants. Blocks have a fixed 1 MB a day instead.
+- **That an agent which tries again recovers once the data is removed.** The first test of that failed. A snapshot carried the highest id ever used,
+  and a region spends 10 bytes on each id, so 200,000 freed names did not fit in 1 MB. A cache's snapshot now leaves out the free ids at the end.
+  A node's does not: how far a sweep gets depends on the limit on ids, so every node must have the same.
+  One name that was added after a flood still keeps the flood's ids, at 10 bytes each, which the estimate does not count.
