@@ -62,7 +62,8 @@ impl Ledger {
             tuples.any(|tuple| {
                 self.stores.can_deny(tuple)
                     && view.contains(tuple)
-                    && self.carries_block(reverse.view(), tuple.to, to, &mut seen)
+                    && (self.stores.labels[&tuple.to.0].denies_at_home
+                        || self.carries_block(reverse.view(), tuple.to, to, &mut seen))
             })
         })
     }
@@ -132,18 +133,21 @@ fn is_vacated(view: View<'_>, subject: Id) -> bool {
 /// The first change whose subject is locked out when its turn comes, and is free after the request.
 /// A `resume`, and a `leave` of [`DEACTIVATED`], say what they do, so what they free is no side effect.
 fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
+    let resumes = |op: &Op<'_>| match *op {
+        Op::Resume { subject } => covered(subject).any(|name| name == DEACTIVATED),
+        _ => false,
+    };
     let may_lift = |op: &Op<'_>| match *op {
         Op::Leave { group, .. } => group != DEACTIVATED,
-        Op::Resume { subject } => subject == DEACTIVATED,
-        _ => matches!(op, Op::RevokeAll { .. }),
+        Op::RevokeAll { .. } => true,
+        _ => resumes(op),
     };
     let first = ops.iter().position(may_lift)?;
     let draft = Draft::of(view, ops);
     // This one name stands for everyone whom the provider has ever deactivated.
     let deactivated = draft.deactivated;
-    if view.contains(Edge::suspension(deactivated)) && draft.suspended_since(deactivated).is_none()
+    if suspensions::is_suspended(view, deactivated) && draft.suspended_since(deactivated).is_none()
     {
-        let resumes = |op: &Op<'_>| *op == Op::Resume { subject: DEACTIVATED };
         return ops.iter().rposition(resumes).map(|change| (Hazard::LiftsLockout, change));
     }
     let Some(ancestry) = Ancestry::of(&draft, STEPS + STEPS_PER_CHANGE * ops.len()) else {

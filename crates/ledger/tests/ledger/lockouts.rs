@@ -148,3 +148,15 @@ fn a_walk_above_too_many_groups_is_cut_short_on_the_side_of_the_lock() {
     apply(&mut ledger, &joins[..1]);
     assert!(ledger.locks_out("ana"));
 }
+
+#[test]
+fn the_deactivated_are_not_all_resumed_under_their_typed_name_either() {
+    let typed = DEACTIVATED.replace('/', ":");
+    let mut ledger = Ledger::new().unwrap();
+    apply(&mut ledger, &[join("ana", DEACTIVATED), suspend(&typed)]);
+    assert!(ledger.locks_out("ana"));
+    let resume = [Op::Resume { subject: &typed }];
+    assert_eq!(objection(&ledger, &resume), Some((Hazard::LiftsLockout, 0)));
+    apply(&mut ledger, &[suspend(DEACTIVATED)]);
+    assert_eq!(objection(&ledger, &resume), None);
+}

@@ -242,6 +242,20 @@ fn revoke_all(subject: &str) -> Value {
 }
 
 #[test]
+fn a_safeguard_refuses_a_leave_of_a_group_whose_own_relation_subtracts_its_members() {
+    let mut node = Node::new();
+    let model = ["group#member: [user,group#member]", "group#auditor: [user:*] but member"];
+    node.model(&Model::parse(&model).json()).unwrap();
+    node.bind();
+    node.write(["user:* auditor group:ward"]).unwrap();
+    node.send(json!([membership("join", "ana", "group/ward")])).unwrap();
+    assert_eq!(node.check("user:ana auditor group:ward"), Ok(false));
+    let leave = [inforce_ledger::Op::Leave { subject: "ana", group: "group/ward" }];
+    let objection = node.ledger.objection(&leave, &[LiftsLockout], |_| false, |_| false);
+    assert_eq!(objection.map(|it| it.hazard), Some(Hazard::LiftsBlock));
+}
+
+#[test]
 fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_an_unknown_name() {
     let mut node = bound_hospital();
     let firms = ["firm#member: [user]", "chart#owner: [firm]"];
