@@ -35,6 +35,8 @@ pub(crate) fn check(
         | Op::Join { .. }
         | Op::Leave { .. }
         | Op::DefineRole { .. } => true,
+        // It marks its whole relation as able to deny, for good, and so closes it to emergencies.
+        Op::WriteTuple { tombstone: true, .. } => true,
         Op::WriteTuple { tuple, .. } | Op::DeleteTuple { tuple, .. } => {
             !relations.contain(tuple, ledger)
         }

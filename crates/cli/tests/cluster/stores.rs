@@ -328,7 +328,10 @@ async fn a_scoped_administrator_changes_only_their_relations_and_learns_nothing_
     let refusal = post(&maria, tuple("delete_tuple", "h", "blocked")).await;
     assert_eq!(refusal.0, 403);
     let definition = model(false);
+    let mut tombstone = tuple("write_tuple", "h", "treats");
+    tombstone["tombstone"] = true.into();
     for change in [
+        tombstone,
         tuple("write_tuple", "other", "treats"),
         tuple("write_tuple", "missing", "treats"),
         json!({"op": "write_model", "store": "h", "definition": definition}),

@@ -157,3 +157,12 @@ fn it_revives_no_tombstone() {
     assert_eq!(open(&mut node, &access("ana blocked patient:1", None)), Err(Obstacle::CanDeny));
     assert_eq!(read(&mut node), Err(Obstacle::StillDenied));
 }
+
+#[test]
+fn one_imported_tombstone_closes_a_relation_to_emergencies() {
+    let mut node = hospital(&[]);
+    let mut tombstone = change("write_tuple", "user:bo emergency patient:2");
+    tombstone["tombstone"] = true.into();
+    node.send(json!([tombstone])).unwrap();
+    assert_eq!(read(&mut node), Err(Obstacle::CanDeny));
+}
