@@ -535,3 +535,13 @@ async fn a_name_that_two_stores_have_is_an_error_for_checks_queries_and_scopes()
     cluster.inforce(&format!("store delete {second}")).run().await.succeeded();
     assert!(cluster.reads("ana", 1).await);
 }
+
+#[tokio::test]
+async fn a_store_is_not_migrated_from_inforce_since_that_would_leave_out_its_tombstones() {
+    let cluster = Cluster::start(0).await;
+    let create = cluster.http(0, Method::POST, "/stores").json(&json!({"name": "source"}));
+    let store = reply(create).await.1["id"].as_str().unwrap().to_owned();
+    let migrate = format!("store migrate {store} --from {}", cluster.nodes()[0].url);
+    let ran = cluster.inforce(&migrate).env("FGA_API_TOKEN", cluster.token()).run().await;
+    ran.ended(1, "inforce export --store");
+}

@@ -9,7 +9,7 @@ mod source;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
 use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Timestamp, Ulid, WriteRequest};
 use inforce_model::{Plan, Tuple};
@@ -78,6 +78,11 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     let source =
         Source::new(&args.from, args.from_ca_file.as_ref(), &args.store).context(BadInput)?;
     let (name, now) = source.store().await?;
+    ensure!(
+        !source.is_inforce().await,
+        "the source is inforce, and a copy through OpenFGA's API would lift the blocks of its \
+         tombstones: use `inforce export --store` and `inforce import`"
+    );
     let (client, store) = (args.connection.client()?, args.store.parse()?);
     let (plans, newest, batch, tally) = Default::default();
     let mut migration = Migration { source, client, store, plans, newest, batch, tally };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use inforce_api::client::{secure_url, trusting};
-use inforce_api::{StoreName, Timestamp, Ulid};
+use inforce_api::{StoreName, Timestamp, TuplesPage, Ulid};
 use inforce_ledger::MAX_MODELS;
 use inforce_openfga::{Changes, Model, Models, ReadChanges, Store, TupleChange, TupleKey, Tuples};
 use reqwest::header::DATE;
@@ -26,6 +26,8 @@ const PAUSES_MS: [u64; 4] = [100, 1_000, 5_000, 20_000];
 pub(super) struct Source {
     http: reqwest::Client,
     url: String,
+    /// Where a node of inforce would list the store's tuples.
+    native_url: String,
     /// The token for the next page of tuples, until the last has been read.
     tuples: Option<String>,
     last_page: Vec<TupleKey>,
@@ -36,9 +38,11 @@ impl Source {
     pub(super) fn new(url: &str, ca_file: Option<&PathBuf>, store: &Ulid) -> Result<Self> {
         let authority = ca_file.map(connection::read).transpose()?;
         let http = trusting(&[secure_url(url)?], authority.as_deref().map(str::as_bytes))?;
+        let base = url.trim_end_matches('/');
         Ok(Self {
             http: http.timeout(TIMEOUT).build()?,
-            url: format!("{}/stores/{store}", url.trim_end_matches('/')),
+            url: format!("{base}/stores/{store}"),
+            native_url: format!("{base}/v1/tuples?store={store}&limit=1"),
             tuples: Some(String::new()),
             last_page: Vec::new(),
             changes: ReadChanges { page_size: PAGE.try_into()?, ..ReadChanges::default() },
@@ -51,6 +55,14 @@ impl Source {
         let date = reply.headers().get(DATE).context("OpenFGA's reply has no Date")?.to_str()?;
         let now = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(date)?;
         Ok((reply.json::<Store>().await?.name, now))
+    }
+
+    /// Whether it is a node of inforce, which speaks OpenFGA's API too.
+    pub(super) async fn is_inforce(&self) -> bool {
+        let Ok(reply) = send(authorized(self.http.get(&self.native_url))).await else {
+            return false;
+        };
+        reply.json::<TuplesPage>().await.is_ok()
     }
 
     /// The models that are newer than `known`, the newest first.
@@ -99,11 +111,14 @@ impl Source {
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url));
-        match std::env::var(TOKEN_VARIABLE) {
-            Ok(token) => request.bearer_auth(token),
-            Err(_) => request,
-        }
+        authorized(self.http.request(method, format!("{}{path}", self.url)))
+    }
+}
+
+fn authorized(request: RequestBuilder) -> RequestBuilder {
+    match std::env::var(TOKEN_VARIABLE) {
+        Ok(token) => request.bearer_auth(token),
+        Err(_) => request,
     }
 }
 
