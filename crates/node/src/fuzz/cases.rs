@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::requests::{Family, appointment, patch};
 use super::runner::Runner;
+use super::stores::send;
 
 const USERS: Family = Family { kind: Kind::User, length: 1 };
 const LONG_USERS: Family = Family { length: 1_018, ..USERS };
@@ -120,4 +121,26 @@ fn the_budget_can_fail() {
     write(&mut runner, (0..70_000).map(join));
     let rename = patch(USERS.id(0), &[replace("userName", LONG_USERS.scim_name(0))]).unwrap();
     runner.provision("a rename", &rename);
+}
+
+#[test]
+fn a_request_of_offboardings_that_all_leave_tombstones_applies_cheaply() {
+    let mut runner = Runner::new();
+    let this = json!({"this": {}});
+    let users = json!({"directly_related_user_types": [{"type": "user"}]});
+    let subtract = json!({"computedUserset": {"relation": "blocked"}});
+    let doc = json!({
+        "type": "doc",
+        "relations": {"blocked": this, "reader": {"difference": {"base": this, "subtract": subtract}}},
+        "metadata": {"relations": {"blocked": users, "reader": users}},
+    });
+    let definition = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc]});
+    assert!(send(&mut runner, "a store", [json!({"op": "create_store", "name": "s"})]));
+    let model = json!({"op": "write_model", "store": "s", "definition": definition});
+    assert!(send(&mut runner, "a model", [model]));
+    let block = |op, n| json!({"op": op, "store": "s", "user": format!("user:{n}"), "relation": "blocked", "object": "doc:1"});
+    let offboard = |n| json!({"op": "revoke_all", "subject": format!("user:{n}")});
+    assert!(send(&mut runner, "blocks", (0..MAX_CHANGES).map(|n| block("write_tuple", n))));
+    assert!(send(&mut runner, "offboardings", (0..MAX_CHANGES).map(offboard)));
+    assert!(send(&mut runner, "clearings", (0..MAX_CHANGES).map(|n| block("delete_tuple", n))));
 }

@@ -226,3 +226,17 @@ fn a_deleted_store_leaves_no_tombstone() {
     assert_eq!(node.facts(), [(FactKind::Tuple, true)]);
     assert_eq!(node.may("ana"), May::Prescribe);
 }
+
+#[test]
+fn a_contextual_tuple_stands_in_for_a_tombstone_and_never_lifts_its_block() {
+    let mut node = wards(&[ANA]);
+    node.send(json!([revoke_all("ana")])).unwrap();
+    let conditional = format!("{ANA}+low");
+    for (tuple, x, prescribes) in
+        [(ANA, 0, true), (&conditional, 0, true), (&conditional, 9, false)]
+    {
+        let given = given(&json!({"x": x}), [tuple]);
+        assert_eq!(node.check_given(None, ANA, &given), Ok(prescribes), "{tuple} at {x}");
+        assert_eq!(node.check_given(None, "user:ana verifier ward:1", &given), Ok(false));
+    }
+}
