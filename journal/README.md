@@ -80,6 +80,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Bugs found](bugs-found.md) | What did the tests and the reviews catch? |
 | [Slow writes](slow-writes.md) | What did a frozen leader and a slow disk cost a write, and why? |
 | [Runs of the fault tests](fault-test-runs.md) | Which runs passed, and which failed? |
+| [Changed tests](changed-tests.md) | Did a second reader find any test made more lenient? |
 | [Testing the leases that ship](testing-default-leases.md) | Why do the cluster tests run twice, and what did adaptive leases reveal? |
 | [Runs of the benchmark](benchmark-runs.md) | What did earlier commits and other setups measure? |
 | [The simulation](simulation.md) | How does one seed run the production protocol? |

@@ -1,0 +1,55 @@
+# A second reader's check of changed tests
+
+**Verdict: no fault test lost a run or became more lenient, except where the product's rule was changed on purpose.** One promise was narrowed, which [the last table](#promise-11) sets out.
+
+A second reader, who wrote none of the changes, went through what happened to existing tests between a6aca4c and 871effa. This check was made by reading: the fault tests were not run again for it.
+
+## Fault tests
+
+| change | verdict | why |
+| --- | --- | --- |
+| Cluster tests get adaptive leases | as strict | The stage `fixed-leases` runs every cluster test with the lease and the `--wait 0s` that it had. |
+| A frozen server's delay is bounded by its adaptive lease | as strict | With fixed leases the bound is unchanged. |
+| SDK conformance, the proxies and the alerts | as strict | Each runs with both kinds of lease. |
+| A console test is skipped with adaptive leases, and another drops one assertion there | as strict | Both files run again with fixed leases, whole. No other console test injects a fault. **With default flags, nothing tests the console when its node dies during a wait.** |
+| OpenFGA's, SCIM's and AuthZEN's suites, and the other console tests | deliberate | They now run only with adaptive leases. They inject no fault. |
+| `verify` | stricter | All 4 earlier runs remain, with their flags, and 2 are added. A build without stores is no longer let off. |
+| `verify` spells a ward's names once for a round | as strict | It asks the same questions in the same order, and a test compares every spelling. |
+| Mutants run with fixed leases | as strict | That is how they ran before. None was removed. |
+| Restores add a `release` | deliberate | Every restore holds. The loop over `--hold` lost a case that is now the same as the other. |
+| The checker's rule for `revoke_all` | stricter, and deliberate | It still gives one exact answer for each check. Access through a spared tuple used to be right, and is now a breach. A block that is put on a team later now reaches its removed member. |
+| A leased cache behind a neighbour's answer gives `Behind` | deliberate | It used to ask the neighbour again. The test still forbids going back, and now also demands an answer once the cache has caught up. |
+| The simulated node ignores a dead incarnation's late `Follow` | as strict | The simulation was wrong: it keeps one subscriber for a server, where `feed_cache` makes one for each connection. The message is ignored only while the successor is subscribed, and no rule of the judge changed. It still does not model a node that feeds both at once. |
+| A cache's lag counts from the end of a batch | as strict | This changed the product and added a test. The simulation only forwards the new call, and N2 is untouched. |
+| The upgrade from the first release, old editions, and old directories' modes | deliberate | Compatibility begins with 0.1. The rolling upgrade stays, and the test of foreign disks now compares every file. |
+
+## Other tests
+
+| change | verdict | why |
+| --- | --- | --- |
+| The naive evaluator: a cycle adds nobody | deliberate, and **allows more** | Under `but not`, a cycle used to deny everybody. Now it denies only those to whom a chain of tuples leads, so nobody whom a block names gets in. [OpenFGA can deny there](../docs/openfga.md). A cycle through the `but not` still denies. |
+| The naive evaluator: a failed condition on a link that leads nowhere for the user is false | deliberate | The user is outside that block whatever the condition says. |
+| The naive evaluator: a condition that is no longer admitted is undecided | stricter | It was false. Making a value undecided never turns a denial into an allow. |
+| Random models bury tuples on odd seeds, and random contexts are sparser | as strict | Seeds and thresholds are unchanged. Half as many histories have no tombstone. |
+| Four tests of what an offboarding spares were deleted | deliberate | Nothing is spared now, and the tests of tombstones replace them. |
+| Receipts: `unchecked`, exit code 3, and nothing for a caller without `read` | deliberate | Each assertion is as exact as the one that it replaces. |
+| The fuzzer writes `lead` where it wrote `member` | as strict | A bound relation takes no tuple by hand. |
+
+## Promise 11
+
+| exception | verdict |
+| --- | --- |
+| A neighbour's position stops counting once a leased cache has stayed below it for 2.5 s | As designed, and no wider. The wait is over the longest lease, the cache is read again after it, and a position that the own cache answered from is never dropped. |
+| An `excuse` that loses entries starts another history | **This narrows the promise.** A running worker used to refuse until the log had regained its length. Now it answers from the shortened log, as a new worker always did, and so can allow what it had seen revoked. The code does this whenever a node's log contradicts the cache's, whatever lost the entries. |
+
+## What reading the new code found
+
+| finding | state |
+| --- | --- |
+| The safeguard `lifts_lockout` no longer refused a `leave` if the group's own relation subtracts its members, as in `auditor: [user:*] but not member`. It had at a6aca4c, with no test. | fixed |
+| A scoped administrator could write a tombstone. That marks its relation as able to deny, for good, and breaking the glass then refuses that relation on every object. | fixed: it needs the right `change`. Whoever has that can still do it. |
+| `resume scim:deactivated` got past the safeguard that refuses `resume scim/deactivated`. | fixed |
+| `store migrate` from another cluster of inforce lost the tombstones, and so their blocks. | fixed: it refuses such a source. Other clients of OpenFGA's API still get no warning. |
+| A contextual tuple with a tombstone's names | no defect: it counts as live, and the block stays if its condition is false. A test now says so. |
+| While a binding is being copied, a `join` copies every membership above both its ends in one entry. | **open**: only the directory's size bounds that. |
+| The right to break the glass is a grant, and holds in every store. So whoever may grant under a parent of `patient:17` can give out any of its relations that cannot deny, with no scope for that store. | **open**: each use still expires, and is reviewed. |
