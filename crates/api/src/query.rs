@@ -71,6 +71,10 @@ pub struct AccessPage {
     /// What may be allowed too. A list is complete only if this is empty on all its pages.
     #[serde(default)]
     pub left_out: Vec<LeftOut>,
+    /// The stores of this page that have older models too. Only the newest was asked, so a check
+    /// that pins another may differ.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub older_models_not_asked: Vec<StoreName>,
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]

@@ -1,6 +1,6 @@
 //! `inforce permissions`, `holders`, `explain` and `names`: read-only queries.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::Result;
 use inforce_api::{
@@ -135,6 +135,7 @@ async fn show_access(
     let mut after = None;
     let mut rows = 0;
     let mut left_out = HashSet::new();
+    let mut with_older_models = BTreeSet::new();
     let last = loop {
         let page = page_after(after).await?;
         if output == Output::Json || !page.access.is_empty() {
@@ -142,6 +143,7 @@ async fn show_access(
             output.show(&page, table(header, page.access.iter().map(row)))?;
         }
         rows += page.access.len();
+        with_older_models.extend(page.older_models_not_asked.iter().map(|store| harmless(store)));
         for part in &page.left_out {
             if output == Output::Text && left_out.insert(part.clone()) {
                 warn(format_args!("warning: left out: {}", describe_left_out(part)));
@@ -156,6 +158,9 @@ async fn show_access(
         return Ok(());
     }
     wording::note_spellings(&last.covers);
+    for store in with_older_models {
+        warn(format_args!("note: store {store} has older models, and only its newest was asked"));
+    }
     let scope = if only_stores { " in any store" } else { "" };
     let summary = match &last.suspended {
         _ if !left_out.is_empty() => "this list is incomplete: more may be allowed".to_owned(),

@@ -260,9 +260,16 @@ async fn a_condition_moves_with_its_tuple_and_is_never_guessed_at() {
     explain(r#"{"hour":18}"#).await.ended(0, "allowed at");
     explain("{}").await.ended(2, "hour");
 
-    // This model ignores the block, which the trail cannot tell from one without a condition.
+    // This model no longer admits the block's condition, so the block counts at any hour. The trail
+    // cannot tell it from one without a condition.
     cluster.write_model(true).await;
-    cluster.inforce(check).run().await.ended(0, "allowed at");
+    cluster
+        .inforce(&format!(r#"{check} --context {{"hour":18}}"#))
+        .run()
+        .await
+        .ended(0, "denied at");
+    let ran = cluster.inforce("holders patient:1").run().await;
+    assert!(ran.stderr.contains("store h has older models"), "{ran:?}");
     let ran = cluster.inforce(&format!("audit {check} --at {}", Timestamp::now())).run().await;
     assert!(ran.code != Some(0) && ran.stderr.contains("condition"), "{ran:?}");
 }

@@ -80,6 +80,7 @@ impl Pin {
             covers: window.name.spellings(),
             access: Vec::new(),
             left_out: Vec::new(),
+            older_models_not_asked: Vec::new(),
             next: None,
             suspended: None,
         };
@@ -124,6 +125,9 @@ impl Pager<'_> {
         }
         // A store with no model allows nothing.
         let mut lister = self.pin.lister(scope, self.is_late).ok()?;
+        if store.models.len() > 1 {
+            self.page.older_models_not_asked.push(self.pin.key_of(store));
+        }
         let store = self.pin.key_of(store);
         let Ok(found) = lister.candidates(about, name, action.map(Name::as_str), last) else {
             // A store is given up on only after it has had a page's whole time to itself.
