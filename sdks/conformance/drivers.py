@@ -9,9 +9,7 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN [CREATED]
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
-    receipt dry|real BEARER URL S        as JSON, the receipt of: revoke S read ward/4,
-                                         suspend S/firm, join S/new S/firm, suspend S/nobody.
-                                         In a store, of: delete_tuple S blocked patient:17
+    receipt dry|real BEARER URL ID (OP S A R)...          the receipt, as JSON
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
@@ -20,20 +18,23 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
 
 The path `fake` stands for the cache of the driver's fake, and the URL `fake` for its administrator.
 A failure is its kind and its reason. An empty TOKEN is none. In any word `^` stands for NUL, and
-`~` for what is not Unicode: a lone surrogate, or the byte 0xFF. Every write has a reason, and asks
+`~` for what is not Unicode: a lone surrogate, or the byte 0xFF. A `write` has a reason, and asks
 for both safeguards. A runtime that cannot fork without exec starts a copy of its driver.
 
 An OP is grant, revoke, one of the following, or `every` for all of these in order: until (a grant
 that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, define_role S [A, R],
 set_parent S R, unset_parent S R. In the chosen store it is create_store, delete_store, write_model
-S (JSON), retire_model S, write_tuple, delete_tuple, tuple_until (a tuple that expires in 2100), or
-tuple_when (one that is ON_WARD: it has the condition on_ward, with {"wards": ["4"]}).
+S (JSON), retire_model S, write_tuple, delete_tuple, tuple_until (a tuple that expires in 2100),
+tuple_when (one that is ON_WARD: it has the condition on_ward, with {"wards": ["4"]}), or tuple_bare
+(one that may remove the condition that it had).
 """
 
 import itertools
+import json
 import os
 import select
 import sys
+import uuid
 from contextlib import contextmanager
 from subprocess import PIPE
 
@@ -102,6 +103,16 @@ class Driver:
     def write(self, urls, bearer, id, *changes, timeout_ms=30_000):
         words = itertools.chain(*(change.values() for change in changes))
         return self.ask("write", timeout_ms, bearer, ",".join(urls), id, *words).split()
+
+    def receipt(self, url, bearer, *changes, mode="real"):
+        """Each change is an OP and its three names."""
+        words = itertools.chain(*changes)
+        receipt = json.loads(self.ask("receipt", mode, bearer, url, uuid.uuid4().hex, *words))
+        # C also has a struct, which must count what the JSON lists.
+        for field, summary in receipt.pop("summary", {}).items():
+            value = receipt.get(field, 0)
+            assert summary == (len(value) if isinstance(value, list) else value), field
+        return receipt
 
 
 @contextmanager

@@ -1,14 +1,13 @@
 """Conformance tests of the fake. Its driver always runs without /proc and /dev/shm."""
 
 import itertools
-import json
 import random
 
 import pytest
 from cluster import grant
 from drivers import driving
 from test_checks import LONG_MS
-from test_writes import plain
+from test_writes import mixed_changes, plain
 
 CENTURY_MS = 100 * 365 * 86_400_000
 OPS = ["grant", "until", "revoke", "revoke_all", "suspend", "resume", "resume", "join", "leave"]
@@ -91,6 +90,6 @@ def test_it_agrees_with_a_cluster_on_receipts(fake, sdk, cluster, ana):
     sdk.write(cluster.urls, cluster.token, f"{ana}/setup", *setup)
     write(fake, f"{ana}/setup", *setup)
     for mode in ("dry", "real"):
-        real = plain(json.loads(sdk.ask("receipt", mode, cluster.token, cluster.urls[0], ana)))
-        assert plain(json.loads(fake.ask("receipt", mode, "", "fake", ana))) == real
+        real = plain(sdk.receipt(cluster.urls[0], cluster.token, *mixed_changes(ana), mode=mode))
+        assert plain(fake.receipt("fake", "", *mixed_changes(ana), mode=mode)) == real
         assert real["stillallowed"] and real["stilldenied"]

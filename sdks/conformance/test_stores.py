@@ -40,6 +40,10 @@ class Hospital:
     def relate(self, relation, op="write_tuple"):
         self.write(op, self.user, relation, PATIENT)
 
+    def receipt(self, op, relation):
+        urls, bearer = self.admin
+        return plain(self.sdk.receipt(urls[0], bearer, (op, self.user, relation, PATIENT)))
+
     def ask(self, relation, user=None):
         """The verdict or the failure, on which a plain check, one that waits and a batch agree."""
         question = (user or self.user, relation, PATIENT)
@@ -140,12 +144,38 @@ def test_a_context_and_a_contextual_tuple_count_for_their_own_handle(hospital):
 def test_a_receipt_says_that_a_block_was_lifted(hospital):
     hospital.relate("treats", "tuple_until")
     hospital.relate("blocked")
-    (urls, bearer), user = hospital.admin, hospital.user
-    receipt = json.loads(hospital.sdk.ask("receipt", "real", bearer, urls[0], user))
-    (lifted,) = plain(receipt)["nowallowed"]
-    treats = {"user": user, "relation": "treats", "object": PATIENT}
+    (lifted,) = hospital.receipt("delete_tuple", "blocked")["nowallowed"]
+    treats = {"user": hospital.user, "relation": "treats", "object": PATIENT}
     proof = [{**treats, "expiresat": "2100-01-01T00:00:00Z"}]
     assert lifted["because"] == {"kind": "related", "model": hospital.model, "tuples": proof}
+
+
+def test_a_receipt_names_the_tombstone_that_still_blocks(hospital):
+    hospital.relate("blocked")
+    hospital.write("revoke_all", hospital.user)
+    (denied,) = hospital.receipt("write_tuple", "treats")["stilldenied"]
+    block = {"user": hospital.user, "relation": "blocked", "object": PATIENT}
+    assert denied["because"]["tombstones"] == [block]
+
+
+def test_a_tuple_loses_its_condition_only_if_the_write_says_so(hospital):
+    hospital.relate("treats", "tuple_when")
+    refusal = hospital.attempt("write_tuple", hospital.user, "treats", PATIENT)
+    assert refusal == ["not_applied", "conflict"]
+    assert hospital.ask("reader") == "unanswerable missing_parameter"
+    hospital.relate("treats", "tuple_bare")
+    assert hospital.ask("reader") == "allow"
+
+
+@pytest.mark.parametrize("hospital", ["memory", "http", "neighbour"], indirect=True)
+def test_a_name_that_two_stores_have_is_an_error(hospital, cluster):
+    hospital.relate("treats")
+    cluster.write({"op": "create_store", "name": hospital.name, "allow_same_name": True})
+    assert hospital.ask("reader") == "unanswerable ambiguous_store"
+    refusal = hospital.attempt("delete_tuple", hospital.user, "treats", PATIENT)
+    assert refusal == ["not_applied", "conflict"]
+    hospital.sdk.store(hospital.id)
+    assert hospital.ask("reader") == "allow"
 
 
 def test_in_the_fake_a_tuple_expires_and_a_store_refuses_with_its_cache(bare_argv):

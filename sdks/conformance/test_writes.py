@@ -1,6 +1,5 @@
 """Conformance tests of writes, run against every language's SDK."""
 
-import json
 import ssl
 import subprocess
 import time
@@ -74,8 +73,30 @@ def test_a_dry_run_and_its_write_say_what_happened(sdk, cluster, ana):
         "unverified": [3],
     }
     for mode in ("dry", "real"):
-        receipt = json.loads(sdk.ask("receipt", mode, cluster.token, cluster.urls[0], ana))
+        receipt = sdk.receipt(cluster.urls[0], cluster.token, *mixed_changes(ana), mode=mode)
         assert plain(receipt) == plain({**expected, "dry_run": mode == "dry"})
+
+
+def test_a_verdict_says_whether_a_lock_out_reached_anybody_in_either_spelling(sdk, cluster, ana):
+    def lock_out():
+        suspend = ("suspend", f"user:{ana}", "", "")
+        return plain(sdk.receipt(cluster.urls[0], cluster.token, suspend, mode="dry"))
+
+    of_nobody = lock_out()
+    assert of_nobody["verdict"] == "unverified" and of_nobody["unverified"] == [0]
+    cluster.write(grant(ana))
+    of_ana = lock_out()
+    assert of_ana["verdict"] == "verified" and of_ana["alsocovered"] == [{"subject": ana}]
+
+
+def mixed_changes(subject):
+    """Changes of which a receipt has much to say."""
+    return [
+        ("revoke", subject, "read", "ward/4"),
+        ("suspend", f"{subject}/firm", "", ""),
+        ("join", f"{subject}/new", "", f"{subject}/firm"),
+        ("suspend", f"{subject}/nobody", "", ""),
+    ]
 
 
 def plain(value):

@@ -111,6 +111,25 @@ func (c Change) When(condition Condition) Change {
 	return change
 }
 
+// OldCondition says what a write may do to the condition of a tuple that exists already.
+type OldCondition string
+
+const (
+	// KeepCondition refuses the write if its condition, context or expiry differs.
+	KeepCondition OldCondition = "keep"
+	// ReplaceCondition lets the write give another condition, but not none. This is the default.
+	ReplaceCondition OldCondition = "replace"
+	// RemoveCondition also lets the write leave the tuple with no condition.
+	RemoveCondition OldCondition = "remove"
+)
+
+// WithOldCondition is the same [WriteTuple], with a rule for a tuple that exists already.
+func (c Change) WithOldCondition(rule OldCondition) Change {
+	change := maps.Clone(c)
+	change["old_condition"] = rule
+	return change
+}
+
 // DeleteTuple removes exactly that tuple.
 func DeleteTuple(store, user, relation, object string) Change {
 	return tuple("delete_tuple", store, user, relation, object)

@@ -76,7 +76,7 @@ static void choose(void) {
 #define TUPLE "\"store\":\"$T\",\"user\":\"$S\",\"relation\":\"$A\",\"object\":\"$R\""
 
 /* What follows "op" in each change. `every` begins with "until". No name needs an escape. */
-enum { FIRST_OF_EVERY = 10 };
+enum { FIRST_OF_EVERY = 11 };
 static const char *const CHANGES[][2] = {
     {"grant", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
     {"revoke", "\"revoke\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
@@ -87,6 +87,7 @@ static const char *const CHANGES[][2] = {
     {"write_tuple", "\"write_tuple\"," TUPLE},
     {"tuple_until", "\"write_tuple\"," TUPLE ",\"expires_at\":\"2100-01-01T00:00:00Z\""},
     {"tuple_when", "\"write_tuple\"," TUPLE "," ON_WARD},
+    {"tuple_bare", "\"write_tuple\"," TUPLE ",\"old_condition\":\"remove\""},
     {"delete_tuple", "\"delete_tuple\"," TUPLE},
     {"until", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\","
               "\"expires_at\":\"2100-01-01T00:00:00Z\""},
@@ -114,25 +115,30 @@ static void print_changes(FILE *json, inforce_text op, const char *s, const char
     }
 }
 
-static void write_changes(void) {
-    const char *urls[8];
-    inforce_admin admin = {.urls = urls, .token = words[2].bytes, .timeout_ms = number(words[1])};
-    for (char *rest = (char *)words[3].bytes; rest;)
-        urls[admin.url_count++] = strsep(&rest, ",");
+/* The request of `write` or `receipt`, with these `options`. The caller frees its bytes. */
+static inforce_text make_request(const char *options) {
     char *body;
     size_t length;
     FILE *json = open_memstream(&body, &length);
-    fprintf(json, "{\"id\":\"%s\",\"reason\":\"conformance\",", words[4].bytes);
-    fputs("\"refuse\":[\"unknown_subject\",\"lifts_lockout\"],\"changes\":[", json);
+    fprintf(json, "{\"id\":\"%s\",%s,\"changes\":[", words[4].bytes, options);
     for (const inforce_text *it = words + 5; it < end; it += 4) {
         print_changes(json, it[0], it[1].bytes, it[2].bytes, it[3].bytes);
         fputs(it + 4 < end ? "," : "", json);
     }
     fputs("]}", json);
     fclose(json);
+    return (inforce_text){body, length};
+}
+
+static void write_changes(void) {
+    const char *urls[8];
+    inforce_admin admin = {.urls = urls, .token = words[2].bytes, .timeout_ms = number(words[1])};
+    for (char *rest = (char *)words[3].bytes; rest;)
+        urls[admin.url_count++] = strsep(&rest, ",");
+    inforce_text request =
+        make_request("\"reason\":\"conformance\",\"refuse\":[\"unknown_subject\",\"lifts_lockout\"]");
     inforce_receipt receipt;
     inforce_error error;
-    inforce_text request = {body, length};
     inforce_findings found = {0};
     inforce_status status = is(words[3], "fake") ? inforce_fake_write(fake, request, &receipt, &found, &error)
                             : *store ? inforce_write_with_findings(&admin, request, &receipt, &found, &error)
@@ -142,34 +148,32 @@ static void write_changes(void) {
     else
         printf("%s %s", KINDS[status], error.reason);
     inforce_free_findings(&found);
-    free(body);
+    free((char *)request.bytes);
+}
+
+/* The reply's JSON, with one more member for the fields of the struct. */
+static void print_findings(const inforce_findings *it) {
+    static const char *const VERDICTS[] = {[INFORCE_UNVERIFIED] = "unverified",
+                                           [INFORCE_VERIFIED] = "verified",
+                                           [INFORCE_ACCESS_REMAINS] = "access_remains"};
+    printf("{\"summary\":{\"verdict\":\"%s\",\"receipt_unavailable\":%d,\"changed\":%zu,\"unchanged\":%zu,"
+           "\"still_allowed\":%zu,\"still_denied\":%zu,\"now_allowed\":%zu,\"people_reached\":%zu,"
+           "\"reached_nobody\":%zu,\"unchecked\":%zu},%s",
+           VERDICTS[it->verdict], it->unavailable, it->changed, it->unchanged, it->still_allowed,
+           it->still_denied, it->now_allowed, it->people_reached, it->reached_nobody, it->unchecked,
+           it->json + 1);
 }
 
 static void receipt(void) {
     inforce_admin admin = {.urls = &words[3].bytes, .url_count = 1, .token = words[2].bytes};
-    char body[2000];
-    snprintf(body, sizeof body,
-             "{\"id\":\"%1$s\",\"dry_run\":%2$s,\"changes\":["
-             "{\"op\":\"revoke\",\"subject\":\"%1$s\",\"action\":\"read\",\"resource\":\"ward/4\"},"
-             "{\"op\":\"suspend\",\"subject\":\"%1$s/firm\"},"
-             "{\"op\":\"join\",\"subject\":\"%1$s/new\",\"group\":\"%1$s/firm\"},"
-             "{\"op\":\"suspend\",\"subject\":\"%1$s/nobody\"}]}",
-             words[4].bytes, is(words[1], "dry") ? "true" : "false");
-    if (*store)
-        snprintf(body, sizeof body,
-                 "{\"id\":\"%1$s\",\"changes\":[{\"op\":\"delete_tuple\",\"store\":\"%2$.99s\","
-                 "\"user\":\"%1$s\",\"relation\":\"blocked\",\"object\":\"patient:17\"}]}",
-                 words[4].bytes, store);
-    inforce_findings it;
-    inforce_text request = inforce_text_of(body);
-    if (INFORCE_OK != (is(words[3], "fake") ? inforce_fake_write(fake, request, NULL, &it, NULL)
-                                            : inforce_write_with_findings(&admin, request, NULL, &it, NULL)))
-        return;
-    bool counted = it.verdict == INFORCE_ACCESS_REMAINS &&
-                   !it.unavailable && it.changed == 3 && it.unchanged == 1 && it.still_allowed == 1 &&
-                   it.still_denied == 1 && it.people_reached == 2 && it.reached_nobody == 1 && !it.unchecked;
-    fputs((*store ? it.now_allowed == 1 : counted) ? it.json : "the counts are wrong", stdout);
-    inforce_free_findings(&it);
+    inforce_text request = make_request(is(words[1], "dry") ? "\"dry_run\":true" : "\"dry_run\":false");
+    inforce_findings found = {0};
+    inforce_status status = is(words[3], "fake") ? inforce_fake_write(fake, request, NULL, &found, NULL)
+                                                 : inforce_write_with_findings(&admin, request, NULL, &found, NULL);
+    if (status == INFORCE_OK)
+        print_findings(&found);
+    inforce_free_findings(&found);
+    free((char *)request.bytes);
 }
 
 static void control(void) {

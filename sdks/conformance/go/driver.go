@@ -73,7 +73,7 @@ func run(words []string) string {
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
 	case "receipt":
-		return receipt(words[1] == "dry", inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4])
+		return receipt(words[1] == "dry", inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4], words[5:])
 	case "fake":
 		return control(words[1], words[2:])
 	case "threads":
@@ -131,10 +131,7 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 		return failure(err)
 	}
 	refuse := []inforce.Safeguard{inforce.UnknownSubject, inforce.LiftsLockout}
-	request := inforce.Request{ID: id, Reason: "conformance", Refuse: refuse}
-	for it := range slices.Chunk(words, 4) {
-		request.Changes = append(request.Changes, changes(it[0], it[1], it[2], it[3])...)
-	}
+	request := inforce.Request{ID: id, Reason: "conformance", Refuse: refuse, Changes: batch(words)}
 	receipt, err := admin.Write(context.Background(), request)
 	if err != nil {
 		return failure(err)
@@ -142,18 +139,10 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 	return fmt.Sprintf("in_force %d %s %s", receipt.Position, receipt.Token, receipt.Created)
 }
 
-func receipt(dryRun bool, config inforce.AdminConfig, s string) string {
+func receipt(dryRun bool, config inforce.AdminConfig, id string, words []string) string {
 	admin, _ := newAdmin(config)
-	made := []inforce.Change{
-		inforce.Revoke(s, "read", "ward/4"),
-		inforce.Suspend(s + "/firm"),
-		inforce.Join(s+"/new", s+"/firm"),
-		inforce.Suspend(s + "/nobody"),
-	}
-	if store != "" {
-		made = []inforce.Change{inforce.DeleteTuple(store, s, "blocked", "patient:17")}
-	}
-	receipt, err := admin.Write(context.Background(), inforce.Request{DryRun: dryRun, Changes: made})
+	request := inforce.Request{ID: id, DryRun: dryRun, Changes: batch(words)}
+	receipt, err := admin.Write(context.Background(), request)
 	if err != nil {
 		return failure(err)
 	}
@@ -166,6 +155,13 @@ func newAdmin(config inforce.AdminConfig) (*inforce.Admin, error) {
 		return fake.Admin, nil
 	}
 	return inforce.NewAdmin(config)
+}
+
+func batch(words []string) (made []inforce.Change) {
+	for it := range slices.Chunk(words, 4) {
+		made = append(made, changes(it[0], it[1], it[2], it[3])...)
+	}
+	return made
 }
 
 func changes(op, s, a, r string) (made []inforce.Change) {
@@ -189,6 +185,7 @@ func changes(op, s, a, r string) (made []inforce.Change) {
 		"write_tuple":  inforce.WriteTuple(store, s, a, r),
 		"tuple_until":  inforce.WriteTupleUntil(store, s, a, r, far),
 		"tuple_when":   inforce.WriteTuple(store, s, a, r).When(onWard),
+		"tuple_bare":   inforce.WriteTuple(store, s, a, r).WithOldCondition(inforce.RemoveCondition),
 		"delete_tuple": inforce.DeleteTuple(store, s, a, r),
 	}
 	if op == "every" {

@@ -10,6 +10,7 @@ import inforce.Condition;
 import inforce.Decision;
 import inforce.Fake;
 import inforce.NotCurrentException;
+import inforce.OldCondition;
 import inforce.Options;
 import inforce.Question;
 import inforce.Receipt;
@@ -127,10 +128,7 @@ final class Driver {
 
   String write(List<String> words) throws InterruptedException {
     var admin = admin(words.get(3), words.get(2), Duration.ofMillis(Long.parseLong(words.get(1))));
-    var made = new ArrayList<Change>();
-    for (int at = 5; at < words.size(); at += 4) {
-      made.addAll(changes(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3)));
-    }
+    var made = batch(from(words, 5));
     Receipt receipt = admin.write(words.get(4), "conformance", made, Safeguard.values());
     String created = receipt.created() == null ? "" : receipt.created();
     return "in_force " + receipt.position() + " " + receipt.token() + " " + created;
@@ -138,18 +136,17 @@ final class Driver {
 
   String receipt(List<String> words) throws InterruptedException {
     var admin = admin(words.get(3), words.get(2), Duration.ofSeconds(30));
-    String s = words.get(4);
-    Change[] made = {
-      Change.revoke(s, "read", "ward/4"),
-      Change.suspend(s + "/firm"),
-      Change.join(s + "/new", s + "/firm"),
-      Change.suspend(s + "/nobody")
-    };
-    if (store != null) {
-      made = new Change[] {Change.deleteTuple(store, s, "blocked", "patient:17")};
-    }
+    var made = batch(from(words, 5));
     boolean dry = words.get(1).equals("dry");
-    return new Gson().toJson(dry ? admin.dryRun(List.of(made)) : admin.write(made));
+    return new Gson().toJson(dry ? admin.dryRun(made) : admin.write(made.toArray(Change[]::new)));
+  }
+
+  List<Change> batch(List<String> words) {
+    var made = new ArrayList<Change>();
+    for (int at = 0; at < words.size(); at += 4) {
+      made.addAll(changes(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3)));
+    }
+    return made;
   }
 
   static Admin admin(String urls, String bearer, Duration timeout) {
@@ -182,6 +179,7 @@ final class Driver {
       case "write_tuple" -> Change.writeTuple(store, s, a, r);
       case "tuple_until" -> Change.writeTuple(store, s, a, r, FAR);
       case "tuple_when" -> Change.writeTuple(store, s, a, r).when(ON_WARD);
+      case "tuple_bare" -> Change.writeTuple(store, s, a, r).withOldCondition(OldCondition.REMOVE);
       case "delete_tuple" -> Change.deleteTuple(store, s, a, r);
       default -> Change.unsetParent(s, r);
     };

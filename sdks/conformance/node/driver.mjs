@@ -35,21 +35,14 @@ const commands = {
 
   async write(timeout, bearer, urls, id, ...words) {
     const admin = urls === "fake" ? fake.admin : new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
-    const made = words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
+    const made = batch(words);
     const receipt = await admin.write(made, { id, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
     return `in_force ${receipt.position} ${receipt.token} ${receipt.created ?? ""}`;
   },
 
-  async receipt(mode, bearer, url, s) {
-    const made = [
-      change.revoke(s, "read", "ward/4"),
-      change.suspend(`${s}/firm`),
-      change.join(`${s}/new`, `${s}/firm`),
-      change.suspend(`${s}/nobody`),
-    ];
-    const unblock = [change.deleteTuple(store, s, "blocked", "patient:17")];
+  async receipt(mode, bearer, url, id, ...words) {
     const admin = url === "fake" ? fake.admin : new Admin([url], bearer);
-    return JSON.stringify(await admin.write(store ? unblock : made, { dryRun: mode === "dry" }));
+    return JSON.stringify(await admin.write(batch(words), { id, dryRun: mode === "dry" }));
   },
 
   fake(method, s, a, r) {
@@ -95,6 +88,11 @@ async function run([command, ...words]) {
 }
 
 /** @param {string[]} words */
+function batch(words) {
+  return words.flatMap((_, at) => (at % 4 ? [] : changes(words.slice(at, at + 4))));
+}
+
+/** @param {string[]} words */
 function changes([op, s, a, r]) {
   if (op === "grant" || op === "revoke") return [change[op](s, a, r)];
   if (op === "create_store") return [change.createStore(store)];
@@ -104,6 +102,7 @@ function changes([op, s, a, r]) {
   if (op === "write_tuple") return [change.writeTuple(store, s, a, r)];
   if (op === "tuple_until") return [change.writeTuple(store, s, a, r, new Date("2100-01-01"))];
   if (op === "tuple_when") return [change.when(change.writeTuple(store, s, a, r), "on_ward", WARDS)];
+  if (op === "tuple_bare") return [change.withOldCondition(change.writeTuple(store, s, a, r), "remove")];
   if (op === "delete_tuple") return [change.deleteTuple(store, s, a, r)];
   const every = {
     until: change.grant(s, a, r, new Date("2100-01-01")),

@@ -72,29 +72,24 @@ def many(token: str, wait_ms: str, *names: str) -> str:
 
 
 def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
-    made = [it for at in range(0, len(words), 4) for it in changes(*words[at : at + 4])]
     writing = admin(urls, bearer, int(timeout_ms) / 1000).write_async(
-        made, id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]
+        batch(words), id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]
     )
     receipt = asyncio.run(writing)
     return f"in_force {receipt.position} {receipt.token} {receipt.created or ''}"
 
 
-def receipt(mode: str, bearer: str, url: str, s: str) -> str:
-    made = [
-        change.revoke(s, "read", "ward/4"),
-        change.suspend(f"{s}/firm"),
-        change.join(f"{s}/new", f"{s}/firm"),
-        change.suspend(f"{s}/nobody"),
-    ]
-    if store:
-        made = [change.delete_tuple(store, s, "blocked", "patient:17")]
-    writing = admin(url, bearer, 30).write_async(made, dry_run=mode == "dry")
+def receipt(mode: str, bearer: str, url: str, id: str, *words: str) -> str:
+    writing = admin(url, bearer, 30).write_async(batch(words), id=id, dry_run=mode == "dry")
     return json.dumps(dataclasses.asdict(asyncio.run(writing)))
 
 
 def admin(urls: str, bearer: str, timeout: float) -> inforce.Admin:
     return fake.admin if urls == "fake" else inforce.Admin(urls.split(","), bearer, timeout=timeout)
+
+
+def batch(words: tuple[str, ...]) -> list[change.Change]:
+    return [it for at in range(0, len(words), 4) for it in changes(*words[at : at + 4])]
 
 
 def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
@@ -110,6 +105,7 @@ def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
         "write_tuple": change.write_tuple(store, s, a, r),
         "tuple_until": change.write_tuple(store, s, a, r, far),
         "tuple_when": change.when(change.write_tuple(store, s, a, r), "on_ward", WARDS),
+        "tuple_bare": change.with_old_condition(change.write_tuple(store, s, a, r), "remove"),
         "delete_tuple": change.delete_tuple(store, s, a, r),
     }
     every = {

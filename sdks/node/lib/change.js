@@ -24,4 +24,5 @@ module.exports = {
   }),
   deleteTuple: (store, user, relation, object) => ({ op: "delete_tuple", store, user, relation, object }),
   when: (write, name, context) => ({ ...write, condition: { name, context } }),
+  withOldCondition: (write, rule) => ({ ...write, old_condition: rule }),
 };

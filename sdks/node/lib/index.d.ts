@@ -143,6 +143,11 @@ export const change: {
   deleteTuple(store: string, user: string, relation: string, object: string): Change;
   /** A `writeTuple` whose tuple counts only while `condition` holds, given `context`. */
   when(write: Change, condition: string, context?: object): Change;
+  /**
+   * A `writeTuple` with a rule for the condition of a tuple that exists already. By default a write
+   * may replace it, but not remove it. Under "keep", nothing about the tuple may differ.
+   */
+  withOldCondition(write: Change, rule: "keep" | "replace" | "remove"): Change;
 };
 
 /** The changes are in force: every check that starts from now on reflects them, or is refused. */

@@ -5,6 +5,7 @@ Making a change that is already so is harmless, but a new store or model is alwa
 
 from collections.abc import Mapping, Sequence
 from datetime import datetime
+from typing import Literal
 
 Change = dict[str, object]
 
@@ -98,3 +99,11 @@ def delete_tuple(store: str, user: str, relation: str, object: str) -> Change:
 def when(write: Change, condition: str, context: Mapping[str, object] | None = None) -> Change:
     """A `write_tuple` whose tuple counts only while `condition` holds, given `context`."""
     return {**write, "condition": {"name": condition, "context": dict(context or {})}}
+
+
+def with_old_condition(write: Change, rule: Literal["keep", "replace", "remove"]) -> Change:
+    """A `write_tuple` with a rule for the condition of a tuple that exists already.
+
+    By default a write may replace it, but not remove it. Under "keep", nothing may differ.
+    """
+    return {**write, "old_condition": rule}

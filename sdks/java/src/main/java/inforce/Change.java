@@ -6,6 +6,7 @@ import com.google.gson.JsonParser;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** One change that {@link Admin#write} can make. All but a new store or model are idempotent. */
@@ -114,6 +115,13 @@ public final class Change {
   public Change when(Condition condition) {
     Change change = new Change((String) fields.get("op"), fields);
     change.fields.put("condition", condition);
+    return change;
+  }
+
+  /** The same {@link #writeTuple}, with a rule for a tuple that exists already. */
+  public Change withOldCondition(OldCondition rule) {
+    Change change = new Change((String) fields.get("op"), fields);
+    change.fields.put("old_condition", rule.name().toLowerCase(Locale.ROOT));
     return change;
   }
 

@@ -69,6 +69,7 @@ public record Receipt(
    *
    * @param kind "granted" or "suspended", or under a model "related", "excluded" or "not_related"
    * @param tuples those that prove the check, or its exclusion
+   * @param tombstones removed tuples that still block
    * @param by the relation that excludes, as object#relation
    * @param lacks where a tuple was sought in vain, in the same form
    */
@@ -81,6 +82,7 @@ public record Receipt(
       List<String> parents,
       String model,
       List<HeldTuple> tuples,
+      List<HeldTuple> tombstones,
       String by,
       List<String> lacks) {}
 
