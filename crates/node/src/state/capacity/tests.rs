@@ -1,3 +1,5 @@
+//! Tests of what each entry is charged, and of the ceiling on the state.
+
 use inforce_api::{Rights, WriteRequest};
 use inforce_audit::{InForceStamp, Trail};
 use inforce_ledger::Outcome;
