@@ -53,7 +53,7 @@ pub struct Suspensions(Pinned);
 impl Suspensions {
     /// Whether `subject`, or any group above it, is suspended.
     pub fn lock_out(&self, subject: &str) -> bool {
-        lock_out(self.0.view(), subject, None)
+        lock_out(self.0.view(), subject, &[])
     }
 }
 
@@ -65,23 +65,25 @@ impl Ledger {
 
     /// Whether `subject`, or any group above it, is suspended.
     pub fn locks_out(&self, subject: &str) -> bool {
-        lock_out(self.index.view(), subject, None)
+        lock_out(self.index.view(), subject, &[])
     }
 
-    /// The same, if an identity provider's deactivation does not count.
-    pub fn is_under_suspension(&self, subject: &str) -> bool {
+    /// The same, if neither its own suspension nor an identity provider's deactivation counts.
+    pub fn is_in_suspended_group(&self, subject: &str) -> bool {
         let view = self.index.view();
-        lock_out(view, subject, view.id(Space::Subject, DEACTIVATED))
+        let ignored =
+            [subject, DEACTIVATED].into_iter().filter_map(|it| view.id(Space::Subject, it));
+        lock_out(view, subject, &Vec::from_iter(ignored))
     }
 }
 
 /// A walk that runs out of steps says "locked out", so joining many groups hides no suspension.
-fn lock_out(view: View<'_>, subject: &str, ignored: Option<Id>) -> bool {
+fn lock_out(view: View<'_>, subject: &str, ignored: &[Id]) -> bool {
     let mut steps = MAX_STEPS;
     let mut unvisited = Vec::from_iter(view.id(Space::Subject, subject));
-    let mut seen = HashSet::from_iter(ignored);
+    let mut seen = HashSet::from_iter(ignored.iter().copied());
     while let Some(next) = unvisited.pop() {
-        if is_suspended(view, next) {
+        if is_suspended(view, next) && !ignored.contains(&next) {
             return true;
         }
         for membership in view.edges(Relation::Groups, next) {

@@ -153,7 +153,7 @@ impl<'a> Access<'a> {
 
     /// Leaves nothing for the next holder of a name, except that suspensions and blocks stay with it.
     fn vacate(&mut self, name: &Name) {
-        if self.ledger.is_under_suspension(name) {
+        if self.ledger.is_in_suspended_group(name) {
             self.take_away(Change::Suspend { subject: name.clone() });
         }
         self.take_away(Change::RevokeAll { subject: name.clone() });

@@ -66,9 +66,9 @@ fn a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume() {
         changes.push(suspend(pick()));
         let refused =
             ledger.objection(&changes, &[Safeguard::LiftsLockout], |_| false, |_| false).is_some();
-        let locked: Vec<_> = NAMES.iter().filter(|it| ledger.is_under_suspension(it)).collect();
+        let locked: Vec<_> = NAMES.iter().filter(|it| ledger.locks_out(it)).collect();
         apply(&mut ledger, &changes);
-        assert_eq!(refused, locked.iter().any(|it| !ledger.is_under_suspension(it)), "seed {seed}");
+        assert_eq!(refused, locked.iter().any(|it| !ledger.locks_out(it)), "seed {seed}");
         refusals += usize::from(refused);
     }
     assert!((100..1_900).contains(&refusals), "{refusals}");

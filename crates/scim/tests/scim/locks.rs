@@ -237,3 +237,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn deleting_a_suspended_user_adds_no_suspension_that_the_resume_would_leave() {
+    let mut hospital = Hospital::new();
+    let ana = hospital.user("ana");
+    hospital.change(json!({"op": "suspend", "subject": "user:ana"}));
+    hospital.apply(&Operation::Delete(ana)).unwrap();
+    hospital.user("ana");
+    assert!(hospital.ledger.locks_out("ana"));
+    hospital.change(json!({"op": "resume", "subject": "user:ana"}));
+    assert!(!hospital.ledger.locks_out("ana"));
+}
