@@ -192,6 +192,7 @@ impl<'a> Access<'a> {
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
             // Whether the new name has the tuple already or not, no block may get weaker.
             match pin.find_tuple(&moved) {
+                _ if moved.is_circular() => {}
                 Some(existing) if existing.covers(&moved) => {}
                 Some(existing) if !moved.covers(&existing) => {
                     return Err(Error::Taken("name".to_owned()));

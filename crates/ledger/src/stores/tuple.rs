@@ -81,6 +81,11 @@ impl StoredTuple {
             && (self.condition.is_none() || self.condition == other.condition)
     }
 
+    /// Whether it puts a userset in itself, which says nothing, and which no request may write.
+    pub fn is_circular(&self) -> bool {
+        self.user.split_once('#') == Some((&self.object, &self.relation))
+    }
+
     /// Whether its user is everybody of a type.
     pub fn is_wildcard(&self) -> bool {
         self.user.ends_with(":*")

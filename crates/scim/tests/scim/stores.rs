@@ -152,3 +152,15 @@ fn a_renamed_group_keeps_the_tombstone_of_a_removed_member() {
         assert_eq!(hospital.duties("ana"), NEITHER, "{name}");
     }
 }
+
+/// No request may write such a tuple, so the store's export could not be imported.
+#[test]
+fn a_group_that_takes_its_parents_name_is_not_put_in_itself() {
+    let mut hospital = pharmacy(false);
+    let ana = hospital.user("ana");
+    let locums = hospital.group_of("locums", ana);
+    hospital.change(tuple("group:locums#member", "member", "group:doctors"));
+    hospital.change(json!({"op": "join", "subject": "group/doctors", "group": "scim/adoptable"}));
+    hospital.rename_to(locums, "displayName", "doctors");
+    assert_eq!(hospital.ledger.pin().tuples_on("group/doctors").count(), 0);
+}
