@@ -167,6 +167,11 @@ impl Baseline {
 
     /// A model or a binding changes checks that no search could list. It is no removal, though.
     fn of_restructuring(&self, op: &Op<'_>) -> Receipt {
+        if let Op::BindGroups { store, relation } = *op
+            && self.stores.bound_relation(store) == relation
+        {
+            return Receipt { unchanged: vec![0], ..Receipt::default() };
+        }
         let mut receipt = Receipt { changed: 1, ..Receipt::default() };
         let is_evident = match op {
             Op::CreateStore { .. } | Op::DeleteStore { .. } | Op::RetireModel { .. } => true,

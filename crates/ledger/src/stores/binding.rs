@@ -209,6 +209,11 @@ impl Binding {
 }
 
 impl Stores {
+    /// The relation that follows the directory in the store of this id or name, if one does.
+    pub(crate) fn bound_relation(&self, store: &str) -> Option<&str> {
+        let binding = self.bindings.get(&self.find(store)?.id)?;
+        (!binding.is_ending()).then_some(&binding.relation)
+    }
     /// The tuples for a `membership` whose member and group have these names.
     pub(crate) fn bound_tuples(&self, membership: Edge, names: [&str; 2]) -> Vec<Edge> {
         let of = |it: &Binding| it.tuple(membership, names).filter(|&tuple| !it.has_removed(tuple));

@@ -140,3 +140,10 @@ fn revoke_all_changes_nothing_if_an_earlier_change_has_removed_the_only_block() 
     let changes = json!([change("delete_tuple", block), {"op": "revoke_all", "subject": "ana"}]);
     assert_eq!(hospital(&[block]).receipt(changes).unchanged, [1]);
 }
+
+#[test]
+fn a_binding_that_is_as_asked_is_unchanged() {
+    let mut node = hospital(&[]);
+    let receipt = node.receipt(json!([{"op": "bind_groups", "store": "s"}]));
+    assert_eq!((receipt.changed, receipt.unchanged), (0, vec![0]));
+}
