@@ -59,7 +59,8 @@ impl From<ReadError> for Problem {
 }
 
 impl Reader {
-    pub(crate) fn new(trail: Trail, store: SegmentStore) -> Self {
+    /// Reads `trail`, whose sealed segments are in `store`.
+    pub fn new(trail: Trail, store: SegmentStore) -> Self {
         Self { trail, store }
     }
 

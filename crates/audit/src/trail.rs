@@ -6,7 +6,7 @@ use imbl::Vector;
 use inforce_api::{Administration, AuditOutcome, unix_ms};
 use inforce_protocol::Position;
 
-use crate::record::{Event, EventKind, InForceStamp};
+use crate::record::{Event, EventKind, InForceStamp, TrailInput};
 use crate::segment::{ChainLink, Segment, SegmentMeta};
 use crate::store::SegmentStore;
 
@@ -66,6 +66,23 @@ impl Trail {
     /// The last record that has been trimmed away.
     pub(crate) fn trimmed(&self) -> ChainLink {
         self.sealed.front().unwrap_or(&self.open.meta).after
+    }
+
+    /// Takes all the inputs up to position `through`.
+    pub fn advance(
+        &mut self,
+        inputs: Vec<TrailInput>,
+        through: Position,
+        store: &SegmentStore,
+    ) -> io::Result<()> {
+        for input in inputs {
+            match input {
+                TrailInput::Event(event) => self.record(*event, store)?,
+                TrailInput::InForceStamp(stamp) => self.stamp(stamp),
+            }
+        }
+        self.position = through;
+        Ok(())
     }
 
     /// Adds an event's record, and writes any segment that it fills to the `store`.

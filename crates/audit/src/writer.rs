@@ -102,13 +102,7 @@ fn work(
     for job in queue {
         match job {
             Job::Record { inputs, through, weight } => {
-                for input in inputs {
-                    match input {
-                        TrailInput::Event(event) => trail.record(*event, store)?,
-                        TrailInput::InForceStamp(stamp) => trail.stamp(stamp),
-                    }
-                }
-                trail.position = through;
+                trail.advance(inputs, through, store)?;
                 backlog.state.lock().0 -= weight;
                 backlog.drained.notify_all();
             }
