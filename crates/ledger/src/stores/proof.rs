@@ -165,7 +165,8 @@ impl Prover {
             Some(Exclusion { by, proof }) => Because::Excluded {
                 model,
                 by: spell(by),
-                tuples: listed(&proof, &is_live),
+                // A tuple whose condition the model no longer admits blocks too, and is no tombstone.
+                tuples: listed(&proof, &|tuple| !is_tombstone(tuple)),
                 tombstones: listed(&proof, &is_tombstone),
             },
             None => Because::NotRelated { model, lacks: lacks.into_iter().map(spell).collect() },

@@ -121,6 +121,8 @@ fn a_tuple_whose_condition_is_no_longer_admitted_still_blocks_and_grants_nothing
     node.model(&Model::parse(&lines).json()).unwrap();
     let sees = |user| node.check(&format!("user:{user} sees doc:1")).unwrap();
     assert_eq!(["ana", "bo", "cy", "di"].map(sees), [false, false, false, true]);
+    let reason = node.explain("user:cy sees doc:1");
+    assert!(reason.contains("user:cy blocked doc:1"), "{reason}");
 }
 
 #[test]
