@@ -84,6 +84,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Testing the leases that ship](testing-default-leases.md) | Why do the cluster tests run twice, and what did adaptive leases reveal? |
 | [Runs of the benchmark](benchmark-runs.md) | What did earlier commits and other setups measure? |
 | [The simulation](simulation.md) | How does one seed run the production protocol? |
+| [The oracle](oracle.md) | How is every tool held to brute force, and what did that find? |
 | [Judging from outside](judging-from-outside.md) | What does "after the acknowledgement" mean with no common clock? |
 | [The benchmark's harness](benchmark-harness.md) | How are two million checks a second verified? |
 | [Real machines](real-machines.md) | What did a real network show that loopback hides? |

@@ -1,0 +1,96 @@
+# The oracle
+
+**Decision: one randomized test holds every tool to a brute-force reference model, and drives the node's state machine on its own thread. It stands.**
+[docs/testing.md](../docs/testing.md#the-oracle) says what it demands.
+
+## The problem
+
+The review of a6aca4c found 21 ways in which somebody had access that they should not, or a tool said something false. The evaluator was sound in nearly all of them.
+The tools around it had been built for grants, and each had been tested against its author's own idea of it. Our random tests were split in the same way: one for grants, one for
+models, one for SCIM and one for the audit trail. The defects lay where two of those met, such as a provider's deletion under a model that separates duties.
+
+## How it drives the product
+
+| option | what it reaches | why, or why not |
+| --- | --- | --- |
+| Real nodes on loopback | everything | Not built. A node's start, its leases and its 50 ms polls would take seconds for each history, and a test cannot move its clock. |
+| A real node in the test's process, through its router | the handlers too | Not built. Every question is a barrier in the log and crosses several threads. A node never frees its runtimes, so histories would have to share one, and could not be replayed alone. |
+| The ledger alone | no rights, SCIM, trail or breaking the glass | That is what we had. |
+| **The state machine, through `Standalone`** | all but the handlers | A history of 28 steps took 55 ms of CPU in a release build (100 histories, on a busy machine). |
+
+The price is about 150 lines in the node's crate, and that a mistake in a handler is out of reach.
+
+## How it knows the truth
+
+The reference model was written from the documents and from the rules that were announced for this round, while the fixes were being written. Its author also read the product's code
+around SCIM and receipts, so it is less independent than [the checker](judging-from-outside.md). Two things make up for that:
+
+- The invariants are judged on the answers alone. They would catch a rule that the product and the reference model have wrong in the same way.
+- Receipts, lists and explanations are not predicted. Each statement is tested for truth, and each surprise must have some statement.
+
+Where the documents leave open whether a request is refused, as with a name that may need a hand-over, either is accepted. The effect of an accepted request is always fixed.
+
+## What it found
+
+| what went wrong | the fix | test |
+| --- | --- | --- |
+| OpenFGA's `on_duplicate: ignore` made a tuple permanent that was to expire. | A duplicate with another expiry is a 409, like one with another condition. | `a_rewritten_tuple_never_loses_its_condition_unasked`, and the oracle |
+| After `suspend user:ana`, the provider's deletion suspended `ana` as well, and `resume user:ana` no longer undid its `suspend`. | Only a suspended group calls for that. | `deleting_a_suspended_user_adds_no_suspension_that_the_resume_would_leave` |
+| The provider renamed a group to its parent's name, which put a userset in itself. The store's export could not be imported. | The rename drops that tuple. | `a_group_that_takes_its_parents_name_is_not_put_in_itself` |
+| A block whose condition was no longer admitted went on blocking, but `explain` and receipts showed an exclusion without it. | It is among the `tuples`. | `a_tuple_whose_condition_is_no_longer_admitted_still_blocks_and_grants_nothing` |
+| Unbinding a store that was not bound counted as a change. | It is `unchanged`. | `a_binding_that_is_as_asked_is_unchanged` |
+| The proof for a userset in a cycle of groups went round the cycle, and left out its last tuple. | It went with the old evaluator. | the oracle |
+
+It also found that `revoke_all` after a deletion of the only block counted as a change, which had been noticed just before.
+
+## Our wrong guesses
+
+The oracle's first demands went further than the product in these cases. We judged the product right in each, and the documents now say so.
+
+| we demanded | but |
+| --- | --- |
+| `excluded` only if the user would have the access without the block | The new evaluator stops at whichever side settles first. The oracle demands instead that the tuples shown prove the block. |
+| a finding when a block on a userset changes that userset's own check | A block is judged for the people in it. The oracle demands that for each member. |
+| a finding when somebody leaves a team, and is still in a larger one | That is so for `leave` as well. |
+| a finding for what a later change of the same request puts back | That is no surprise to the sender. Some such cases are reported, and some are not. |
+| that `revoke_all` makes way for a write with no condition, in the same request | The write is refused, which fails closed. |
+| `reached_nobody` only if nothing is lost | It means that no known person is locked out. A team's own grant, or what `user:*` gave, does not count. |
+
+**One exception to "a removal never gives access" stands.** `revoke_all` takes a name out of its groups, and so out of the reach of a group's suspension. A team's members then have their own grants again,
+and a person has what `user:*` gives. The safeguard `lifts_lockout` refuses that, and the oracle demands that it does, but over HTTP it is off unless asked for. A provider's deletion has no such exception.
+
+## The defects put back
+
+Each is a [mutant](../xtask/mutants.toml) under its name in the review. The old code is gone, so a mutant brings back the behaviour, and not always the cause.
+
+| defect | the oracle's complaint |
+| --- | --- |
+| `recreated_user_inherits`, `deleted_group_keeps_access` | A check is allowed by a tuple that should be a tombstone. |
+| `rename_undoes_revocation` | Deleting a bound tuple by hand is accepted. |
+| `rebinding_keeps_leaver` | A membership outlasts its binding. |
+| `suspend_misses_typed_user` | The preview of a typed name's suspension misses its access. |
+| `suspended_team_stays_in` | The receipt is `verified`, and a member is still allowed. |
+| `revoke_leaves_access_exits_0` | The receipt is silent about a check that is still allowed. |
+| `lifted_block_unreported` | The receipt is silent about a check that is now allowed. |
+| `break_glass_opens_nothing` | A request succeeds that opens nothing in the store. |
+| `holders_says_no_access` | An allowed check is missing from a list. |
+| `audit_misses_tuple_names` | A search misses a step. |
+| `two_stores_one_name` | A check by a shared name has an answer. |
+| `renamed_parameter_widens`, `timestamp_keeps_offset` | A check has the wrong answer. |
+| `ignored_duplicate_widens`, `duration_drops_tail` | A request is accepted that should be refused. |
+
+`revoke_leaves_access_exits_0` survived its first 1,000 histories, because a random deletion almost never named a check that was allowed. The generator now aims some deletions at those.
+
+These 5 are out of its reach:
+
+| defect | lies in | test |
+| --- | --- | --- |
+| `left_out_stops_at_gap` | the command `restore` | `a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_incomplete` |
+| `neighbour_keeps_the_worker` | the worker | `a_false_claim_is_dropped_with_its_neighbour_but_only_after_the_longest_lease` |
+| `foreign_neighbour_is_believed` | the worker | `a_neighbour_of_another_cluster_is_not_believed` |
+| `scoped_admin_reads_groups` | the handler of `POST /v1/changes` | `a_receipt_tells_nothing_to_an_administrator_who_may_not_read` |
+| `names_steer_the_terminal` | the commands' output | `no_name_steers_the_terminal_or_forges_a_line` |
+
+## The long run
+
+It has not been completed yet.

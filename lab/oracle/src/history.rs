@@ -1,0 +1,98 @@
+//! Runs the history of one seed, and shrinks it if it fails.
+
+use std::fmt::{self, Display};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use anyhow::{Error, Result, anyhow};
+
+use crate::Coverage;
+use crate::generate::Generator;
+use crate::step::Step;
+use crate::trial::Trial;
+
+/// The first 8 only furnish the world.
+const STEPS: usize = 28;
+
+/// A step, and the seed of the questions that are asked after it.
+#[derive(Clone, Debug)]
+struct Turn {
+    step: Step,
+    salt: u64,
+}
+
+/// A history whose last step made a tool say something untrue.
+#[derive(Debug)]
+pub struct Failure {
+    seed: u64,
+    turns: Vec<Turn>,
+    error: Error,
+}
+
+pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
+    let mut generator = Generator::new(seed);
+    let mut trial = Trial::new();
+    let mut turns = Vec::new();
+    for nth in 0..STEPS {
+        turns.push(Turn { step: generator.step(nth, trial.world()), salt: generator.salt() });
+        if let Err(error) = turns[nth].take(&mut trial) {
+            return Err(Failure { seed, turns, error }.shrink());
+        }
+    }
+    Ok(trial.coverage)
+}
+
+impl Turn {
+    fn take(&self, trial: &mut Trial) -> Result<()> {
+        let taken = catch_unwind(AssertUnwindSafe(|| trial.take(&self.step, self.salt)));
+        taken.unwrap_or_else(|_| Err(anyhow!("a panic, which is printed above")))
+    }
+}
+
+impl Failure {
+    /// Leaves out steps and changes, one at a time, for as long as the history still fails.
+    fn shrink(mut self) -> Self {
+        loop {
+            let smaller = simplifications(&self.turns).find_map(|turns| self.replay(turns));
+            match smaller {
+                Some(smaller) => self = smaller,
+                None => return self,
+            }
+        }
+    }
+
+    fn replay(&self, mut turns: Vec<Turn>) -> Option<Self> {
+        let mut trial = Trial::new();
+        let fails = |(nth, turn): (usize, &Turn)| Some((nth, turn.take(&mut trial).err()?));
+        let (last, error) = turns.iter().enumerate().find_map(fails)?;
+        turns.truncate(last + 1);
+        Some(Self { seed: self.seed, turns, error })
+    }
+}
+
+/// Each history that has one step less, and then each that has one change less.
+fn simplifications(turns: &[Turn]) -> impl Iterator<Item = Vec<Turn>> {
+    let without_step =
+        (0..turns.len()).rev().map(|nth| [&turns[..nth], &turns[nth + 1..]].concat());
+    let without_change = turns.iter().enumerate().flat_map(move |(nth, turn)| {
+        let count = if let Step::Write(request) = &turn.step { request.changes.len() } else { 0 };
+        (0..count).map(move |change| {
+            let mut turns = turns.to_vec();
+            if let Step::Write(request) = &mut turns[nth].step {
+                request.changes.remove(change);
+            }
+            turns
+        })
+    });
+    without_step.chain(without_change)
+}
+
+impl Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "SEEDS={}..{}: {:#}", self.seed, self.seed + 1, self.error)?;
+        writeln!(f, "after this much of that history:")?;
+        for (turn, nth) in self.turns.iter().zip(1..) {
+            writeln!(f, "{nth:>3}. {}", turn.step)?;
+        }
+        Ok(())
+    }
+}

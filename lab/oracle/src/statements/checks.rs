@@ -1,0 +1,80 @@
+//! Every check, under every model, as a worker answers it from a cache.
+
+use anyhow::{Result, ensure};
+use inforce_index::relate::Unanswerable;
+use strum::VariantArray;
+
+use super::Scene;
+use crate::coverage::Seen;
+use crate::names::{Entity, Relation, StoreName, Tuple, User};
+use crate::world::{Check, Context, Truth, Venue};
+
+impl Scene<'_> {
+    pub(super) fn checks(&mut self) -> Result<()> {
+        let world = &self.after.world;
+        let mut count = 0;
+        for check in world.checks() {
+            count += 1;
+            let answer = self.product.check(check, Context::Full);
+            if answer != Ok(self.after.allowed.contains(&check)) {
+                self.is_right(check, Context::Full, answer)?;
+            }
+        }
+        self.coverage.count(Seen::CheckAllowed, self.after.allowed.len());
+        self.coverage.count(Seen::CheckDenied, count - self.after.allowed.len());
+        self.coverage.count(
+            Seen::PinnedCheck,
+            self.after.allowed.iter().filter(|it| it.is_pinned()).count(),
+        );
+        for check in world.checks().filter(|it| !it.is_pinned() && world.has_conditions(*it)) {
+            self.is_right(check, Context::Empty, self.product.check(check, Context::Empty))?;
+        }
+        self.absent_stores()
+    }
+
+    /// A check may be an error only if a condition fails, and the rest does not settle it.
+    pub(super) fn is_right(
+        &mut self,
+        check: Check,
+        context: Context,
+        answer: Result<bool, Unanswerable>,
+    ) -> Result<()> {
+        let truth = self.after.world.truth(check, context);
+        let is_right = match answer {
+            Ok(allowed) => allowed == (truth == Truth::Yes),
+            Err(
+                Unanswerable::MissingParameter(_)
+                | Unanswerable::UndeclaredParameter(_)
+                | Unanswerable::ConditionFailed,
+            ) => {
+                self.coverage.note(Seen::CheckWithoutAnswer);
+                truth == Truth::Undecided && self.after.world.has_conditions(check)
+            }
+            Err(_) => false,
+        };
+        ensure!(
+            is_right,
+            "{check}, with the context {context:?}, gives {answer:?} and should be {truth:?}"
+        );
+        Ok(())
+    }
+
+    fn absent_stores(&self) -> Result<()> {
+        let tuple = Tuple {
+            user: User::One(Entity::Ana),
+            relation: Relation::Reader,
+            object: Entity::Ward,
+        };
+        for &store in StoreName::VARIANTS {
+            let expected = match self.after.world.stores.get(&store) {
+                None => Unanswerable::NoStore,
+                Some(it) if it.models.is_empty() => Unanswerable::NoModel,
+                Some(_) => continue,
+            };
+            let answer =
+                self.product.check(Check::Tuple(Venue::newest(store), tuple), Context::Full);
+            ensure!(answer == Err(expected), "{store} gives {answer:?}, and not {expected:?}");
+        }
+        Ok(())
+    }
+}

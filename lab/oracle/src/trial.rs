@@ -1,0 +1,216 @@
+//! Takes each step in the product and in the reference model, and has the outcome judged.
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use inforce_api::{Receipt, WriteRequest};
+use inforce_index::relate::Unanswerable;
+use inforce_protocol::Position;
+use inforce_rights::Actor;
+use serde_json::json;
+
+use crate::coverage::{Coverage, Seen};
+use crate::names::StoreName;
+use crate::product::{Product, read};
+use crate::statements::{self, Scene};
+use crate::step::{Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
+use crate::world::{Check, Context, Duty, Venue, World};
+
+/// Early in a day, so that the audit trail's first segment stays open.
+const START_MS: u64 = 1_799_971_200_000 + 3_600_000;
+
+/// Each step has a time of its own, by which the audit trail can be asked about it.
+const STEP_MS: u64 = 1_000;
+
+pub(crate) struct Trial {
+    product: Product,
+    /// The empty world, and then the one after each step.
+    moments: Vec<Moment>,
+    pub(crate) coverage: Coverage,
+}
+
+/// The truth after one step.
+pub(crate) struct Moment {
+    pub(crate) world: World,
+    pub(crate) allowed: BTreeSet<Check>,
+    pub(crate) step: Step,
+    pub(crate) is_applied: bool,
+    /// The names in each change that it asked for, and in each fact that it added or removed.
+    pub(crate) mentions: Vec<Mentions>,
+    /// That of the step's last entry.
+    pub(crate) position: Position,
+}
+
+impl Trial {
+    pub(crate) fn new() -> Self {
+        let first = Moment {
+            world: World { now_ms: START_MS, ..World::default() },
+            allowed: BTreeSet::new(),
+            step: Step::Restart,
+            is_applied: false,
+            mentions: Vec::new(),
+            position: Position::ZERO,
+        };
+        Self {
+            product: Product::new(START_MS),
+            moments: vec![first],
+            coverage: Coverage::default(),
+        }
+    }
+
+    pub(crate) fn world(&self) -> &World {
+        &self.moments.last().expect("there is a first").world
+    }
+
+    pub(crate) fn take(&mut self, step: &Step, salt: u64) -> Result<()> {
+        let mut world = self.world().clone();
+        // No lifetime ends within a minute after a wait, so nothing expires during another step.
+        world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
+        self.product.node.now_ms = world.now_ms;
+        let mut next = world.clone();
+        let mut receipt = None;
+        let is_applied = match *step {
+            Step::Write(ref request) => {
+                receipt = self.write(request, &mut next)?;
+                receipt.is_some()
+            }
+            Step::Provision(provision) => self.provision(provision, &mut next)?,
+            Step::WriteUnlessThere(new) => self.write_unless_there(new, &mut next)?,
+            Step::BreakGlass(emergency) => self.break_glass(emergency, &mut next)?,
+            Step::Wait => true,
+            Step::Restart => self.product.restart().map(|()| true)?,
+            Step::Reimport(store) => {
+                self.reimport(store, &mut next).context("export and import")?
+            }
+            Step::Namesake(store) => self.namesake(store)?,
+        };
+        self.product.settle()?;
+        let world = if is_applied { next } else { world };
+        let position = self.product.node.position();
+        let asked = if let Step::Write(request) = step { &request.changes[..] } else { &[] };
+        let touched = world.facts_beyond(self.world()).chain(self.world().facts_beyond(&world));
+        let mentions = asked.iter().cloned().chain(touched).map(|it| it.mentions()).collect();
+        self.moments.push(Moment {
+            allowed: world.allowed(),
+            world,
+            step: step.clone(),
+            is_applied,
+            mentions,
+            position,
+        });
+        let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
+        statements::judge(scene, receipt.as_ref())
+    }
+
+    fn write(&mut self, request: &Request, world: &mut World) -> Result<Option<Receipt>> {
+        let duty = world.request(request);
+        let write = self.product.encode(request);
+        let mut send = |write| self.product.node.write(&Actor::root(), write).map(|it| it.receipt);
+        let dry_run = WriteRequest { dry_run: true, ..write.clone() };
+        let tried = send(&dry_run);
+        let written = send(&write);
+        // A model may have to wait for its tuples to be indexed, which no dry run brings about.
+        let was_too_early = tried.as_ref().is_err_and(|it| it.status == 503);
+        ensure!(
+            tried == written || was_too_early,
+            "the dry run gave {tried:?}, and the request {written:?}"
+        );
+        let is_safeguard = |it: &inforce_api::Problem| json!(it.kind) == "lifts_lockout";
+        self.coverage.note_if(written.as_ref().is_err_and(is_safeguard), Seen::SafeguardRefusal);
+        self.as_is_due(duty, &written)?;
+        Ok(written.ok())
+    }
+
+    fn provision(&mut self, provision: Provision, world: &mut World) -> Result<bool> {
+        let is_known = world.provisioned.contains(&provision.target());
+        let duty = world.provision(provision);
+        let reply = self.product.provision(provision);
+        match (&reply, provision) {
+            (Ok(None), _) => {}
+            (Ok(Some(document)), Provision::Rename { new, .. }) => {
+                ensure!(Some(document) == self.product.document(new).as_ref())
+            }
+            (Ok(Some(document)), _) => {
+                ensure!(Some(document) == self.product.document(provision.target()).as_ref())
+            }
+            (Err(status), _) => {
+                let is_missing = !is_known && !matches!(provision, Provision::Create(_));
+                ensure!(
+                    *status == if is_missing { 404 } else { 409 },
+                    "SCIM's reply is a {status}"
+                );
+                self.coverage.note(Seen::ScimRefusal);
+            }
+        }
+        self.as_is_due(duty, &reply)
+    }
+
+    fn write_unless_there(&mut self, new: NewTuple, world: &mut World) -> Result<bool> {
+        let duty = world.write_unless_there(new);
+        let reply = self.product.write_unless_there(new);
+        self.as_is_due(duty, &reply)
+    }
+
+    fn break_glass(&mut self, emergency: Emergency, world: &mut World) -> Result<bool> {
+        let has_right = world.may_break_glass(emergency);
+        let store = world.stores_for(emergency).pop();
+        let duty = world.break_glass(emergency);
+        let reply = self.product.break_glass(emergency);
+        if reply.is_ok() {
+            let access = self.product.node.administrators().review_list.page(&read(&json!({})));
+            let end = access.accesses.first().map(|it| inforce_api::unix_ms(it.expires_at));
+            ensure!(
+                end == Some(world.now_ms + WAIT_MINUTES as u64 * 60_000),
+                "it is said to end at {end:?}"
+            );
+        }
+        self.coverage.note(match (&reply, store) {
+            (Ok(()), None) => Seen::GlassBrokenInGrants,
+            (Ok(()), Some(_)) => Seen::GlassBrokenInStore,
+            (Err(_), _) if has_right => Seen::GlassRefusedForBlock,
+            (Err(_), _) => Seen::GlassRefused,
+        });
+        self.as_is_due(duty, &reply)
+    }
+
+    fn reimport(&mut self, store: StoreName, world: &mut World) -> Result<bool> {
+        if world.reimport(store) != Duty::Accept {
+            return Ok(false);
+        }
+        let export = self.product.export(store)?;
+        self.product
+            .write(vec![read(&json!({"op": "delete_store", "store": store.to_string()}))])?;
+        for line in export {
+            self.product.write(vec![line.clone()]).with_context(|| json!(line).to_string())?;
+        }
+        let has_tombstones = world.stores[&store].tuples.values().any(|it| it.is_tombstone);
+        self.coverage.note_if(has_tombstones, Seen::TombstoneImported);
+        Ok(true)
+    }
+
+    /// While two stores have one name, a check by that name has no answer.
+    fn namesake(&mut self, store: StoreName) -> Result<bool> {
+        let in_store =
+            |it: &Check| matches!(it, Check::Tuple(venue, _) if *venue == Venue::newest(store));
+        let Some(check) = self.world().checks().find(in_store) else { return Ok(false) };
+        let create =
+            json!({"op": "create_store", "name": store.to_string(), "allow_same_name": true});
+        let id = self.product.write(vec![read(&create)])?;
+        self.product.settle()?;
+        let answer = self.product.check(check, Context::Full);
+        ensure!(answer == Err(Unanswerable::AmbiguousStore), "{check} gives {answer:?}");
+        self.product.write(vec![read(&json!({"op": "delete_store", "store": id}))])?;
+        Ok(true)
+    }
+
+    /// Whether the request applied, which it must have done or not as its `duty` says.
+    fn as_is_due<T, E: Debug>(&mut self, duty: Duty, reply: &Result<T, E>) -> Result<bool> {
+        match (duty, reply) {
+            (Duty::Accept, Err(why)) => bail!("the request is refused: {why:?}"),
+            (Duty::Refuse, Ok(_)) => bail!("the request is accepted, and should have been refused"),
+            _ => self.coverage.note_if(reply.is_err(), Seen::Refusal),
+        }
+        Ok(reply.is_ok())
+    }
+}

@@ -1,0 +1,230 @@
+//! What an administrator's changes do to the facts, and which of them have to be refused.
+
+use std::collections::BTreeSet;
+
+use super::{Duty, Store, Terms, World, bound_tuple};
+use crate::model::{Expression, Key, Model};
+use crate::names::{Link, Name, StoreName, Tuple};
+use crate::step::{Change, NewTuple, Request};
+
+impl World {
+    /// Makes a request's changes, in order.
+    pub(crate) fn request(&mut self, request: &Request) -> Duty {
+        let before = self.clone();
+        let turns = request.changes.iter().enumerate();
+        let duty = turns
+            .map(|(nth, it)| self.change(it, &request.changes[..nth]))
+            .fold(Duty::Accept, Duty::max);
+        let duty = duty.max(before.rewrites(&request.changes));
+        if request.is_guarded { duty.max(self.safeguard(&before, &request.changes)) } else { duty }
+    }
+
+    /// A tuple that has a condition cannot be written with none, unless the request deletes it first.
+    fn rewrites(&self, changes: &[Change]) -> Duty {
+        let mut conditional = BTreeSet::new();
+        for (&name, store) in &self.stores {
+            let tuples = store.live_tuples().filter(|(_, terms)| terms.condition.is_some());
+            conditional.extend(tuples.map(|(tuple, _)| (name, tuple)));
+        }
+        for change in changes {
+            match *change {
+                Change::DeleteTuple(store, tuple) => _ = conditional.remove(&(store, tuple)),
+                Change::WriteTuple(new) if new.condition.is_some() => {
+                    _ = conditional.insert((new.store, new.tuple))
+                }
+                Change::WriteTuple(new) if conditional.contains(&(new.store, new.tuple)) => {
+                    return Duty::Refuse;
+                }
+                _ => {}
+            }
+        }
+        Duty::Accept
+    }
+
+    /// The safeguard `lifts_lockout` has to refuse a `leave` or a `revoke_all` that frees somebody
+    /// while the suspension stays. It may also refuse what could lift a block.
+    fn safeguard(&self, before: &Self, changes: &[Change]) -> Duty {
+        let is_freed = |name: Name| {
+            let stays = |&group: &Name| before.is_suspended(group) && self.is_suspended(group);
+            before.groups_of(name).iter().any(stays) && !self.is_locked_out(name)
+        };
+        let judge = |change: &Change| match *change {
+            Change::Leave(Link { below: name, .. }) | Change::RevokeAll(name) if is_freed(name) => {
+                Duty::Refuse
+            }
+            Change::Leave(_)
+            | Change::RevokeAll(_)
+            | Change::BindGroups { is_bound: false, .. } => Duty::Either,
+            _ => Duty::Accept,
+        };
+        changes.iter().map(judge).fold(Duty::Accept, Duty::max)
+    }
+
+    /// A duplicate that is to be ignored changes nothing, and is refused if its terms differ.
+    pub(crate) fn write_unless_there(&mut self, new: NewTuple) -> Duty {
+        let before = self.clone();
+        let duty = self.change(&Change::WriteTuple(new), &[]);
+        let there = before.stores.get(&new.store).and_then(|it| it.tuples.get(&new.tuple)).copied();
+        let Some(there) = there.filter(|it| !it.is_tombstone) else { return duty };
+        *self = before;
+        duty.max(refuse_if(there != self.terms_of(new)))
+    }
+
+    /// An export leaves out what no model admits, and its import stops at a block of that kind.
+    pub(crate) fn reimport(&mut self, store: StoreName) -> Duty {
+        self.in_store(store, |store| {
+            let before = store.clone();
+            let is_admitted = |tuple, terms: &Terms| {
+                before.models.iter().any(|it| it.takes(tuple, terms.condition))
+            };
+            store.tuples.retain(|&tuple, terms| is_admitted(tuple, terms));
+            store.denying = store.models.iter().flat_map(Model::denying_labels).collect();
+            refuse_if(
+                before
+                    .tuples
+                    .keys()
+                    .any(|&it| before.can_deny(it) && !store.tuples.contains_key(&it)),
+            )
+        })
+    }
+
+    /// Makes one change, after the `earlier` ones of its request. If that is refused, the world is to be thrown away.
+    pub(crate) fn change(&mut self, change: &Change, earlier: &[Change]) -> Duty {
+        let is_offboarded = |group| {
+            earlier.iter().any(|it| matches!(it, Change::RevokeAll(it) if it.covers(group)))
+        };
+        match *change {
+            Change::Grant(grant, lifetime) => {
+                _ = self.grants.insert(grant, lifetime.end(self.now_ms))
+            }
+            Change::Revoke(grant) => _ = self.grants.remove(&grant),
+            Change::Join(link) => _ = self.memberships.insert(link),
+            Change::Leave(link) if is_offboarded(link.above) => self.disband(link),
+            Change::Leave(link) => self.leave(link),
+            Change::DefineRole { role, ref actions } => {
+                self.roles.retain(|it| it.above != role);
+                self.roles.extend(actions.iter().map(|&below| Link { below, above: role }));
+            }
+            Change::SetParent(link) => _ = self.parents.insert(link),
+            Change::UnsetParent(link) => _ = self.parents.remove(&link),
+            Change::Suspend(name) => _ = self.suspended.insert(name),
+            Change::Resume(name) => _ = self.suspended.remove(&name),
+            Change::RevokeAll(name) => self.revoke_all(name),
+            Change::CreateStore(store) => {
+                return refuse_if(self.stores.insert(store, Store::default()).is_some());
+            }
+            Change::DeleteStore(store) => return refuse_if(self.stores.remove(&store).is_none()),
+            Change::WriteTuple(new) => {
+                let terms = self.terms_of(new);
+                return self.in_store(new.store, |store| store.write(new.tuple, terms));
+            }
+            Change::DeleteTuple(store, tuple) => {
+                return self.in_store(store, |it| it.delete(tuple));
+            }
+            Change::WriteModel(store, ref model) => {
+                return self.in_store(store, |it| it.remodel(model));
+            }
+            Change::RetireModel(store) => return self.in_store(store, Store::retire_oldest),
+            Change::BindGroups { store, is_bound } => {
+                return self.in_store(store, |it| if is_bound { it.bind() } else { it.unbind() });
+            }
+        }
+        self.settle();
+        Duty::Accept
+    }
+
+    pub(crate) fn terms_of(&self, new: NewTuple) -> Terms {
+        Terms {
+            expires_ms: new.lifetime.end(self.now_ms),
+            condition: new.condition,
+            is_tombstone: false,
+        }
+    }
+
+    /// An ordinary `leave` is a real removal, even of a tombstone.
+    pub(super) fn leave(&mut self, membership: Link) {
+        self.memberships.remove(&membership);
+        for store in self.stores.values_mut().filter(|it| it.is_bound) {
+            store.tuples.retain(|&tuple, _| Some(tuple) != bound_tuple(membership));
+        }
+    }
+
+    /// Leaving a group that the same request has offboarded is a part of that offboarding.
+    fn disband(&mut self, membership: Link) {
+        self.memberships.remove(&membership);
+        for store in self.stores.values_mut().filter(|it| it.is_bound) {
+            store.bury(|tuple| Some(tuple) == bound_tuple(membership));
+        }
+    }
+
+    pub(super) fn revoke_all(&mut self, name: Name) {
+        self.grants.retain(|grant, _| !name.covers(grant.subject));
+        self.memberships
+            .retain(|it| !name.covers(it.below) || *it == super::deactivation(name.entity));
+        for store in self.stores.values_mut() {
+            store.bury(|tuple| tuple.user.subject().is_some_and(|it| name.covers(it)));
+        }
+    }
+
+    fn in_store(&mut self, store: StoreName, change: impl FnOnce(&mut Store) -> Duty) -> Duty {
+        let duty = self.stores.get_mut(&store).map_or(Duty::Refuse, change);
+        self.settle();
+        duty
+    }
+
+    /// What is given with an expiry in the past acts as a removal.
+    pub(super) fn settle(&mut self) {
+        self.pass(0);
+        self.follow_directory();
+    }
+}
+
+impl Store {
+    fn write(&mut self, tuple: Tuple, terms: Terms) -> Duty {
+        let is_admitted = self.models.last().is_some_and(|it| it.takes(tuple, terms.condition));
+        let is_circular = tuple.user.entity() == Some(tuple.object);
+        self.tuples.insert(tuple, terms);
+        refuse_if(!is_admitted || is_circular || self.is_bound && Key::of(tuple) == Key::BOUND)
+    }
+
+    fn delete(&mut self, tuple: Tuple) -> Duty {
+        let was_live = self.tuples.remove(&tuple).is_some_and(|it| !it.is_tombstone);
+        match self.is_bound && Key::of(tuple) == Key::BOUND {
+            false => Duty::Accept,
+            true if was_live => Duty::Refuse,
+            true => Duty::Either,
+        }
+    }
+
+    fn remodel(&mut self, model: &Model) -> Duty {
+        self.denying.extend(model.denying_labels());
+        self.models.push(model.clone());
+        match model.condition {
+            Expression::Malformed => Duty::Refuse,
+            _ => Duty::Accept,
+        }
+    }
+
+    fn retire_oldest(&mut self) -> Duty {
+        let is_newest = self.models.len() < 2;
+        self.models.drain(..usize::from(!is_newest));
+        refuse_if(is_newest)
+    }
+
+    fn bind(&mut self) -> Duty {
+        let has_tuples = self.tuples.keys().any(|&it| Key::of(it) == Key::BOUND);
+        let was_bound = std::mem::replace(&mut self.is_bound, true);
+        refuse_if(self.models.is_empty() || has_tuples && !was_bound)
+    }
+
+    fn unbind(&mut self) -> Duty {
+        if std::mem::take(&mut self.is_bound) {
+            self.tuples.retain(|&tuple, _| Key::of(tuple) != Key::BOUND);
+        }
+        Duty::Accept
+    }
+}
+
+pub(super) fn refuse_if(is_wrong: bool) -> Duty {
+    if is_wrong { Duty::Refuse } else { Duty::Accept }
+}

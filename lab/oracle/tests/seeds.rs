@@ -1,0 +1,34 @@
+//! Runs the oracle on seeds that it has never had, or on the range in `SEEDS`.
+
+use std::env;
+use std::ops::Range;
+use std::time::Instant;
+
+/// Enough for the rarest statement to occur some dozens of times.
+const HISTORIES: u64 = 1_000;
+
+const THREADS: usize = 4;
+
+#[test]
+fn every_tool_agrees_with_brute_force() {
+    let seeds = seeds();
+    let histories = seeds.end - seeds.start;
+    let threads = env::var("THREADS").map_or(THREADS, |it| it.parse().expect("a number"));
+    println!("SEEDS={seeds:?}");
+    let started = Instant::now();
+    let coverage = inforce_oracle::run(seeds, threads).unwrap_or_else(|it| panic!("{it}"));
+    println!("{coverage}{histories} histories agreed, in {:.0?}", started.elapsed());
+    // Replaying a few seeds is no evidence, and is not meant to be.
+    if histories >= HISTORIES {
+        assert_eq!(coverage.missing(), [""; 0], "the run proves nothing about these");
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = env::var("SEEDS") else {
+        let first = rand::random_range(0..1 << 40);
+        return first..first + HISTORIES;
+    };
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");
+    first.parse().expect("a number")..end.parse().expect("a number")
+}
