@@ -93,4 +93,6 @@ These 5 are out of its reach:
 
 ## The long run
 
-It has not been completed yet.
+The run of seeds 0 to 100,000 was made in parts of 1,000, in a release build, before large removals were left to the sweep. **Its first 32 parts have passed, and none has failed.
+The rest had not ended when this was written**, since the machine's load was over 150. Three earlier attempts were stopped at their failures, which are in the tables above. One more
+was the reference model's own: it lacked the rule that a tuple whose condition is no longer admitted still blocks, which had just come in.

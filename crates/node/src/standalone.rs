@@ -15,11 +15,11 @@ use inforce_ledger::{Outcome, Pin, Request};
 use inforce_log::{Body, Committed, Stamp};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Administrators, Refusal};
-use inforce_scim::{Directory, Operation};
+use inforce_scim::{Directory, Operation, Resource};
 use serde::de::DeserializeOwned;
 
 use crate::state::command::{Command, Provision};
-use crate::state::provision::Answer;
+use crate::state::provision::{Answer, Progress};
 use crate::state::{Consequences, State};
 
 /// The state and the audit trail of a cluster of one. What would stop a node is a panic here.
@@ -82,7 +82,11 @@ impl Standalone {
     }
 
     /// An identity provider's request.
-    pub fn provision(&mut self, actor: Actor, operation: &Operation) -> Answer {
+    pub fn provision(
+        &mut self,
+        actor: Actor,
+        operation: &Operation,
+    ) -> Result<Result<Option<Resource>, inforce_scim::Error>, Refusal> {
         let provision = Provision {
             actor,
             id: RequestId::random(),
@@ -90,7 +94,14 @@ impl Standalone {
             arrived: self.position(),
         };
         let command = Command::Provision(Box::new(provision)).encode();
-        self.commit([command, operation.encode().into()].concat().into())
+        let command = Bytes::from([command, operation.encode().into()].concat());
+        loop {
+            match self.commit::<Answer>(command.clone())? {
+                Ok(Progress::Partial) => {}
+                Ok(Progress::Done(resource)) => return Ok(Ok(resource)),
+                Err(error) => return Ok(Err(error)),
+            }
+        }
     }
 
     /// Appends what a leader would by itself: expiries, and sweeps until none is needed.
