@@ -84,7 +84,8 @@ fn intent(state: &Overlay<'_>, op: &Op<'_>, &Step { edge, outcome, .. }: &Step) 
         (Relation::Roles, false) if state.contains(edge) || !state.before.contains(edge) => {
             return None;
         }
-        (Relation::Tombstones, true) if state.contains(edge) => {
+        // Who leaves an offboarded group without having joined it may be in it through another.
+        (Relation::Tombstones, true) if state.contains(edge) || matches!(op, Op::Leave { .. }) => {
             Intent::Tuple { tuple: state.stores.tuple_of(edge), is_written: false }
         }
         // The step on its tuple makes the claim.
