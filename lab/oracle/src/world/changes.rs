@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Duty, Store, Terms, World, bound_tuple};
-use crate::model::{Expression, Key, Model};
+use crate::model::{Expression, Key, Label, Model};
 use crate::names::{Link, Name, StoreName, Tuple};
 use crate::step::{Change, NewTuple, Request};
 
@@ -79,6 +79,8 @@ impl World {
             };
             store.tuples.retain(|&tuple, terms| is_admitted(tuple, terms));
             store.denying = store.models.iter().flat_map(Model::denying_labels).collect();
+            let tombstones = store.tuples.iter().filter(|it| it.1.is_tombstone);
+            store.denying.extend(tombstones.map(|it| Label::of(*it.0)));
             refuse_if(
                 before
                     .tuples
