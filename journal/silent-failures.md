@@ -52,4 +52,6 @@ The record stays in the table, so the rules and the policy see what they saw bef
 | With the claim `sub`, a deactivation does not end an administrator's rights. | `a_deactivation_ends_an_administrators_rights_only_if_the_claim_is_the_user_name` | True, and in SECURITY.md. SCIM's `externalId` is the `sub` at only some providers, so matching on it would be a guess. |
 | Backups and the archive are not authenticated. | Restoring another cluster's backup under the real one's name | True, and in SECURITY.md. A key would have to outlive every node, and yet be out of reach of whoever can write the backups. |
 | An ended enrolment token can take a valid one's place. | `any_token_for_a_name_takes_that_names_one_valid_invitation` | True, and stays in SECURITY.md. |
+| After a restore that lacks its use, an enrolment token works once more. | Enrolling, restoring an earlier backup, and enrolling again | True, and stays in SECURITY.md. |
+| A seal counts again in an earlier copy of the backups' directory. | Restoring from the directory, and then from its copy | True, and now in SECURITY.md. |
 | 128 snapshots can begin together. | `snapshots_that_begin_together_exceed_the_burst_and_are_paid_for_afterwards` | True, and stays in SECURITY.md. After 128 of 400 MiB, that name gets none for 22 minutes. |
