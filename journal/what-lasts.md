@@ -44,3 +44,17 @@ thousands of short requests through.
   and a region spends 10 bytes on each id, so 200,000 freed names did not fit in 1 MB. A cache's snapshot now leaves out the free ids at the end.
   A node's does not: how far a sweep gets depends on the limit on ids, so every node must have the same.
   One name that was added after a flood still keeps the flood's ids, at 10 bytes each, which the estimate does not count.
+
+## Measured
+
+The estimate against an agent's region, after grants in requests of 10,000. One node and one agent, a debug build, 1 run each.
+
+| grants | estimate, MB | region, MB |
+| --- | --- | --- |
+| 400,000 among 27,000 names of 20 bytes | 5.4 | 4.1 |
+| the same, each with an expiry | 8.6 | 9.1 |
+| 400,000, with a resource named by UUID for every 3 | 17.0 | 19.3 |
+| 40,000, each with 2 new names of 1,000 bytes | 84.2 | 87.3 |
+
+The region was up to 14% larger than the estimate, which the advice to stay within 75% of shared memory covers.
+We have not compared the two at 60 million grants.
