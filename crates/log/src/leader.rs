@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::router::{Leader, Router};
 use crate::types::LogId;
 
+/// A command of this size holds up the next for a millisecond or so.
+const SHORT_COMMAND_BYTES: usize = 32 << 10;
+
 /// One step in changing the members (R3).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -47,6 +50,11 @@ impl LeaderRequest {
             Self::Append(Some(command)) => command.len(),
             _ => 0,
         }
+    }
+
+    /// Whether it must wait its turn among the long commands.
+    pub(crate) fn is_long(&self) -> bool {
+        self.weight() > SHORT_COMMAND_BYTES
     }
 }
 

@@ -17,6 +17,8 @@ type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteEr
 impl Run {
     pub(crate) async fn execute(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
         let raft = self.raft.get().ok_or(NotApplied)?;
+        let _room =
+            if request.is_long() { self.router.room_for(request.weight()).await } else { None };
         match request {
             LeaderRequest::Append(command) => {
                 done(raft.client_write(Proposal { stamp: self.stamp(), command }).await)

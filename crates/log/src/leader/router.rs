@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_link::NodeAddress;
 use inforce_protocol::NodeName;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::net::{MAX_CALLS, RpcClient};
@@ -15,6 +15,10 @@ pub(super) const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A leader that hands over still answers what it had taken, and is given this long to do so.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The long commands that the leader has appended and not yet applied take no more than this, or
+/// are only one. The rest wait outside the log, where short commands can pass them.
+const LONG_COMMANDS_BYTES: usize = 4 << 20;
 
 /// A node that leads in a term.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +32,7 @@ pub(crate) struct Router {
     leader: watch::Sender<Option<Leader>>,
     pub(super) client: Mutex<Option<RpcClient>>,
     pub(super) slots: Semaphore,
+    long_commands: Semaphore,
 }
 
 impl Default for Router {
@@ -36,6 +41,7 @@ impl Default for Router {
             leader: watch::Sender::default(),
             client: Mutex::default(),
             slots: Semaphore::new(MAX_CALLS),
+            long_commands: Semaphore::new(LONG_COMMANDS_BYTES),
         }
     }
 }
@@ -53,6 +59,11 @@ impl Router {
             }
             self.leader.send_replace(leader);
         }
+    }
+
+    /// Waits until the log has room for a long command of this many `bytes`.
+    pub(super) async fn room_for(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        self.long_commands.acquire_many(bytes.min(LONG_COMMANDS_BYTES) as u32).await.ok()
     }
 
     /// Waits until a leader that is `wanted` is known.

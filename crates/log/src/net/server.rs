@@ -74,9 +74,10 @@ impl Connection {
                 if let (Request::Append(append), Purpose::Raft) = (&request, self.purpose) {
                     self.prepare_for(append).await;
                 }
+                let is_long = matches!(&request, Request::Leader(it) if it.is_long());
                 match request {
                     Request::Leader(LeaderRequest::Append(command))
-                        if self.purpose == Purpose::Raft =>
+                        if self.purpose == Purpose::Raft && !is_long =>
                     {
                         commands.push(command);
                         callers.push(caller);
