@@ -47,6 +47,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [The log's engine](log-engine.md) | Which Raft, and which files? |
 | [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
 | [What lasts](what-lasts.md) | Who pays for the growth of the state, the trail and the list of revoked certificates? |
+| [One budget for each caller](budgets.md) | How is a client kept from filling a node, by any route? |
 | [Admission control](admission-control.md) | How are silent connections and a stolen certificate kept from hurting the rest? |
 | [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
 | [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |

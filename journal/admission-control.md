@@ -23,7 +23,7 @@ Measured: 5,000 dials at once on loopback, a listener on 2 threads, a debug buil
 | 1,666 | 2,300 | 1.9 s, 1.9 s | 0, 0 |
 | 170 (2,048 files) | 0 | 2.0 s, 1.8 s | 24, 59 |
 
-HTTP uses the same pool. Its share of the files fell from a third to an eighth, because with 20,000 files a node must hold the
+HTTP used the same pool, until it got [a budget for each caller](budgets.md). Its share of the files fell from a third to an eighth, because with 20,000 files a node must hold the
 14,400 links of 9,600 private caches while one node of 3 is down. A wrong guess: that `readable()` on a new socket waits for the
 first byte. It returns at once, so the pool evicted nobody until a test showed it; HTTP now peeks.
 

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use inforce_api::{Problem, ProblemKind};
 use inforce_cache::Progress;
-use inforce_http::{Bodies, Secret};
+use inforce_http::{Bodies, ConnectionId, Payer, Secret};
 use inforce_link::Credentials;
 use inforce_worker::{Cache, Decisions, Refusal};
 use prometheus_client::metrics::counter::Counter;
@@ -18,7 +19,6 @@ use crate::Http;
 
 /// Fits a request with the maximum number of checks, all with the longest names.
 const MAX_BODY_BYTES: usize = 4 << 20;
-const BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
 
 /// The limit on checks that wait for as long as they asked. Any more get only the grace period.
 const MAX_WAITING: usize = 1_024;
@@ -56,13 +56,27 @@ impl Api {
             place,
             progress,
             credentials,
-            bodies: Bodies::new(MAX_BODY_BYTES, BODY_BYTES),
+            bodies: Bodies::new(MAX_BODY_BYTES).free_form(),
             waiting: Semaphore::new(MAX_WAITING),
             checks: Family::default(),
             waited: Counter::default(),
             search_url,
             probe_report,
             token,
+        }
+    }
+
+    /// The workers all have the same token, and one that hoards must not cost the others a check.
+    pub(crate) fn payer(&self, headers: &HeaderMap, connection: ConnectionId) -> Payer {
+        self.authenticate(headers).map_or(Payer::Stranger, |()| Payer::Connection(connection))
+    }
+
+    fn authenticate(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        match &self.token {
+            Some(token) if !token.matches(inforce_http::bearer(headers)?) => {
+                Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -81,12 +95,6 @@ impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        if let Some(token) = &api.token
-            && !token.matches(inforce_http::bearer(&request.headers)?)
-        {
-            return Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"));
-        }
-        inforce_http::mark_authenticated(request);
-        Ok(Self)
+        api.authenticate(&request.headers).map(|()| Self)
     }
 }

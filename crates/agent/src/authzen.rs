@@ -72,7 +72,7 @@ async fn evaluation(
     point: DecisionPoint,
     body: Body,
 ) -> Result<Json<Decision>, Problem> {
-    let (evaluation, _memory) = api.bodies.json(body).await?;
+    let evaluation = api.bodies.json(body).await?;
     point.evaluate(&api, &evaluation, &evaluation).await.map(Json)
 }
 
@@ -89,7 +89,7 @@ async fn evaluations(
     point: DecisionPoint,
     body: Body,
 ) -> Result<Json<Decisions>, Problem> {
-    let (request, _memory) = api.bodies.json(body).await?;
+    let request = api.bodies.json(body).await?;
     let Evaluations { subject, action, resource, context, evaluations, options } = request;
     let defaults = Evaluation { subject, action, resource, context };
     if evaluations.is_empty() {

@@ -37,7 +37,7 @@ pub(crate) async fn one(
     _: Caller,
     body: Body,
 ) -> Result<Json<CheckReply>, Problem> {
-    let (request, _memory) = api.bodies.json(body).await?;
+    let request = api.bodies.json(body).await?;
     let CheckRequest {
         subject,
         action,
@@ -68,7 +68,7 @@ pub(crate) async fn many(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<ChecksReply>, Problem> {
-    let (request, _memory) = api.bodies.json(body).await?;
+    let request = api.bodies.json(body).await?;
     // The worker that falls back records the check. No header may hide a request altogether.
     let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { "check" };
     api.decide_as(event, &request).await.map(Json)

@@ -22,6 +22,7 @@ use inforce_protocol::{LeaseLength, NodeAddress};
 
 use crate::api::Api;
 pub use crate::probe_report::ProbeReport;
+pub use crate::routes::routing_table;
 
 /// An agent's settings.
 pub struct Config {
@@ -82,7 +83,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     tracing::info!(cache = %place.display(), "the agent has started");
     let serve = async {
         let Some((listener, http)) = port else { return std::future::pending().await };
-        listener.serve(routes::router(Api::new(place, cache.progress(), credentials, http))).await
+        routes::serve(listener, Api::new(place, cache.progress(), credentials, http)).await
     };
     tokio::select! {
         () = stop => {}

@@ -33,7 +33,7 @@ async fn check(
     body: Body,
 ) -> Result<Json<Allowed>, Failure> {
     let (_, Path(store)) = (caller?, store?);
-    let (check, _memory) = api.bodies.json(body).await?;
+    let check = api.bodies.json(body).await?;
     allows(&api, &store, check).await.map(|allowed| Json(Allowed { allowed }))
 }
 
@@ -45,7 +45,7 @@ async fn batch_check(
     body: Body,
 ) -> Result<Json<BatchReply>, Failure> {
     let (_, Path(store)) = (caller?, store?);
-    let (batch, _memory) = api.bodies.json::<BatchCheck>(body).await?;
+    let batch = api.bodies.json::<BatchCheck>(body).await?;
     let mut reply = BatchReply::default();
     for (id, check) in batch.into_checks()? {
         reply.add(id, allows(&api, &store, check).await)?;

@@ -1,9 +1,11 @@
 //! The agent's HTTP router.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::routing::any;
+use inforce_http::{Budget, Listener};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -21,7 +23,21 @@ use crate::{authzen, checks, forward_auth, health, openfga};
 )]
 struct Document;
 
-pub(crate) fn router(api: Api) -> Router {
+/// One connection may hold half of this: about 30,000 checks at once.
+const POOL_BYTES: usize = 512 << 20;
+
+pub(crate) async fn serve(listener: Listener, api: Api) -> Infallible {
+    let api = Arc::new(api);
+    let router = router().with_state(api.clone());
+    listener.serve(router, Budget::new(POOL_BYTES, move |headers, id| api.payer(headers, id))).await
+}
+
+/// The router as it describes itself. Unlike the OpenAPI document, this cannot leave a route out.
+pub fn routing_table() -> String {
+    format!("{:?}", router())
+}
+
+fn router() -> Router<Arc<Api>> {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(checks::one))
         .routes(routes!(checks::many))
@@ -32,5 +48,5 @@ pub(crate) fn router(api: Api) -> Router {
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
         .routes(routes!(health::scrape));
-    inforce_http::finish(routes).with_state(Arc::new(api))
+    inforce_http::finish(routes)
 }

@@ -1,12 +1,14 @@
 //! The HTTP server that nodes and agents share: listeners, limits and errors.
 //!
-//! Whatever a client can hold here is bounded: connections, time, and bytes of bodies in memory.
+//! Whatever a client can make it hold is charged to that client's [`Budget`].
 //! Every failure is an [`inforce_api::Problem`].
 
-mod activity;
 pub mod authzen;
 mod base_url;
 mod body;
+mod budget;
+mod exchange;
+mod fair_queue;
 mod listener;
 mod routes;
 mod scrape;
@@ -14,9 +16,10 @@ mod secret;
 mod server;
 mod tls;
 
-pub use activity::mark_authenticated;
 pub use base_url::BaseUrl;
-pub use body::{Bodies, Held};
+pub use body::Bodies;
+pub use budget::{Budget, Charge, ConnectionId, Payer};
+pub use fair_queue::{FairQueue, Quotas};
 pub use listener::{Endpoint, ListenError, Listener};
 pub use routes::{Failures, Path, Query, finish};
 pub use scrape::Scrape;

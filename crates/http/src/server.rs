@@ -1,4 +1,4 @@
-//! Accepts connections up to a limit, and serves HTTP/1.1 and HTTP/2 on each until it times out.
+//! Accepts connections, and serves HTTP/1.1 and HTTP/2 on each until it is idle or evicted.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -7,15 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::ConnectInfo;
+use axum::response::IntoResponse;
 use axum::{Extension, Router};
-use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::Incoming;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use inforce_link::{FIRST_BYTES_GRACE, Pool};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::sleep;
@@ -23,8 +22,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use crate::Listener;
-use crate::activity::Activity;
 use crate::base_url::OverTls;
+use crate::budget::{Accounts, Budget, Connection};
+use crate::exchange::{Exchange, WINDOW_BYTES, over_budget};
 use crate::tls::Tls;
 
 /// Enough for an identity provider's token that lists many groups.
@@ -38,22 +38,26 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 struct Server {
     router: TowerToHyperService<Router>,
     http: Builder<TokioExecutor>,
-    pool: Pool,
+    budget: Budget,
 }
 
 impl Listener {
-    /// Serves `router` until the future is dropped.
-    pub async fn serve(self, router: Router) -> Infallible {
+    /// Serves `router` within `budget`, until the future is dropped.
+    pub async fn serve(self, router: Router, budget: Budget) -> Infallible {
         let router = if self.tls.is_some() { router.layer(Extension(OverTls)) } else { router };
-        let server = Arc::new(Server::new(router, self.max_connections));
+        let accounts = Accounts::new(&budget, self.max_connections);
+        let server = Arc::new(Server::new(router, budget));
         loop {
             match self.accept().await {
                 Ok(stream) => {
-                    let place = server.pool.place().await;
-                    let (server, tls) = (Arc::clone(&server), self.tls.as_ref().map(Tls::acceptor));
+                    let (connection, file) = accounts.open().await;
+                    let server = Arc::clone(&server);
+                    let tls = self.tls.as_ref().map(Tls::acceptor);
                     tokio::spawn(async move {
-                        server.handshake(stream, tls).await;
-                        drop(place);
+                        let served = server.handshake(stream, tls, &connection);
+                        connection.evicted.run_until_cancelled(served).await;
+                        connection.close();
+                        drop(file);
                     });
                 }
                 Err(error) => {
@@ -66,68 +70,63 @@ impl Listener {
 }
 
 impl Server {
-    fn new(router: Router, max_connections: usize) -> Self {
+    fn new(router: Router, budget: Budget) -> Self {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEADER_BYTES as usize);
-        http.http2().max_header_list_size(MAX_HEADER_BYTES).max_concurrent_streams(MAX_STREAMS);
-        let pool = Pool::new(max_connections);
-        Self { router: TowerToHyperService::new(router), http, pool }
+        http.http2()
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .max_concurrent_streams(MAX_STREAMS)
+            .initial_connection_window_size(WINDOW_BYTES as u32);
+        Self { router: TowerToHyperService::new(router), http, budget }
     }
 
-    async fn handshake(&self, stream: Either<TcpStream, UnixStream>, tls: Option<TlsAcceptor>) {
-        let activity = Activity::new();
+    async fn handshake(
+        self: Arc<Self>,
+        stream: Either<TcpStream, UnixStream>,
+        tls: Option<TlsAcceptor>,
+        connection: &Arc<Connection>,
+    ) {
         let peer = if let Either::Left(tcp) = &stream { tcp.peer_addr().ok() } else { None };
-        let first_bytes = async {
-            if let Either::Left(tcp) = &stream {
-                tcp.peek(&mut [0]).await.ok();
-            }
-        };
-        tokio::select! {
-            spoke = self.pool.unless_evicted(FIRST_BYTES_GRACE, first_bytes) => {
-                if spoke.is_none() {
-                    return;
-                }
-            }
-            () = activity.expired(&self.pool) => return,
-        }
-        let Some(tls) = tls else { return self.serve_http(stream, peer, &activity).await };
+        let Some(tls) = tls else { return self.serve_http(stream, peer, connection).await };
         let stream = tokio::select! {
             stream = tls.accept(stream) => stream,
-            () = activity.expired(&self.pool) => return,
+            () = connection.idle() => return,
         };
         if let Ok(stream) = stream {
-            self.serve_http(stream, peer, &activity).await;
+            self.serve_http(stream, peer, connection).await;
         }
     }
 
     /// A client's failures are not logged, or anyone could fill the log.
-    async fn serve_http<S>(&self, stream: S, peer: Option<SocketAddr>, activity: &Activity)
-    where
+    async fn serve_http<S>(
+        self: Arc<Self>,
+        stream: S,
+        peer: Option<SocketAddr>,
+        connection: &Arc<Connection>,
+    ) where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let service = service_fn(|mut request: Request<Incoming>| {
-            request.extensions_mut().insert(activity.clone());
             if let Some(peer) = peer {
                 request.extensions_mut().insert(ConnectInfo(peer));
             }
-            let (in_flight, activity) = (activity.handle(request.version()), activity.clone());
-            let reply = self.router.call(request);
+            let payer = self.budget.payer(request.headers(), connection);
+            let exchange = Exchange::begin(connection, payer, request);
+            let server = Arc::clone(&self);
+            let connection = Arc::clone(connection);
             async move {
-                let reply = reply.await?;
-                drop(in_flight);
-                let touch = move |frame| {
-                    activity.touch();
-                    frame
-                };
-                Ok::<_, Infallible>(reply.map(|body| body.map_frame(touch)))
+                match exchange {
+                    Ok(exchange) => exchange.answer(&server.router).await,
+                    Err(problem) => over_budget(&connection, problem.into_response()).await,
+                }
             }
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let mut served = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         // Shut down gracefully first, so that a request already on its way is not lost.
         for _ in 0..2 {
             tokio::select! {
-                _ = connection.as_mut() => return,
-                () = activity.expired(&self.pool) => connection.as_mut().graceful_shutdown(),
+                _ = served.as_mut() => return,
+                () = connection.idle() => served.as_mut().graceful_shutdown(),
             }
         }
     }

@@ -4,13 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::request::Parts;
 use axum::routing::post;
 use axum::{Json, Router};
 use futures_util::future::try_join_all;
 use inforce_api::client::Client;
 use inforce_api::{Outcome, Problem, ProblemKind, WriteReply, WriteRequest};
-use inforce_http::{Listener, TlsFiles};
+use inforce_http::{Budget, Listener, Payer, TlsFiles};
 use inforce_protocol::{MAX_LEASE, Origin, Position, Token};
 use parking_lot::Mutex;
 use tokio::sync::Barrier;
@@ -35,11 +34,8 @@ where
     F: Future<Output = Result<(), Problem>> + Send,
 {
     let (listener, url) = listen(None);
-    let write = async move |head: Parts, Json(request)| {
-        inforce_http::mark_authenticated(&head);
-        write(request).await.map(|()| Json(REPLY))
-    };
-    tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(write))));
+    let write = async move |Json(request)| write(request).await.map(|()| Json(REPLY));
+    tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(write)), budget()));
     url
 }
 
@@ -136,7 +132,7 @@ async fn tls_is_verified_and_a_renewed_certificate_needs_no_restart() {
     let dir = tempfile::tempdir().unwrap();
     let (files, old) = renew(dir.path());
     let (listener, url) = listen(Some(files));
-    tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(Json(REPLY)))));
+    tokio::spawn(listener.serve(Router::new().route("/v1/changes", post(Json(REPLY))), budget()));
     let trusting = async |pem: &str| {
         let client = Client::with_authority([&url], "t", Some(pem.as_bytes())).unwrap();
         client.write_once(0, &request()).await.is_ok()
@@ -153,4 +149,8 @@ async fn tls_is_verified_and_a_renewed_certificate_needs_no_restart() {
 #[test]
 fn a_token_is_never_sent_unencrypted_beyond_loopback() {
     assert!(Client::new(["http://node-1.example:7400"], "t").is_err());
+}
+
+fn budget() -> Budget {
+    Budget::new(1 << 30, |_, _| Payer::Caller("root".into()))
 }

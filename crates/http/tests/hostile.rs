@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::routing::post;
+use axum::http::Request;
+use axum::routing::{get, post};
 use futures_util::{StreamExt, stream};
+use h2::SendStream;
+use h2::client::{ResponseFuture, SendRequest};
 use inforce_api::{Problem, ProblemKind};
-use inforce_http::{Bodies, Endpoint, ListenError, Listener};
+use inforce_http::{Bodies, Budget, Endpoint, ListenError, Listener, Payer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
@@ -16,24 +19,35 @@ use utoipa_axum::router::OpenApiRouter;
 
 const MAX_BYTES: usize = 1 << 20;
 const CONNECTIONS: usize = 8;
+const POOL_BYTES: usize = 16 << 20;
+
+/// Any token is good, and is its bearer's name.
+fn budget() -> Budget {
+    let caller = |token: &str| Payer::Caller(token.into());
+    Budget::new(POOL_BYTES, move |headers, _| {
+        inforce_http::bearer(headers).map_or(Payer::Stranger, caller)
+    })
+}
 
 fn router() -> axum::Router {
-    let bodies = Arc::new(Bodies::new(MAX_BYTES, MAX_BYTES));
+    let bodies = Arc::new(Bodies::new(MAX_BYTES));
     let length = async move |body: Body| {
-        bodies.json::<String>(body).await.map(|(text, _held)| text.len().to_string())
+        bodies.json::<String>(body).await.map(|text| text.len().to_string())
     };
-    inforce_http::finish(OpenApiRouter::new().route("/length", post(length)))
+    let routes = OpenApiRouter::new().route("/length", post(length));
+    inforce_http::finish(routes.route("/page", get(async || text(MAX_BYTES))))
 }
 
 fn serve() -> SocketAddr {
     let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap(), None).unwrap();
     let &Endpoint::Tcp(address) = listener.endpoint() else { unreachable!() };
-    tokio::spawn(listener.with_max_connections(CONNECTIONS).serve(router()));
+    tokio::spawn(listener.with_max_connections(CONNECTIONS).serve(router(), budget()));
     address
 }
 
 fn request(line: &str, body: &str) -> String {
-    format!("{line} HTTP/1.1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+    let head = "authorization: Bearer ben\r\nconnection: close";
+    format!("{line} HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
 }
 
 async fn exchange(address: SocketAddr, request: &str) -> String {
@@ -42,6 +56,44 @@ async fn exchange(address: SocketAddr, request: &str) -> String {
     let mut reply = String::new();
     stream.read_to_string(&mut reply).await.unwrap();
     reply
+}
+
+/// An HTTP/2 client that lets the server send the headers of its replies, and none of their bodies.
+async fn hoarder(address: SocketAddr) -> SendRequest<Bytes> {
+    let stream = TcpStream::connect(address).await.unwrap();
+    stream.set_nodelay(true).unwrap();
+    let handshake = h2::client::Builder::new().initial_window_size(0).handshake(stream);
+    let (client, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+fn as_ana(method: &str, path: &str) -> axum::http::request::Builder {
+    let request = Request::builder().method(method).uri(format!("http://node{path}"));
+    request.header("authorization", "Bearer ana")
+}
+
+/// Leaves bodies of `bytes` unfinished after a quarter, until a whole one is refused.
+async fn unfinished(
+    client: &mut SendRequest<Bytes>,
+    bytes: usize,
+) -> Vec<(ResponseFuture, SendStream<Bytes>)> {
+    let (mut begun, body) = (Vec::new(), Bytes::from(text(bytes)));
+    loop {
+        for is_whole in [true, false] {
+            let request = as_ana("POST", "/length").header("content-length", bytes).body(());
+            let (reply, mut upload) = client.send_request(request.unwrap(), false).unwrap();
+            upload
+                .send_data(body.slice(..if is_whole { bytes } else { bytes / 4 }), is_whole)
+                .unwrap();
+            if !is_whole {
+                begun.push((reply, upload));
+            } else if reply.await.unwrap().status() == 429 {
+                return begun;
+            }
+        }
+        assert!(begun.len() < POOL_BYTES / 4_096);
+    }
 }
 
 fn text(bytes: usize) -> String {
@@ -109,12 +161,9 @@ async fn strangers_cannot_keep_their_places_by_keeping_busy() {
 
 #[tokio::test]
 async fn a_stranger_cannot_pile_up_replies_that_it_never_reads() {
-    let stream = TcpStream::connect(serve()).await.unwrap();
-    let handshake = h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(stream);
-    let (mut client, connection) = handshake.await.unwrap();
-    tokio::spawn(connection);
+    let mut client = hoarder(serve()).await;
     let mut unread = Vec::new();
-    let request = || axum::http::Request::get("http://node/v1/openapi.json").body(()).unwrap();
+    let request = || Request::get("http://node/v1/openapi.json").body(()).unwrap();
     while let Ok((reply, _)) = client.send_request(request(), true)
         && let Ok(reply) = reply.await
     {
@@ -125,15 +174,67 @@ async fn a_stranger_cannot_pile_up_replies_that_it_never_reads() {
 }
 
 #[tokio::test]
-async fn small_requests_are_bounded_in_number() {
-    let bodies = Bodies::new(MAX_BYTES, MAX_BYTES);
-    let mut in_progress = Vec::new();
-    while let Ok(request) = bodies.json::<String>(text(10).into()).await {
-        in_progress.push(request);
-        assert!(in_progress.len() < 1_000);
+async fn a_caller_who_reads_no_reply_is_refused_and_in_the_end_cut_off() {
+    let address = serve();
+    let mut client = hoarder(address).await;
+    let mut unread = Vec::new();
+    while let Ok((reply, _)) = client.send_request(as_ana("GET", "/page").body(()).unwrap(), true)
+        && let Ok(reply) = reply.await
+    {
+        unread.push(reply);
+        assert!(unread.len() < 1_000);
+        if unread.len() == 100 {
+            assert!(exchange(address, &request("GET /page", "")).await.starts_with("HTTP/1.1 200"));
+        }
     }
-    in_progress.pop();
-    bodies.json::<String>(text(10).into()).await.unwrap();
+    let pages = unread.iter().filter(|reply| reply.status() == 200).count();
+    assert_eq!(pages, POOL_BYTES * 3 / 8 / MAX_BYTES - 1);
+    assert!(unread.len() > 100);
+}
+
+/// A reply with no body is queued at once, and so escapes HTTP/2's flow control.
+#[tokio::test]
+async fn a_stranger_cannot_pile_up_replies_that_have_no_body() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("http.sock");
+    let listener = Listener::bind(&Endpoint::Unix(path.clone()), None).unwrap();
+    tokio::spawn(listener.serve(router(), budget()));
+    let (_never_read, writer) = UnixStream::connect(&path).await.unwrap().into_split();
+    let (_silence, nothing) = tokio::io::duplex(1);
+    let (mut client, connection) =
+        h2::client::handshake(tokio::io::join(nothing, writer)).await.unwrap();
+    tokio::spawn(connection);
+    let mut unread = Vec::new();
+    let request = || Request::head("http://node/nowhere").body(()).unwrap();
+    while let Ok(reply) = client.send_request(request(), true) {
+        unread.push(reply);
+        assert!(unread.len() < 30_000);
+        tokio::task::yield_now().await;
+    }
+    assert!(unread.len() > 500);
+}
+
+#[tokio::test]
+async fn small_requests_are_bounded_in_number_and_keep_no_other_caller_out() {
+    let address = serve();
+    let mut client = hoarder(address).await;
+    let in_progress = unfinished(&mut client, 10).await;
+    assert!(in_progress.len() > 500);
+    assert!(exchange(address, &request("POST /length", "\"abc\"")).await.ends_with("\r\n3"));
+}
+
+#[tokio::test]
+async fn a_caller_who_has_every_place_makes_way_for_another() {
+    let address = serve();
+    let mut busy = Vec::new();
+    for _ in 0..CONNECTIONS {
+        let mut client = hoarder(address).await;
+        let request = as_ana("POST", "/length").header("content-length", 9).body(());
+        let unfinished = client.send_request(request.unwrap(), false);
+        busy.push(unfinished.unwrap());
+    }
+    let request = request("POST /length", "\"abc\"");
+    timeout(Duration::from_secs(5), exchange(address, &request)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -155,19 +256,18 @@ async fn a_body_that_trickles_in_is_given_up() {
         sleep(Duration::from_secs(1)).await;
         Ok::<_, Problem>(Bytes::from_static(b" "))
     });
-    let read = Bodies::new(MAX_BYTES, MAX_BYTES).json::<String>(Body::from_stream(trickle)).await;
+    let read = Bodies::new(MAX_BYTES).json::<String>(Body::from_stream(trickle)).await;
     assert_eq!(read.err().unwrap().kind, ProblemKind::TooSlow);
 }
 
 #[tokio::test]
 async fn large_bodies_share_a_bounded_memory_and_cannot_keep_small_ones_out() {
-    let bodies = Bodies::new(MAX_BYTES, MAX_BYTES);
-    let read = async |bytes| bodies.json::<String>(text(bytes).into()).await;
-    let first = read(MAX_BYTES).await.unwrap();
-    assert_eq!(read(MAX_BYTES).await.err().unwrap().kind, ProblemKind::Overloaded);
-    read(1_000).await.unwrap();
-    drop(first);
-    read(MAX_BYTES).await.unwrap();
+    let mut client = hoarder(serve()).await;
+    let large = unfinished(&mut client, MAX_BYTES).await;
+    assert!((12..=20).contains(&large.len()), "{}", large.len());
+    assert!(unfinished(&mut client, 1_000).await.len() > 100);
+    drop(large);
+    while unfinished(&mut client, MAX_BYTES).await.is_empty() {}
 }
 
 #[tokio::test]
@@ -182,7 +282,7 @@ async fn a_unix_socket_replaces_a_dead_one_but_not_a_live_one() {
     let path = dir.path().join("http.sock");
     let bind = || Listener::bind(&Endpoint::Unix(path.clone()), None);
     drop(bind().unwrap());
-    tokio::spawn(bind().unwrap().serve(router()));
+    tokio::spawn(bind().unwrap().serve(router(), budget()));
     assert!(bind().is_err());
 
     let mut stream = UnixStream::connect(&path).await.unwrap();

@@ -13,11 +13,9 @@ use tokio::time::timeout;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::credentials::Admission;
+use crate::pool::{FIRST_BYTES_GRACE, Pool};
 use crate::quota::Quota;
-use crate::{
-    Credentials, FIRST_BYTES_GRACE, Frame, Identity, Limits, Link, LinkError, NodeAddress, Pool,
-    Purpose, socket,
-};
+use crate::{Credentials, Frame, Identity, Limits, Link, LinkError, NodeAddress, Purpose, socket};
 
 /// Long enough for a node that a whole fleet dials at once; a silent peer holds nothing longer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -41,7 +41,6 @@ pub use identity::{BadIdentity, Identity};
 pub use inforce_protocol::NodeAddress;
 pub use link::Link;
 pub use listener::{Limits, Listener};
-pub use pool::{FIRST_BYTES_GRACE, Pool};
 pub use purpose::{MAX_FRAME_BYTES, Purpose};
 pub use receiver::Receiver;
 pub use reloader::Reloader;

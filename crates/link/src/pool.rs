@@ -11,23 +11,23 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 /// An honest client's first bytes come right behind its connection, however far away it is.
-pub const FIRST_BYTES_GRACE: Duration = Duration::from_millis(50);
+pub(crate) const FIRST_BYTES_GRACE: Duration = Duration::from_millis(50);
 
 /// Places for connections.
 #[derive(Debug)]
-pub struct Pool {
+pub(crate) struct Pool {
     places: Arc<Semaphore>,
     needed: Notify,
 }
 
 impl Pool {
     /// A pool of this many places.
-    pub fn new(places: usize) -> Self {
+    pub(crate) fn new(places: usize) -> Self {
         Self { places: Arc::new(Semaphore::new(places)), needed: Notify::new() }
     }
 
     /// A place for a connection that has been accepted. If none is free, another is evicted.
-    pub async fn place(&self) -> OwnedSemaphorePermit {
+    pub(crate) async fn place(&self) -> OwnedSemaphorePermit {
         if self.is_full() {
             self.needed.notify_one();
         }
@@ -35,12 +35,12 @@ impl Pool {
     }
 
     /// Whether every place is taken.
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.places.available_permits() == 0
     }
 
     /// The outcome of `step`, unless that takes longer than `grace` and the place is needed.
-    pub async fn unless_evicted<T>(
+    pub(crate) async fn unless_evicted<T>(
         &self,
         grace: Duration,
         step: impl Future<Output = T>,

@@ -9,7 +9,6 @@ mod break_glass;
 mod ceiling;
 mod certificates;
 mod changes;
-mod concurrency;
 mod download;
 mod export;
 mod follow;
@@ -25,39 +24,40 @@ mod roster;
 mod scim;
 mod status;
 mod stores;
+mod survey;
 mod token_expiry;
 mod watch;
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::{Router, middleware};
 use inforce_api::MAX_REQUEST_BYTES;
-use inforce_http::Bodies;
-use tokio::sync::Semaphore;
+use inforce_http::{Bodies, Budget, FairQueue, Listener};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::auth::Access;
 use self::auth::RateLimiter;
-use self::concurrency::ConcurrencyLimit;
-use self::download::Downloads;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
 use self::scim::StallDetector;
+use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
 use crate::node::Node;
 
-/// Requests whose bodies are in memory take no more than this together.
-const BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+/// The memory that administrators share. One has room for 5 of the largest requests at once.
+const POOL_BYTES: usize = 16 * MAX_REQUEST_BYTES;
 
 /// An AuthZEN, OpenFGA or SCIM body is parsed into many times its size. This is enough for 100,000 members.
 const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
-/// Each watcher can hold a page of the trail in memory.
-const WATCHERS: usize = 64;
+/// A question that has waited this long for its turn is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the handlers share.
 struct Api {
@@ -68,17 +68,13 @@ struct Api {
     /// The bodies of AuthZEN, OpenFGA and SCIM.
     documents: Bodies,
     rate_limiter: RateLimiter,
-    exports: Downloads,
-    /// Apart from the exports, or a backup would take a busy node for one that has lost a segment.
-    segments: Downloads,
-    progress_streams: Arc<Semaphore>,
-    questions: ConcurrencyLimit,
+    questions: FairQueue,
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
-    lookups: ConcurrencyLimit,
-    searches: ConcurrencyLimit,
+    lookups: FairQueue,
+    searches: FairQueue,
     /// OpenFGA's checks, which must not queue behind its lists.
-    checks: ConcurrencyLimit,
-    watchers: Arc<Semaphore>,
+    checks: FairQueue,
+    last_survey: LastSurvey,
     metrics: Metrics,
     token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
@@ -97,25 +93,21 @@ type Shared = axum::extract::State<Arc<Api>>;
 )]
 struct Document;
 
-/// The API of `node`, for an [`inforce_http::Listener`] to serve. Call this on the runtime that
-/// will serve it.
-pub fn router(node: Node, access: Access) -> Router {
+/// Serves the API of `node`, and the `console`, until the future is dropped.
+pub async fn serve(listener: Listener, node: Node, access: Access, console: Router) -> Infallible {
     let api = Arc::new(Api {
         leases: node.reader.leases.clone(),
         node,
         request_log: access.decision_log.as_deref().map(RequestLog::new),
         access,
-        bodies: Bodies::new(MAX_REQUEST_BYTES, BODY_BYTES),
-        documents: Bodies::new(MAX_DOCUMENT_BYTES, 2 * MAX_DOCUMENT_BYTES).free_form(),
+        bodies: Bodies::new(MAX_REQUEST_BYTES),
+        documents: Bodies::new(MAX_DOCUMENT_BYTES).free_form(),
         rate_limiter: RateLimiter::default(),
-        exports: Downloads::new(),
-        segments: Downloads::new(),
-        progress_streams: Arc::new(Semaphore::new(follow::AT_ONCE)),
-        questions: ConcurrencyLimit::new(),
-        lookups: ConcurrencyLimit::new(),
-        checks: ConcurrencyLimit::new(),
-        searches: ConcurrencyLimit::new(),
-        watchers: Arc::new(Semaphore::new(WATCHERS)),
+        questions: FairQueue::new(QUEUE_TIMEOUT),
+        lookups: FairQueue::new(QUEUE_TIMEOUT),
+        checks: FairQueue::new(QUEUE_TIMEOUT),
+        searches: FairQueue::new(QUEUE_TIMEOUT),
+        last_survey: LastSurvey::default(),
         metrics: Metrics::new(),
         token_expiry: TokenExpiry::default(),
         stalls: Arc::default(),
@@ -126,7 +118,13 @@ pub fn router(node: Node, access: Access) -> Router {
     if api.request_log.is_some() {
         router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
     }
-    router.layer(count).with_state(api)
+    let router = router.layer(count).with_state(api.clone()).merge(console);
+    listener.serve(router, Budget::new(POOL_BYTES, move |headers, _| api.payer(headers))).await
+}
+
+/// The router as it describes itself. Unlike the OpenAPI document, this cannot leave a route out.
+pub fn routing_table() -> String {
+    format!("{:?}", inforce_http::finish(routes()))
 }
 
 fn routes() -> OpenApiRouter<Arc<Api>> {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use inforce_api::{Administration, Change, RequestId, Rights, Safeguard, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
+use inforce_http::{Charge, Payer};
 use inforce_ledger::{Outcome, Request};
 use inforce_link::Credentials;
 use inforce_log::{Log, ProposeError};
@@ -21,7 +22,7 @@ use inforce_scim::{Kind, Operation};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use self::admission::{Admission, Charge, Permit};
+use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::SharedRights;
@@ -38,13 +39,9 @@ const START_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug)]
 pub(crate) struct Proposal {
     command: Bytes,
-    changes: usize,
-    /// Whether it locks somebody out.
-    is_urgent: bool,
+    demand: Demand,
     /// Whether it could be a removal or a lock-out, which only a receipt can verify.
     pub(crate) may_restrict: bool,
-    /// Set if the sender has limited rights, and so a quota.
-    charge: Option<Charge>,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     repeatable: bool,
     /// The cluster version that it needs (V1).
@@ -58,27 +55,28 @@ impl Proposal {
         (actor, rights): (&Actor, &Rights),
         request: &WriteRequest,
     ) -> Self {
-        let charge = (!rights.change).then(|| Charge {
-            client: actor.name.clone(),
-            // Judging a new parent visits every resource under the one that moves.
-            is_open_ended: request.changes.iter().any(|it| matches!(it, Change::SetParent { .. })),
-        });
-        let changes = request.weight();
-        let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
-        let is_urgent = request.changes.iter().any(locks_out);
         let now = inforce_api::time(writer.leases.wall_clock.unix_ms());
         let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
         let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
         let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
-        Self {
-            command,
-            changes,
-            is_urgent,
-            may_restrict,
-            charge,
-            repeatable: true,
-            since: Version::OLDEST,
-        }
+        let changes = || request.changes.iter();
+        let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
+        let purpose = if !changes().all(Change::is_protective) {
+            Purpose::Ordinary
+        } else if changes().any(locks_out) {
+            Purpose::Emergency
+        } else {
+            Purpose::Revocation
+        };
+        let demand = Demand {
+            purpose,
+            changes: request.weight(),
+            bytes: command.len(),
+            limited: (!rights.change).then(|| payer(actor)),
+            // Judging a new parent visits every resource under the one that moves.
+            is_open_ended: changes().any(|it| matches!(it, Change::SetParent { .. })),
+        };
+        Self { command, demand, may_restrict, repeatable: true, since: Version::OLDEST }
     }
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
@@ -92,29 +90,26 @@ impl Proposal {
 
     /// The id of the store or the model that this write has created at `position`.
     pub(crate) fn created(&self, position: Position) -> Option<Ulid> {
-        (self.changes == 1).then(|| self.decode().1.0.created(position))?
+        (self.demand.changes == 1).then(|| self.decode().1.0.created(position))?
     }
 
     /// Encodes a request about the service itself.
     pub(crate) fn act(writer: &Writer, act: Act) -> Self {
         let since = act.action.since();
+        let purpose =
+            if act.action.is_protective() { Purpose::Emergency } else { Purpose::Ordinary };
         let command =
             Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
-        Self {
-            command,
-            changes: 0,
-            is_urgent: false,
-            may_restrict: false,
-            charge: None,
-            repeatable: false,
-            since,
-        }
+        let bytes = command.len();
+        let demand = Demand { purpose, changes: 0, bytes, limited: None, is_open_ended: false };
+        Self { command, demand, may_restrict: false, repeatable: false, since }
     }
 
     /// The same, for an act that is idempotent and whose sender may have few rights.
     pub(crate) fn limited_act(writer: &Writer, act: Act) -> Self {
-        let charge = Some(Charge { client: act.actor.name.clone(), is_open_ended: false });
-        Self { charge, repeatable: true, ..Self::act(writer, act) }
+        let limited = Some(payer(&act.actor));
+        let act = Self::act(writer, act);
+        Self { demand: Demand { limited, ..act.demand }, repeatable: true, ..act }
     }
 
     /// Encodes an identity provider's request, which `arrived` when the log was at that position.
@@ -128,19 +123,26 @@ impl Proposal {
         let provision = Provision { actor: actor.clone(), id, in_force, arrived };
         let command =
             [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
-        // Renaming or emptying a group visits every member.
-        let is_open_ended = operation.kind() == Kind::Group;
-        let charge = Some(Charge { client: actor.name.clone(), is_open_ended });
-        Self {
-            command: command.into(),
+        let purpose = match operation.kind() {
+            _ if !operation.is_protective() => Purpose::Ordinary,
+            Kind::User => Purpose::Emergency,
+            Kind::Group => Purpose::Revocation,
+        };
+        let demand = Demand {
+            purpose,
             changes: operation.members(),
-            is_urgent: false,
-            may_restrict: false,
-            charge,
-            repeatable: false,
-            since: Version::OLDEST,
-        }
+            bytes: command.len(),
+            limited: Some(payer(actor)),
+            // Renaming or emptying a group visits every member.
+            is_open_ended: operation.kind() == Kind::Group,
+        };
+        let command = command.into();
+        Self { command, demand, may_restrict: false, repeatable: false, since: Version::OLDEST }
     }
+}
+
+fn payer(actor: &Actor) -> Payer {
+    Payer::Caller(actor.name.as_str().into())
 }
 
 /// Why a request has no outcome. All of these may be retried under the same idempotency key.
@@ -240,8 +242,9 @@ impl Writer {
         let Permit { capacity, quota, slot } = self.admit(&proposal).await?;
         // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
         let log = self.log.clone();
+        let charge = Charge::current();
         let proposing = tokio::spawn(async move {
-            let _quota = quota;
+            let _held = (quota, charge);
             let decided = log.propose(proposal.command).await;
             if let Some(mut slot) = slot {
                 slot.position = decided.as_ref().ok().map(|(position, _)| *position);
@@ -258,7 +261,7 @@ impl Writer {
     }
 
     async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
-        let Proposal { changes, is_urgent, charge, since, .. } = proposal;
+        let Proposal { demand, since, .. } = proposal;
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
@@ -271,7 +274,7 @@ impl Writer {
         }
         self.leases.yield_to_rescues().await;
         let caches = self.leases.leaseholders();
-        let permit = self.admission.acquire(*changes, caches, charge.as_ref(), *is_urgent);
+        let permit = self.admission.acquire(demand, caches);
         let permit = permit.await.ok_or(WriteError::Overloaded)?;
         // Last, so that the sender's requests that were ahead in the line have been charged.
         self.check_account(proposal)?;
@@ -283,7 +286,8 @@ impl Writer {
         let decoded = Command::decode(&proposal.command).ok();
         let Some(sender) = decoded.and_then(|(it, rest)| it.sender(rest)) else { return Ok(()) };
         let now_ms = self.leases.wall_clock.unix_ms();
-        let may_log = self.rights.borrow().may_log(&sender, proposal.is_urgent, now_ms);
+        let is_protective = proposal.demand.purpose != Purpose::Ordinary;
+        let may_log = self.rights.borrow().may_log(&sender, is_protective, now_ms);
         may_log.then_some(()).ok_or(WriteError::Overdrawn)
     }
 

@@ -202,7 +202,7 @@ async fn serve(args: Args) -> Result<()> {
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
-    tokio::spawn(listener.serve(http::router(node.clone(), access).merge(console)));
+    tokio::spawn(http::serve(listener, node.clone(), access, console));
     tokio::select! {
         () = stop => {}
         error = node.stopped() => return Err(error.into()),

@@ -366,12 +366,19 @@ async fn clients_that_do_not_read_hold_only_a_few_segments_and_keep_no_export_ou
     let noise = || String::from_iter((0..25).map(|_| RequestId::random().to_string()));
     cluster.write((0..40_000).map(|_| reader(noise()).revoke())).await;
     let spine = cluster.client.audit_segments().await.unwrap().spines.remove(0);
+    let token = cluster.appoint("auditor", "--read").await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/whoami").await, 200);
+    let url = format!("{}/v1/audit/volume", cluster.nodes()[0].url);
     let mut unread = Vec::new();
-    for _ in 0..5 {
-        let request = cluster.http(0, Method::GET, "/v1/audit/volume").query(&[("spine", &spine)]);
-        unread.push(request.send().await.unwrap());
-    }
-    let served = Vec::from_iter(unread.iter().map(|it| it.status().is_success()));
-    assert_eq!(served, [true, true, true, true, false]);
+    let refusal = loop {
+        let request = crate::harness::http(Method::GET, url.clone()).bearer_auth(&token);
+        let reply = request.query(&[("spine", &spine)]).send().await.unwrap();
+        if !reply.status().is_success() {
+            break reply;
+        }
+        unread.push(reply);
+        assert!(unread.iter().map(|it| it.content_length().unwrap()).sum::<u64>() <= 384 << 20);
+    };
+    assert!(refusal.status() == 429 && unread.len() >= 4);
     assert_eq!(cluster.http(0, Method::GET, "/v1/export").send().await.unwrap().status(), 200);
 }

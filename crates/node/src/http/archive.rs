@@ -83,7 +83,7 @@ pub(super) async fn seal(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
-    let (SealRequest { confirm }, _memory) = api.bodies.json(body).await?;
+    let SealRequest { confirm } = api.bodies.json(body).await?;
     if confirm != SealRequest::CONFIRMATION {
         let why =
             "only a restore undoes a seal; the API's description gives the words for `confirm`";

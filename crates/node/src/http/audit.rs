@@ -1,7 +1,5 @@
 //! `/v1/audit`: search, explain, verify, download and trim the audit trail.
 
-use std::io::Write;
-
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -21,8 +19,6 @@ use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::questions::{answer, under_model};
 use super::{Api, Shared};
-
-const CHUNK_BYTES: usize = 64 << 10;
 
 /// Search the audit trail
 #[utoipa::path(
@@ -144,11 +140,7 @@ pub(super) async fn volume(
     let name = SegmentMeta::decode(&segment).map(|segment| segment.file_name());
     let read = move |trail: &Reader| trail.file(&name.ok_or(ReadError::NoSuchSegment)?);
     let file = api.consult(position, read).await?;
-    // As a download, so that slow clients cannot keep any number of files in memory.
-    let body = api
-        .segments
-        .start(move |pipe| file.chunks(CHUNK_BYTES).try_for_each(|it| pipe.write_all(it)))?;
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], [(POSITION_HEADER, position.0)], body))
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], [(POSITION_HEADER, position.0)], file))
 }
 
 /// Delete the oldest part of the trail, on every node
@@ -166,7 +158,7 @@ pub(super) async fn trim(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
-    let (TrimRequest { before, reason }, _memory) = api.bodies.json(body).await?;
+    let TrimRequest { before, reason } = api.bodies.json(body).await?;
     let action = Administration::Trim { before };
     api.act(Act::new(actor, action, reason)).await.map(Json)
 }

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use inforce_api::{Name, Problem, ProblemKind, Rights};
-use inforce_http::Secret;
+use inforce_http::{Charge, Payer, Secret};
 use inforce_ledger::Pin;
 use inforce_rights::{Actor, Context, Credential, Need, Presented, Refusal};
 use parking_lot::Mutex;
@@ -44,6 +45,7 @@ pub struct Access {
 
 /// Someone who has proved their name. That gives them nothing until they have been
 /// [admitted](Api::admit), or [given the state to read](Api::read).
+#[derive(Clone)]
 pub(super) struct Caller(pub(super) Actor);
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -57,13 +59,18 @@ impl FromRequestParts<Arc<Api>> for Caller {
             (None, Some(provider)) => provider.identify(token).await?,
             (None, None) => return Err(Refusal::BadToken.into()),
         };
-        inforce_http::mark_authenticated(request);
         request_log::note_caller(&actor.name);
         if actor.credential != Credential::Root {
             let cost = Duration::from_secs(1) / api.access.requests_per_second.get();
             api.rate_limiter.charge(&actor.name, cost)?;
         }
-        Ok(Self(actor))
+        let caller = Self(actor);
+        // A stranger's budget has no room for a body, so it is settled now who pays.
+        if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
+            api.screen(&caller).await?;
+            charge.transfer(api.payer_for(&caller))?;
+        }
+        Ok(caller)
     }
 }
 
@@ -81,6 +88,26 @@ impl FromRequestParts<Arc<Api>> for Operator {
 }
 
 impl Api {
+    /// Who pays for a request, by what this node knows without waiting. It gives nobody a right.
+    pub(super) fn payer(&self, headers: &HeaderMap) -> Payer {
+        let Ok(token) = inforce_http::bearer(headers) else { return Payer::Stranger };
+        let actor = match Presented::parse(token) {
+            _ if self.access.root.matches(token) => Some(Actor::root()),
+            Some(token) => self.identify(&token).ok(),
+            None => self.access.provider.as_ref().and_then(|provider| provider.remembers(token)),
+        };
+        actor.map_or(Payer::Stranger, |actor| self.payer_for(&Caller(actor)))
+    }
+
+    fn payer_for(&self, caller: &Caller) -> Payer {
+        let name = caller.0.name.as_str().into();
+        match self.judge(caller, Need::Nothing) {
+            Ok(rights) if rights.operate => Payer::Operator(name),
+            Ok(_) => Payer::Caller(name),
+            Err(_) => Payer::Stranger,
+        }
+    }
+
     /// The caller's rights, if they meet `need`. This takes no majority unless they seem not to.
     pub(super) async fn admit(&self, caller: &Caller, need: Need) -> Result<Rights, Problem> {
         match self.judge(caller, need) {

@@ -109,7 +109,7 @@ impl FromRequest<Arc<Api>> for Asked {
         let caller = Caller::from_request_parts(&mut head, api).await?;
         api.admit(&caller, Need::Read).await?;
         expect_json(&head.headers)?;
-        let (search, _memory) = api.documents.json::<Search>(body).await?;
+        let search = api.documents.json::<Search>(body).await?;
         request_log::note_question(&(&search.subject, &search.action, &search.resource));
         Ok(Self { caller, window: Window::of(&search.page)?, search })
     }

@@ -9,6 +9,7 @@ use inforce_rights::Need;
 
 use super::Shared;
 use super::auth::Caller;
+use super::download::Download;
 use super::problems::unavailable;
 
 /// Download a backup, for `inforce restore`
@@ -34,10 +35,10 @@ pub(super) async fn backup(
     caller: Caller,
 ) -> Result<impl IntoResponse, Problem> {
     api.read(&caller).await?;
-    api.judge(&caller, Need::Operate)?;
+    let download = Download::new(&api, caller.clone(), &[Need::Operate, Need::Read])?;
     api.node.writer.announce(caller.0, Administration::Backup {}).await.map_err(unavailable)??;
     let backup = api.node.log().backup().await.map_err(unavailable)?;
     let position = [(POSITION_HEADER, backup.position().0)];
-    let file = api.exports.start(move |pipe| backup.write_to(pipe))?;
+    let file = download.start(move |pipe| backup.write_to(pipe));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], position, file))
 }

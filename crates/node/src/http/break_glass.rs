@@ -33,7 +33,7 @@ pub(super) async fn break_glass(
     body: Body,
 ) -> Result<Json<BreakGlassReply>, Problem> {
     api.admit(&caller, Need::Nothing).await?;
-    let (BreakGlassRequest { id, action, resource, store, via, reason, seconds }, _memory) =
+    let BreakGlassRequest { id, action, resource, store, via, reason, seconds } =
         api.bodies.json(body).await?;
     let seconds = seconds.unwrap_or(DEFAULT_BREAK_GLASS_SECONDS);
     let action = Administration::BreakGlass { action, resource, seconds, store, via };
@@ -79,7 +79,7 @@ pub(super) async fn review(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     api.admit(&caller, Need::Read).await?;
-    let (ReviewRequest { position, note }, _memory) = api.bodies.json(body).await?;
+    let ReviewRequest { position, note } = api.bodies.json(body).await?;
     let action = Administration::Review { position };
     let act = Act::new(caller.0, action, note);
     api.limited_act(act).await.map(Json)

@@ -25,7 +25,7 @@ pub(super) async fn set_ceiling(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
-    let (CeilingRequest { id, bytes, reason }, _memory) = api.bodies.json(body).await?;
+    let CeilingRequest { id, bytes, reason } = api.bodies.json(body).await?;
     let action = Administration::SetCeiling { bytes };
     api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
 }

@@ -35,7 +35,7 @@ pub(super) async fn revoke_certificate(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
-    let (RevokeCertificateRequest { certificate, reason }, _memory) = api.bodies.json(body).await?;
+    let RevokeCertificateRequest { certificate, reason } = api.bodies.json(body).await?;
     let Certificate { id, holder, .. } = Certificate::from_pem(&certificate)
         .ok_or_else(|| Refusal::Invalid("`certificate` is not a member's, in PEM".into()))?;
     let action =
@@ -58,7 +58,7 @@ pub(super) async fn revoke_server(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
-    let (RevokeServerRequest { server, reason }, _memory) = api.bodies.json(body).await?;
+    let RevokeServerRequest { server, reason } = api.bodies.json(body).await?;
     let action = Administration::RevokeServer { server };
     api.act(Act::new(actor, action, reason)).await.map(Json)
 }
@@ -79,7 +79,7 @@ pub(super) async fn issue_tokens(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (EnrolmentRequest { servers, expires_at, reason }, _memory) = api.bodies.json(body).await?;
+    let EnrolmentRequest { servers, expires_at, reason } = api.bodies.json(body).await?;
     let left_ms = || unix_ms(expires_at).saturating_sub(api.leases.wall_clock.unix_ms());
     if left_ms() == 0 || Duration::from_millis(left_ms()) > Token::MAX_LIFETIME {
         return Err(Refusal::Invalid("a token must expire within 7 days from now".into()).into());

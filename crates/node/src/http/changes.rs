@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{Change, ChangesReply, Problem, Receipt, WriteReply, WriteRequest};
-use inforce_http::{Failures, Held};
+use inforce_http::Failures;
 use inforce_ledger::Outcome;
 use inforce_protocol::{Census, Position, Token, Version};
 use inforce_rights::Need;
@@ -44,7 +44,7 @@ pub(super) async fn write(
     body: Body,
 ) -> Result<Json<ChangesReply>, Problem> {
     let arrived = Instant::now();
-    let ((proposal, is_dry_run), _memory) = api.receive(&caller, body).await?;
+    let (proposal, is_dry_run) = api.receive(&caller, body).await?;
     if is_dry_run {
         return api.dry_run(&caller, proposal, arrived).await.map(Json);
     }
@@ -57,13 +57,13 @@ impl Api {
         &self,
         caller: &Caller,
         body: Body,
-    ) -> Result<((Proposal, bool), Held), Problem> {
+    ) -> Result<(Proposal, bool), Problem> {
         let encode = self.encoder(caller).await?;
         let encode = move |request: WriteRequest| {
             Ok((encode(&request)?, request.dry_run.then_some(request.changes)))
         };
-        let ((proposal, tried), memory) = self.bodies.json_into(body, encode).await?;
-        Ok(((proposal, tried.inspect(super::request_log::note_question).is_some()), memory))
+        let (proposal, tried) = self.bodies.json_into(body, encode).await?;
+        Ok((proposal, tried.inspect(super::request_log::note_question).is_some()))
     }
 
     /// What makes a proposal of the caller's request, if the caller may make any changes.

@@ -1,43 +1,67 @@
-//! Streams long replies (exports, backups, audit segments) from a blocking thread, with back-pressure.
+//! Streams long replies (exports and backups) from a blocking thread, with back-pressure.
 
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use inforce_api::{Problem, ProblemKind};
+use futures_util::{TryStreamExt, future, stream};
+use inforce_api::Problem;
+use inforce_http::Charge;
+use inforce_rights::Need;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
-/// Each download takes a thread, and a pin or a file in memory.
-const AT_ONCE: usize = 4;
+use super::Api;
+use super::auth::Caller;
+
+/// What a download is charged for its thread, and for what its pinned view keeps from being freed.
+/// One caller has room for 4.
+const DOWNLOAD_BYTES: usize = 80 << 20;
 
 const CHUNKS_AHEAD: usize = 4;
 
 /// A client that takes no chunk for this long is cut off.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The downloads of one kind that are in progress.
-pub(super) struct Downloads(Arc<Semaphore>);
+/// A download that has been paid for.
+pub(super) struct Download {
+    api: Arc<Api>,
+    caller: Caller,
+    needs: &'static [Need],
+}
 
-impl Downloads {
-    pub(super) fn new() -> Self {
-        Self(Arc::new(Semaphore::new(AT_ONCE)))
+impl Download {
+    /// A download that lasts for as long as `caller` meets `needs`.
+    pub(super) fn new(
+        api: &Arc<Api>,
+        caller: Caller,
+        needs: &'static [Need],
+    ) -> Result<Self, Problem> {
+        let download = Self { api: api.clone(), caller, needs };
+        download.judge()?;
+        Charge::hold(DOWNLOAD_BYTES).map(|()| download)
     }
 
     /// A body of whatever `write` writes. It is cut off if that fails.
     pub(super) fn start(
-        &self,
+        self,
         write: impl FnOnce(&mut Pipe) -> io::Result<()> + Send + 'static,
-    ) -> Result<Body, Problem> {
-        let busy = |_| Problem::new(ProblemKind::Overloaded, "too many downloads are in progress");
-        let permit = self.0.clone().try_acquire_owned().map_err(busy)?;
+    ) -> Body {
         let (chunks, receiver) = mpsc::channel(CHUNKS_AHEAD);
-        tokio::task::spawn_blocking(move || {
-            let (mut pipe, _permit) = (Pipe(chunks), permit);
-            write(&mut pipe).and_then(|()| pipe.send(Chunk::End))
+        let mut pipe = Pipe { chunks, _charge: Charge::current() };
+        tokio::task::spawn_blocking(move || write(&mut pipe).and_then(|()| pipe.send(Chunk::End)));
+        let chunks = stream::try_unfold(receiver, async |mut chunks| match chunks.recv().await {
+            Some(Chunk::Bytes(bytes)) => Ok(Some((bytes, chunks))),
+            Some(Chunk::End) => Ok(None),
+            None => Err(super::problems::unavailable("the download was given up")),
         });
-        Ok(body(receiver))
+        Body::from_stream(chunks.and_then(move |bytes| future::ready(self.judge().map(|()| bytes))))
+    }
+
+    fn judge(&self) -> Result<(), Problem> {
+        let judge = |&need| self.api.judge(&self.caller, need).map(drop);
+        Ok(self.needs.iter().try_for_each(judge)?)
     }
 }
 
@@ -47,21 +71,14 @@ enum Chunk {
     End,
 }
 
-fn body(chunks: mpsc::Receiver<Chunk>) -> Body {
-    Body::from_stream(futures_util::stream::try_unfold(chunks, async |mut chunks| {
-        match chunks.recv().await {
-            Some(Chunk::Bytes(bytes)) => Ok(Some((bytes, chunks))),
-            Some(Chunk::End) => Ok(None),
-            None => Err(io::Error::from(io::ErrorKind::TimedOut)),
-        }
-    }))
+pub(super) struct Pipe {
+    chunks: mpsc::Sender<Chunk>,
+    _charge: Option<Charge>,
 }
-
-pub(super) struct Pipe(mpsc::Sender<Chunk>);
 
 impl Pipe {
     fn send(&self, chunk: Chunk) -> io::Result<()> {
-        let sent = Handle::current().block_on(self.0.send_timeout(chunk, TIMEOUT));
+        let sent = Handle::current().block_on(self.chunks.send_timeout(chunk, TIMEOUT));
         sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }

@@ -7,9 +7,11 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_api::{ExportQuery, GrantsWriter, POSITION_HEADER, Problem};
 use inforce_http::{Failures, Query};
+use inforce_rights::Need;
 
 use super::Shared;
 use super::auth::Caller;
+use super::download::Download;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -38,23 +40,24 @@ pub(super) async fn export(
     Query(ExportQuery { store }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
+    let download = Download::new(&api, caller, &[Need::Read])?;
     let position = [(POSITION_HEADER, pin.position().0)];
     if let Some(store) = store {
         let store = pin.store(&store)?.clone();
-        let file = api.exports.start(move |pipe| {
+        let file = download.start(move |pipe| {
             let mut file = BufWriter::with_capacity(BUFFER_BYTES, pipe);
             for change in pin.export(&store) {
                 serde_json::to_writer(&mut file, &change)?;
                 file.write_all(b"\n")?;
             }
             file.flush()
-        })?;
+        });
         return Ok(([(CONTENT_TYPE, "application/x-ndjson")], position, file));
     }
-    let file = api.exports.start(move |pipe| {
+    let file = download.start(move |pipe| {
         let mut file = GrantsWriter::new(pipe)?;
         pin.each_grant(|subject, action, resource| file.write(subject, action, resource))?;
         file.finish().map(drop)
-    })?;
+    });
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], position, file))
 }

@@ -12,20 +12,17 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures_util::stream;
 use inforce_api::{ChangesReply, Problem, ProblemKind, Stage, WriteRequest};
-use inforce_http::Failures;
+use inforce_http::{Charge, Failures};
 use inforce_protocol::Position;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use inforce_rights::Need;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::auth::Caller;
 use super::{Api, Shared};
 
-/// Each look reads every cache's record under the lock that leases need.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// This many take that lock about three times as often as the survey of the fleet does.
-pub(super) const AT_ONCE: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(30);
 
 /// Make changes, and follow them from committed to in force
 ///
@@ -51,21 +48,23 @@ pub(super) async fn follow(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let arrived = Instant::now();
-    let ((proposal, is_dry_run), memory) = api.receive(&caller, body).await?;
+    let (proposal, is_dry_run) = api.receive(&caller, body).await?;
     if is_dry_run {
         let detail = "a dry run has no progress to follow; send it to /v1/changes";
         return Err(Problem::bad_request(detail));
     }
-    let busy = |_| Problem::new(ProblemKind::Overloaded, "too many writes are being followed");
-    let _permit = api.progress_streams.clone().try_acquire_owned().map_err(busy)?;
-    let (committed, writer) = (watch::Sender::new(None), api.clone());
-    let position = committed.subscribe();
-    let write = tokio::spawn(async move {
-        let _memory = memory;
-        let committed = |at| _ = committed.send_replace(Some(at));
-        writer.commit_with_receipt(&caller, proposal, arrived, committed).await
+    let (committed, position) = watch::channel(None);
+    let write = tokio::spawn({
+        let api = api.clone();
+        let caller = caller.clone();
+        let charge = Charge::current();
+        async move {
+            let _charge = charge;
+            let committed = |at| _ = committed.send_replace(Some(at));
+            api.commit_with_receipt(&caller, proposal, arrived, committed).await
+        }
     });
-    let progress = ProgressStream { api, write, position, _permit };
+    let progress = ProgressStream { api, caller, write, position };
     let lines = stream::unfold(Some(progress), async |progress: Option<ProgressStream>| {
         let (stage, progress) = progress?.next().await;
         let mut line = serde_json::to_vec(&stage).expect("a stage holds only what JSON can say");
@@ -77,9 +76,9 @@ pub(super) async fn follow(
 
 struct ProgressStream {
     api: Arc<Api>,
+    caller: Caller,
     write: JoinHandle<Result<ChangesReply, Problem>>,
     position: watch::Receiver<Option<Position>>,
-    _permit: OwnedSemaphorePermit,
 }
 
 impl ProgressStream {
@@ -91,9 +90,13 @@ impl ProgressStream {
             Ok(()) = self.position.changed() => {}
             () = sleep(POLL_INTERVAL) => {}
         }
+        // Whoever has lost the right learns no more than `/v1/changes` would tell them.
+        if self.api.judge(&self.caller, Need::Change).is_err() {
+            return (outcome(self.write.await), None);
+        }
         let position = *self.position.borrow();
-        let spread = position.map(|position| self.api.spread(position));
-        (spread.map_or(Stage::Committing, Stage::Committed), Some(self))
+        let Some(position) = position else { return (Stage::Committing, Some(self)) };
+        (Stage::Committed(self.api.spread(position).await), Some(self))
     }
 }
 

@@ -22,7 +22,7 @@ use super::problems::unavailable;
 )]
 pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<Status>, Problem> {
     let rights = api.admit(&caller, Need::Nothing).await?;
-    let mut status = api.status();
+    let mut status = api.survey().await.status.clone();
     status.token_warnings.retain(|it| rights.operate || it.name == caller.0.name);
     Ok(Json(status))
 }
@@ -65,18 +65,16 @@ pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
             directory.display()
         )));
     }
-    if let phase @ Phase::OnHold(_) = api.node.log().status().phase {
-        return Err(unavailable(format!("the node is {phase}")));
-    }
-    match api.status() {
-        Status { state: NodeState::Repairing, .. } => {
-            Err(unavailable("the node is repairing its disk, or waiting for `inforce init`"))
+    let log = api.node.log().status();
+    let why = match log.phase {
+        phase @ Phase::OnHold(_) => return Err(unavailable(format!("the node is {phase}"))),
+        Phase::Running if api.node.writer.is_off_the_roster() => "the node is not on the roster",
+        Phase::Running if log.leader.is_none() => "the node knows no leader",
+        Phase::Running if api.state_of(&api.node.name()) == NodeState::Serving => {
+            return Ok("ready\n");
         }
-        _ if api.node.writer.is_off_the_roster() => {
-            Err(unavailable("the node is not on the roster"))
-        }
-        Status { leader: None, .. } => Err(unavailable("the node knows no leader")),
-        Status { state: NodeState::Serving, .. } => Ok("ready\n"),
-        _ => Err(unavailable("the node is starting")),
-    }
+        Phase::Running => "the node is starting",
+        _ => "the node is repairing its disk, or waiting for `inforce init`",
+    };
+    Err(unavailable(why))
 }

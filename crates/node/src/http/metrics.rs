@@ -75,6 +75,7 @@ pub(super) async fn count(State(api): Shared, reply: Response) -> Response {
     ))
 )]
 pub(super) async fn scrape(State(api): Shared) -> Scrape {
+    let survey = api.survey().await;
     let Metrics { replies, waits, writes_that_fenced, archived_ms, archive_gaps, backup_ms } =
         &api.metrics;
     let mut scrape = Scrape::new("inforce");
@@ -110,7 +111,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         scrape.counter("decision_log_dropped", "Lines of its decision log lost", log.dropped());
     }
     scrape.certificate(&api.node.credentials.certificate());
-    add_status(&mut scrape, &api.status());
+    add_status(&mut scrape, &survey.status);
     scrape
 }
 

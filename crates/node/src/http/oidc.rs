@@ -102,6 +102,13 @@ impl Provider {
         Ok(actor)
     }
 
+    /// The bearer of a token that has been verified before, perhaps with keys that are now old.
+    pub(super) fn remembers(&self, token: &str) -> Option<Actor> {
+        let keys = self.keys.lock().clone()?;
+        let hash = blake3::hash(token.as_bytes());
+        keys.verified.lock().get(&hash).cloned()
+    }
+
     /// The expiry goes into the credential, to be judged again at each use.
     fn verify(&self, token: &str, key: &DecodingKey, algorithm: Algorithm) -> Option<Actor> {
         let mut rules = Validation::new(algorithm);

@@ -15,7 +15,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::Uri;
 use axum::routing::{get, post};
 use inforce_api::{Change, RequestId, StoreName, Ulid, WriteRequest};
-use inforce_http::{Held, Path};
+use inforce_http::Path;
 use inforce_index::relate::Unanswerable;
 use inforce_ledger::{Pin, Store};
 use inforce_openfga::{Code, Failure};
@@ -100,13 +100,13 @@ impl<P: Clone + Send + 'static> Call<P> {
     }
 
     /// The body of a read, if the caller seems to have the right. That is judged again with the answer.
-    async fn question<T>(&self) -> Result<(T, Held), Failure>
+    async fn question<T>(&self) -> Result<T, Failure>
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
         self.api.admit(&self.caller, Need::Read).await?;
         let question = self.api.documents.json(self.body()).await?;
-        request_log::note_question(&question.0);
+        request_log::note_question(&question);
         Ok(question)
     }
 
@@ -127,7 +127,7 @@ impl<P: Clone + Send + 'static> Call<P> {
     ) -> Result<Option<Ulid>, Failure> {
         let (encode, path) = (self.encoder().await?, self.path.clone());
         let prepare = move |request| Ok(changes(request, path).and_then(encode));
-        let (proposal, _memory) = self.api.documents.json_into(self.body(), prepare).await?;
+        let proposal = self.api.documents.json_into(self.body(), prepare).await?;
         self.commit(proposal?).await
     }
 

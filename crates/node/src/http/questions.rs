@@ -9,7 +9,7 @@ use inforce_api::{
     AccessPage, ExplainQuery, Explanation, HoldersQuery, Impact, ImpactRequest, NamesPage,
     NamesQuery, PermissionsQuery, Problem, ProblemKind, Profile, ProfileQuery,
 };
-use inforce_http::{Failures, Query};
+use inforce_http::{Failures, FairQueue, Query};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::Pin;
 use inforce_model::{Given, Tuple};
@@ -17,7 +17,6 @@ use inforce_protocol::Reason;
 use inforce_rights::Need;
 
 use super::auth::Caller;
-use super::concurrency::ConcurrencyLimit;
 use super::{Api, Shared, request_log};
 
 /// After this long, a page of access ends where it has come to.
@@ -141,7 +140,7 @@ pub(super) async fn impact(
     body: Body,
 ) -> Result<Json<Impact>, Problem> {
     api.admit(&caller, Need::Read).await?;
-    let (request, _memory): (ImpactRequest, _) = api.bodies.json(body).await?;
+    let request: ImpactRequest = api.bodies.json(body).await?;
     request_log::note_question(&request);
     answer(&api, &caller, move |pin| pin.impact(&request)).await
 }
@@ -161,7 +160,7 @@ impl Api {
     pub(super) async fn decide<T: Send + 'static>(
         &self,
         caller: &Caller,
-        queue: &ConcurrencyLimit,
+        queue: &FairQueue,
         ask: impl FnOnce(&Pin) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let was_held = self.leases.membership().held;

@@ -63,7 +63,7 @@ pub(super) async fn change_rights(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
-    let (RightsRequest { id, reason, change }, _memory) = api.bodies.json(body).await?;
+    let RightsRequest { id, reason, change } = api.bodies.json(body).await?;
     let action = Administration::Rights(change);
     api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
 }
@@ -82,7 +82,7 @@ pub(super) async fn issue_token(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (TokenRequest { name, expires_at, reason }, _memory) = api.bodies.json(body).await?;
+    let TokenRequest { name, expires_at, reason } = api.bodies.json(body).await?;
     let (secret, action) = (ApiSecret::random(), Administration::IssueToken { name, expires_at });
     let act = Act { actor, id: None, reason, action, secret_hash: Some(secret.hash()) };
     let id = api.act(act).await?.position;

@@ -19,12 +19,10 @@ const WAITING_NAMED: usize = 12;
 
 impl Api {
     /// The cluster and its caches, as this node sees them. It asks no other node.
-    pub(super) fn status(&self) -> Status {
+    pub(super) fn status(&self, caches: &[CacheView]) -> Status {
         let in_force = *self.leases.watch_in_force().borrow();
         let log = self.node.log().status();
         let membership = self.leases.membership();
-        let mut caches = self.leases.caches();
-        caches.sort_unstable_by_key(|cache| cache.name);
         let excuse = self.advice_to_excuse(&log, &membership.roster);
         let emptied = emptied(self.node.name(), &log);
         let (state, waiting_for) = match log.phase {
@@ -46,7 +44,7 @@ impl Api {
                 outage(
                     self.node.name(),
                     membership.roster.reached_by_majority(grants),
-                    &caches,
+                    caches,
                     excuse,
                 )
             }),
@@ -89,11 +87,10 @@ impl Api {
 
     /// Which caches have `position`, and which it waits for. It is for people to watch: what is
     /// in force is decided by vouches alone.
-    pub(super) fn spread(&self, position: Position) -> Spread {
-        let caches = self.leases.caches();
+    pub(super) async fn spread(&self, position: Position) -> Spread {
+        let caches = &self.survey().await.caches;
         let behind = || caches.iter().filter(|cache| cache.applied < position);
-        let mut waiting: Vec<_> = behind().filter(|cache| !cache.lease_left.is_zero()).collect();
-        waiting.sort_unstable_by_key(|cache| cache.name);
+        let waiting: Vec<_> = behind().filter(|cache| !cache.lease_left.is_zero()).collect();
         Spread {
             position,
             confirmed: caches.len() - behind().count(),
@@ -134,7 +131,7 @@ impl Api {
         }
     }
 
-    fn state_of(&self, node: &NodeName) -> NodeState {
+    pub(super) fn state_of(&self, node: &NodeName) -> NodeState {
         match self.leases.service_of(node) {
             Some(service) if service.stalled => NodeState::Stalled,
             Some(service) if service.granting && service.vouching => NodeState::Serving,

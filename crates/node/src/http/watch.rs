@@ -9,12 +9,11 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
-use inforce_api::{AuditEntry, POSITION_HEADER, Problem, ProblemKind, WatchQuery};
+use inforce_api::{AuditEntry, POSITION_HEADER, Problem, WatchQuery};
 use inforce_audit::Reader;
-use inforce_http::{Failures, Query};
+use inforce_http::{Charge, Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Need;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +25,9 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// Changes are gathered for this long, so that a watcher does not cost a wake-up for each.
 const GATHER: Duration = Duration::from_millis(20);
+
+/// What a watcher is charged for the page of the trail that it reads. One caller has room for 64.
+const WATCHER_BYTES: usize = 5_900 << 10;
 
 /// Follow the changes, with none left out
 ///
@@ -57,9 +59,8 @@ pub(super) async fn watch(
         let detail = format!("the log ends at {now}: is {after} a position of another cluster?");
         return Err(Problem::bad_request(detail));
     }
-    let busy = |_| Problem::new(ProblemKind::Overloaded, "too many watchers follow this node");
-    let _permit = api.watchers.clone().try_acquire_owned().map_err(busy)?;
-    let mut watcher = Watcher { api, caller, after, _permit };
+    Charge::hold(WATCHER_BYTES)?;
+    let mut watcher = Watcher { api, caller, after };
     // A trail that is trimmed or lacks a segment is found out while a problem can still be sent.
     let first = watcher.lines(watcher.api.trail(now).await?).await?;
     let rest = stream::unfold(watcher, async |mut watcher| Some((watcher.next().await?, watcher)));
@@ -71,7 +72,6 @@ struct Watcher {
     api: Arc<Api>,
     caller: Caller,
     after: Position,
-    _permit: OwnedSemaphorePermit,
 }
 
 impl Watcher {

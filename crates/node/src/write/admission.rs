@@ -5,23 +5,22 @@
 //! Small writes would hardly ever run out of permits, so the [`Throttle`] slows those.
 //!
 //! The log applies entries in order, so every revocation waits for all that is queued before it. A
-//! client with limited rights therefore has a quota too.
+//! caller with limited rights therefore has a quota too.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_api::{MAX_CHANGES, Name};
-use parking_lot::Mutex;
+use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES};
+use inforce_http::{Payer, Quotas};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::throttle::{Slot, Throttle};
 use crate::feed::Feed;
 use crate::leases::Leases;
 
-/// The changes that fit, with a small fleet. Two of the largest requests do not fill it.
+/// The changes that fit in a lane, with a small fleet. Two of the largest requests do not fill it.
 const CAPACITY: usize = MAX_CHANGES * 5 / 2;
 
 /// Every cache must be sent every change, so with this many caches a change weighs twice as much.
@@ -30,19 +29,37 @@ const CACHES_PER_DOUBLING: usize = 200;
 /// A request costs about as much as this many changes, however few it holds.
 const LEAST_WEIGHT: usize = 16;
 
-/// Requests up to this size have their own permits, so that no dismissal queues behind an import.
+/// A request weighs at least one change for each of these in its encoding.
+const BYTES_PER_CHANGE: usize = MAX_REQUEST_BYTES / MAX_CHANGES;
+
+/// Heavier requests share one lane whatever they do, or a suspension could smuggle an import in.
 const SMALL_REQUEST: usize = 100;
 
 /// How long a request may wait for a permit before it is refused.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The changes that one client with limited rights may have waiting for the log.
+/// The changes that one caller with limited rights may have waiting for the log, in each lane.
 const QUOTA: usize = 1_000;
 
-/// What a request takes of its client's quota.
+/// What a request is for. Each purpose has a lane, and none waits behind another's backlog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A protective request that cannot wait even for a burst of revocations: a lock-out, or
+    /// breaking the glass.
+    Emergency,
+    /// Any other protective request.
+    Revocation,
+    Ordinary,
+}
+
+/// What a request asks of admission control.
 #[derive(Clone, Debug)]
-pub(crate) struct Charge {
-    pub(crate) client: Name,
+pub(crate) struct Demand {
+    pub(crate) purpose: Purpose,
+    pub(crate) changes: usize,
+    pub(crate) bytes: usize,
+    /// The caller, if they have limited rights, and so a quota.
+    pub(crate) limited: Option<Payer>,
     /// Whether its work depends on the state, and so can be great however short the request is.
     /// Such a request takes the whole quota.
     pub(crate) is_open_ended: bool,
@@ -59,62 +76,60 @@ pub(crate) struct Permit {
 }
 
 /// Bounds the changes that are in flight.
+#[derive(Default)]
 pub(crate) struct Admission {
-    small: Arc<Semaphore>,
-    large: Arc<Semaphore>,
-    quotas: Mutex<HashMap<Name, Arc<Semaphore>>>,
+    emergencies: Lane,
+    revocations: Lane,
+    small: Lane,
+    large: Lane,
     throttle: Arc<Throttle>,
 }
 
-impl Default for Admission {
+struct Lane {
+    quotas: Quotas,
+    capacity: Arc<Semaphore>,
+    /// A fair lock, which the first in line for the throttle holds.
+    line: Mutex<()>,
+}
+
+impl Default for Lane {
     fn default() -> Self {
-        let pool = || Arc::new(Semaphore::new(CAPACITY));
-        Self { small: pool(), large: pool(), quotas: Mutex::default(), throttle: Arc::default() }
+        let capacity = Arc::new(Semaphore::new(CAPACITY));
+        Self { quotas: Quotas::new(QUOTA), capacity, line: Mutex::default() }
     }
 }
 
 impl Admission {
-    /// Admission control whose throttle follows the fleet, on `lane`.
-    pub(crate) fn start(lane: &Handle, leases: &Leases, feed: Arc<Feed>) -> Self {
+    /// Admission control whose throttle follows the fleet, on `runtime`.
+    pub(crate) fn start(runtime: &Handle, leases: &Leases, feed: Arc<Feed>) -> Self {
         let admission = Self::default();
-        lane.spawn(Arc::clone(&admission.throttle).follow(leases.watch_fleet_lag(), feed));
+        runtime.spawn(Arc::clone(&admission.throttle).follow(leases.watch_fleet_lag(), feed));
         admission
     }
 
-    /// Waits in line for a permit to send this many `changes` to this many `caches`. A request that
-    /// would not fit at all goes alone.
-    pub(crate) async fn acquire(
-        &self,
-        changes: usize,
-        caches: usize,
-        charge: Option<&Charge>,
-        is_urgent: bool,
-    ) -> Option<Permit> {
-        let weight =
-            (changes + changes * caches / CACHES_PER_DOUBLING).clamp(LEAST_WEIGHT, CAPACITY);
-        let pool = if changes <= SMALL_REQUEST { &self.small } else { &self.large };
+    /// Waits in line for a permit to send a request to this many `caches`. A request that would not
+    /// fit at all goes alone.
+    pub(crate) async fn acquire(&self, demand: &Demand, caches: usize) -> Option<Permit> {
+        let size = demand.changes.max(demand.bytes / BYTES_PER_CHANGE);
+        let lane = match demand.purpose {
+            _ if size > SMALL_REQUEST => &self.large,
+            Purpose::Emergency => &self.emergencies,
+            Purpose::Revocation => &self.revocations,
+            Purpose::Ordinary => &self.small,
+        };
+        let share = if demand.is_open_ended { QUOTA } else { size.max(LEAST_WEIGHT) };
+        let weight = (size + size * caches / CACHES_PER_DOUBLING).clamp(LEAST_WEIGHT, CAPACITY);
         let acquire = async {
-            // The quota comes first, so that a client's backlog takes no capacity from others.
-            let quota = match charge {
-                Some(charge) => Some(self.acquire_quota(changes, charge).await?),
+            // The quota comes first, so that a caller's backlog takes no capacity from others.
+            let quota = match &demand.limited {
+                Some(caller) => Some(lane.quotas.acquire(caller.clone(), share).await),
                 None => None,
             };
-            let capacity = pool.clone().acquire_many_owned(weight as u32).await.ok()?;
-            let slot = self.throttle.enter(changes, is_urgent).await;
+            let capacity = lane.capacity.clone().acquire_many_owned(weight as u32).await.ok()?;
+            let slot = self.throttle.enter(demand.changes, &lane.line).await;
             Some(Permit { capacity, quota, slot })
         };
         timeout(TIMEOUT, acquire).await.ok()?
-    }
-
-    async fn acquire_quota(&self, changes: usize, charge: &Charge) -> Option<OwnedSemaphorePermit> {
-        let weight = if charge.is_open_ended { QUOTA } else { changes.clamp(LEAST_WEIGHT, QUOTA) };
-        let quota = {
-            let mut quotas = self.quotas.lock();
-            quotas.retain(|_, quota| Arc::strong_count(quota) > 1);
-            let whole = || Arc::new(Semaphore::new(QUOTA));
-            quotas.entry(charge.client.clone()).or_insert_with(whole).clone()
-        };
-        quota.acquire_many_owned(weight as u32).await.ok()
     }
 }
 
@@ -122,28 +137,50 @@ impl Admission {
 mod tests {
     use super::*;
 
+    fn demand(purpose: Purpose, changes: usize) -> Demand {
+        Demand { purpose, changes, bytes: 0, limited: None, is_open_ended: false }
+    }
+
+    async fn fill(admission: &Admission, demand: &Demand, caches: usize) -> Vec<Permit> {
+        let mut admitted = Vec::new();
+        while let Some(permit) = admission.acquire(demand, caches).await {
+            admitted.push(permit);
+        }
+        admitted
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_large_fleet_takes_fewer_bursts_at_once_and_small_writes_pass_them() {
         let admission = Admission::default();
         let bursts = async |caches| {
-            let mut admitted = Vec::new();
-            while let Some(burst) = admission.acquire(20_000, caches, None, false).await {
-                admitted.push(burst);
-            }
-            assert!(admission.acquire(1, caches, None, false).await.is_some());
+            let admitted = fill(&admission, &demand(Purpose::Ordinary, 20_000), caches).await;
+            assert!(admission.acquire(&demand(Purpose::Ordinary, 1), caches).await.is_some());
             admitted.len()
         };
         assert_eq!(bursts(4).await, 30);
         assert_eq!(bursts(1_200).await, 4);
-        assert!(admission.acquire(MAX_CHANGES, 9_600, None, false).await.is_some());
+        assert!(admission.acquire(&demand(Purpose::Ordinary, MAX_CHANGES), 9_600).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_else_takes_the_reserve_of_protective_requests() {
+        let admission = Admission::default();
+        let mut held = Vec::new();
+        let long = Demand { bytes: MAX_REQUEST_BYTES, ..demand(Purpose::Emergency, 1) };
+        let purposes = [Purpose::Ordinary, Purpose::Revocation, Purpose::Emergency];
+        for demand in [long].into_iter().chain(purposes.map(|it| demand(it, SMALL_REQUEST))) {
+            held.push(fill(&admission, &demand, 0).await);
+        }
+        assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [2, 6_250, 6_250, 6_250]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_has_used_its_quota_holds_up_only_itself() {
         let admission = Admission::default();
         let acquire = async |client: &str, is_open_ended| {
-            let charge = Charge { client: client.parse().unwrap(), is_open_ended };
-            admission.acquire(1, 0, Some(&charge), false).await
+            let limited = Some(Payer::Caller(client.into()));
+            let demand = Demand { limited, is_open_ended, ..demand(Purpose::Ordinary, 1) };
+            admission.acquire(&demand, 0).await
         };
         let moving = acquire("maria", true).await.unwrap();
         assert!(acquire("maria", false).await.is_none());

@@ -1,4 +1,4 @@
-//! The line of writes that wait for room in the [`WriteWindow`].
+//! Makes writes wait for room in the [`WriteWindow`].
 
 use std::sync::Arc;
 
@@ -13,10 +13,6 @@ use crate::feed::Feed;
 #[derive(Default)]
 pub(super) struct Throttle {
     window: watch::Sender<WriteWindow>,
-    /// A fair lock, which the first in line holds.
-    line: Mutex<()>,
-    /// Lock-outs have a line of their own, so that no dismissal waits for a backlog of grants.
-    urgent_line: Mutex<()>,
 }
 
 /// A request's room in the window. Drop it once the log has decided.
@@ -40,13 +36,13 @@ impl Throttle {
         }
     }
 
-    /// Waits until there is room for this many `changes`. An open window needs no slot, and nor
+    /// Waits in `line` until there is room for this many `changes`. An open window needs no slot, and nor
     /// do acts and an identity provider's requests about users, which count as no changes.
-    pub(super) async fn enter(&self, changes: usize, is_urgent: bool) -> Option<Slot> {
+    pub(super) async fn enter(&self, changes: usize, line: &Mutex<()>) -> Option<Slot> {
         if changes == 0 || self.window.borrow().is_open() {
             return None;
         }
-        let _first = if is_urgent { &self.urgent_line } else { &self.line }.lock().await;
+        let _first = line.lock().await;
         let mut updates = self.window.subscribe();
         while !self.window.send_if_modified(|window| window.admit(changes)) {
             updates.changed().await.expect("the throttle holds the sender");
@@ -73,13 +69,14 @@ mod tests {
     #[tokio::test]
     async fn writes_enter_in_order_of_arrival_but_a_suspension_passes_them() {
         let throttle = Throttle::default();
+        let line = Mutex::default();
         let lag = FleetLag { behind: Duration::from_secs(1), ..FleetLag::default() };
         throttle.window.send_modify(|window| window.observe(clock::now(), lag, false));
-        let first = throttle.enter(60, false).await;
+        let first = throttle.enter(60, &line).await;
         let (mut large, mut small) =
-            (pin!(throttle.enter(60, false)), pin!(throttle.enter(1, false)));
+            (pin!(throttle.enter(60, &line)), pin!(throttle.enter(1, &line)));
         assert!(large.as_mut().now_or_never().is_none() && small.as_mut().now_or_never().is_none());
-        assert!(throttle.enter(1, true).now_or_never().is_some());
+        assert!(throttle.enter(1, &Mutex::default()).now_or_never().is_some());
         drop(first);
         assert!(large.await.zip(small.await).is_some());
     }

@@ -13,7 +13,7 @@ type Created<T> = Result<(StatusCode, Json<T>), Failure>;
 
 pub(super) async fn create_store(call: Call<()>) -> Created<Store> {
     let encode = call.encoder().await?;
-    let (CreateStore { name }, _memory) = call.api.documents.json(call.body()).await?;
+    let CreateStore { name } = call.api.documents.json(call.body()).await?;
     let create = Change::CreateStore { name: name.clone(), id: None, allow_same_name: true };
     let id = call.commit(encode(vec![create])?).await?.expect("a store has been created");
     let now = Timestamp::now();

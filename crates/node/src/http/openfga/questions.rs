@@ -22,13 +22,14 @@ use super::{Call, Reply, models};
 const LIST_TIME: Duration = Duration::from_secs(3);
 
 pub(super) async fn check(call: Call) -> Reply<Allowed> {
-    let ((check, _memory), store) = (call.question().await?, call.path.store.clone());
+    let check = call.question().await?;
+    let store = call.path.store.clone();
     let ask = move |pin: &Pin| allows(pin, &store, check).map(|allowed| Json(Allowed { allowed }));
     call.api.decide(&call.caller, &call.api.checks, ask).await?
 }
 
 pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
-    let (batch, _memory) = call.question::<BatchCheck>().await?;
+    let batch = call.question::<BatchCheck>().await?;
     let store = call.path.store.clone();
     let ask = move |pin: &Pin| {
         let (mut reply, began) = (BatchReply::default(), Instant::now());
@@ -48,7 +49,7 @@ fn allows(pin: &Pin, store: &str, check: Check) -> Result<bool, Failure> {
 }
 
 pub(super) async fn expand(call: Call) -> Reply<Value> {
-    let (expand, _memory) = call.question::<Expand>().await?;
+    let expand = call.question::<Expand>().await?;
     call.list(expand.scope(), move |lister| {
         let model = models::shown(lister.model());
         expand
@@ -58,7 +59,7 @@ pub(super) async fn expand(call: Call) -> Reply<Value> {
 }
 
 pub(super) async fn list_objects(call: Call) -> Reply<Objects> {
-    let (asked, _memory) = call.question::<ListObjects>().await?;
+    let asked = call.question::<ListObjects>().await?;
     call.list(asked.scope(), move |lister| {
         let objects = lister.objects(&asked.user, &asked.relation, &asked.kind).map_err(failure)?;
         Ok(Objects { objects })
@@ -76,7 +77,7 @@ pub(super) async fn stream_objects(call: Call) -> Result<impl IntoResponse, Fail
 }
 
 pub(super) async fn list_users(call: Call) -> Reply<Users> {
-    let (asked, _memory) = call.question::<ListUsers>().await?;
+    let asked = call.question::<ListUsers>().await?;
     call.list(asked.scope(), move |lister| {
         let ListUsers { user_filters: [filter], relation, object, .. } = asked;
         let wanted = UserKind { kind: &filter.kind, relation: filter.relation.as_deref() };

@@ -15,7 +15,7 @@ pub(super) async fn write(call: Call) -> Reply<Value> {
 }
 
 pub(super) async fn read(call: Call) -> Reply<Tuples> {
-    let (Read { tuple_key, page_size, continuation_token }, _memory) = call.question().await?;
+    let Read { tuple_key, page_size, continuation_token } = call.question().await?;
     let start = match &*continuation_token {
         "" => TupleCursor::default(),
         token => token.parse().map_err(|bad| Code::InvalidContinuationToken.because(bad))?,

@@ -89,7 +89,7 @@ pub(super) async fn schema(scim: Scim) -> Reply {
 }
 
 async fn search(api: &Api, kinds: Vec<Kind>, mut scim: Scim, body: Body) -> Reply {
-    let (search, _memory) = api.documents.json_into(body, |it| Ok(Query::of_search(it))).await?;
+    let search = api.documents.json_into(body, |it| Ok(Query::of_search(it))).await?;
     let query;
     (query, scim.view.projection) = search?;
     read(api, scim, move |directory, view| query.run(directory, &kinds, view)).await

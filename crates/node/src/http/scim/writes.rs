@@ -87,7 +87,7 @@ async fn submit(
     let (writer, actor) = (api.node.writer.clone(), scim.caller.0.clone());
     let encode =
         move |body| Ok(read(body).map(|it| Proposal::provision(&writer, &actor, &it, arrived)));
-    let (proposal, _memory) = api.documents.json_into(body, encode).await?;
+    let proposal = api.documents.json_into(body, encode).await?;
     commit(api, scim, proposal?).await
 }
 

@@ -1,0 +1,132 @@
+//! Whose connection makes way for a new one. A connection belongs to whoever paid for its latest
+//! request, and until its first to a stranger.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{ConnectionId, Payer};
+
+/// Strangers' connections take memory too, however many files there are.
+const MAX_STRANGERS: usize = 4_096;
+
+/// The time that a connection has to sign in before it can be evicted. With none, a wave of honest
+/// ones would evict each other.
+const GRACE: Duration = Duration::from_millis(250);
+
+/// The open connections.
+pub(super) struct Places {
+    max: usize,
+    last_id: ConnectionId,
+    open: HashMap<ConnectionId, Place>,
+    by_owner: HashMap<Payer, BTreeSet<ConnectionId>>,
+}
+
+struct Place {
+    owner: Payer,
+    opened: Instant,
+    /// The requests that are being handled.
+    requests: isize,
+    last_use: Option<Instant>,
+}
+
+impl Places {
+    pub(super) fn new(max: usize) -> Self {
+        Self { max, last_id: ConnectionId(0), open: HashMap::new(), by_owner: HashMap::new() }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.open.len() >= self.max || self.strangers() >= MAX_STRANGERS
+    }
+
+    pub(super) fn open(&mut self, now: Instant) -> ConnectionId {
+        self.last_id.0 += 1;
+        let place = Place { owner: Payer::Stranger, opened: now, requests: 0, last_use: None };
+        self.insert(self.last_id, place);
+        self.last_id
+    }
+
+    pub(super) fn close(&mut self, id: ConnectionId) {
+        self.remove(id);
+    }
+
+    pub(super) fn assign(&mut self, id: ConnectionId, owner: &Payer) {
+        if self.open.get(&id).is_some_and(|place| place.owner != *owner)
+            && let Some(place) = self.remove(id)
+        {
+            self.insert(id, Place { owner: owner.clone(), ..place });
+        }
+    }
+
+    /// Notes that the connection is in use, and has this many more `requests` being handled.
+    pub(super) fn note_use(&mut self, id: ConnectionId, requests: isize, now: Instant) {
+        if let Some(place) = self.open.get_mut(&id) {
+            place.requests += requests;
+            place.last_use = Some(now);
+        }
+    }
+
+    pub(super) fn last_use(&self, id: ConnectionId, now: Instant) -> Option<Instant> {
+        self.open
+            .get(&id)
+            .and_then(|place| if place.requests > 0 { Some(now) } else { place.last_use })
+    }
+
+    /// The strangers' oldest connection. But an eighth of the places is theirs, so that anybody can
+    /// sign in. Short of that, the caller with the most connections loses the one it needs least.
+    pub(super) fn victim(&self, now: Instant) -> Option<ConnectionId> {
+        let victim = if self.strangers() > self.max / 8 {
+            self.by_owner[&Payer::Stranger].first()
+        } else {
+            let most = self.by_owner.values().map(BTreeSet::len).max()?;
+            let theirs = self.by_owner.values().filter(|ids| ids.len() == most).flatten();
+            let need = |place: &Place| (place.requests > 0, place.last_use.unwrap_or(now));
+            theirs.min_by_key(|id| need(&self.open[id]))
+        };
+        victim.copied().filter(|id| now >= self.open[id].opened + GRACE)
+    }
+
+    fn strangers(&self) -> usize {
+        self.by_owner.get(&Payer::Stranger).map_or(0, BTreeSet::len)
+    }
+
+    fn insert(&mut self, id: ConnectionId, place: Place) {
+        self.by_owner.entry(place.owner.clone()).or_default().insert(id);
+        self.open.insert(id, place);
+    }
+
+    fn remove(&mut self, id: ConnectionId) -> Option<Place> {
+        let place = self.open.remove(&id)?;
+        let theirs = self.by_owner.get_mut(&place.owner)?;
+        theirs.remove(&id);
+        if theirs.is_empty() {
+            self.by_owner.remove(&place.owner);
+        }
+        Some(place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strangers_make_way_first_and_then_the_caller_with_the_most_connections() {
+        let now = Instant::now();
+        let mut places = Places::new(8);
+        let ids = [(); 8].map(|()| places.open(now));
+        assert!(places.is_full() && places.victim(now).is_none());
+
+        places.assign(ids[0], &Payer::Caller("okta".into()));
+        assert_eq!(places.victim(now + GRACE), Some(ids[1]));
+
+        for (index, &id) in ids.iter().enumerate().skip(1) {
+            places.assign(id, &Payer::Caller("hog".into()));
+            places.note_use(id, (index != 5).into(), now);
+        }
+        assert_eq!(places.victim(now + GRACE), Some(ids[5]));
+        places.note_use(ids[5], 1, now);
+        assert_eq!(places.victim(now + GRACE), Some(ids[1]));
+    }
+}
