@@ -3,12 +3,14 @@
 //! This crate knows how to inject a fault. Each caller decides when, and into which victim.
 
 pub mod disk;
+mod hoarder;
 mod network;
 mod process;
 mod proxy;
 mod throttle;
 
 pub use disk::{DiskFault, Wipe};
+pub use hoarder::{Hoarder, Unread};
 pub use network::Network;
 pub use process::ProcessFault;
 pub use proxy::{Flow, Proxy};

@@ -11,6 +11,7 @@ mod authzen;
 mod backups;
 mod bad_input;
 mod break_glass;
+mod budgets;
 mod certificates;
 mod command_line;
 mod conditions;

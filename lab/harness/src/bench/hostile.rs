@@ -1,5 +1,6 @@
 //! Slow and hostile clients and servers, set on every node while the load runs.
 
+mod hoarders;
 mod impostor;
 mod links;
 
@@ -36,7 +37,10 @@ pub(crate) fn during<T>(
     let stalled = addresses.clone().map(|address| stall(address, fleet.token()));
     let (_stalled, until) = (stalled.collect::<io::Result<Vec<_>>>()?, Instant::now() + length);
     thread::scope(|scope| {
-        let mut attackers = vec![scope.spawn(move || links::attack(fleet, until))];
+        let mut attackers = vec![
+            scope.spawn(move || links::attack(fleet, until)),
+            scope.spawn(move || hoarders::attack(fleet, until)),
+        ];
         for address in addresses {
             for (request, status, gap) in &attacks {
                 attackers.push(scope.spawn(move || repeat(address, request, *status, *gap, until)));

@@ -53,8 +53,8 @@ pub(crate) enum Scenario {
     LeaderFrozen,
     /// 5,000 changes a second
     Flood,
-    /// Clients that stall, guess tokens and send malformed bodies, silent connections, and servers
-    /// that hoard links, invent incarnations and download without end, on every node
+    /// Clients that stall, guess tokens, send malformed bodies and hoard memory, silent connections,
+    /// and servers that hoard links, invent incarnations and download without end, on every node
     Hostile,
     /// 256 administrators send requests of 20,000 changes, back to back
     Overload,

@@ -1,0 +1,235 @@
+//! Each kind of caller attacks every route that the routers have. Memory stays within the bounds of
+//! SECURITY.md, and others still get through.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use inforce_api::{Change, Grant, WriteRequest};
+use inforce_faults::{Hoarder, Unread};
+use inforce_local::Process;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::{Cluster, http};
+
+const MIB: usize = 1 << 20;
+
+const METHODS: [Method; 6] =
+    [Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
+
+/// What strangers together, one administrator, and one connection to an agent may hold.
+const STRANGERS_BYTES: usize = 64 * MIB;
+const ADMINISTRATOR_BYTES: usize = 512 * MIB;
+const WORKER_BYTES: usize = 256 * MIB;
+
+/// For what the allocator keeps, and for the work in progress.
+const SLACK_BYTES: usize = 256 * MIB;
+
+/// More than flow control lets through unread, and less than any route's limit.
+static BODY: [u8; 3 * MIB] = [b' '; 3 * MIB];
+
+#[derive(Clone, Debug)]
+struct Route {
+    method: Method,
+    path: String,
+}
+
+/// A server, and every request that its router knows.
+struct Target<'a> {
+    url: &'a str,
+    process: &'a Process,
+    routes: Vec<Route>,
+    bytes_at_rest: usize,
+}
+
+impl<'a> Target<'a> {
+    /// A routing table shows its paths as string literals. The server itself tells the methods.
+    async fn new(url: &'a str, process: &'a Process, routing_table: &str) -> Self {
+        let literals = routing_table.split('"').skip(1).step_by(2);
+        let paths = BTreeSet::from_iter(literals.filter(|it| it.starts_with('/')).map(filled_in));
+        let mut routes = Vec::new();
+        let mut scout = Hoarder::connect(url, "none").await.unwrap();
+        for path in paths {
+            for method in METHODS {
+                if scout.ask(&method, &path, 1).await.unwrap()[0].status != 405 {
+                    routes.push(Route { method, path: path.clone() });
+                }
+            }
+        }
+        Self { url, process, routes, bytes_at_rest: peak_bytes(process) }
+    }
+
+    /// Attacks in each way until the server pushes back, and then runs `meanwhile`.
+    async fn attack(&self, token: &str, budget: usize, meanwhile: impl AsyncFn()) {
+        let mut hoarder = Hoarder::connect(self.url, token).await.unwrap();
+        let began = Instant::now();
+        let unread = self.leave_replies_unread(&mut hoarder, budget).await;
+        assert!(unread <= budget, "{unread} bytes of replies wait");
+        eprintln!("{} MiB of replies wait after {:?}", unread / MIB, began.elapsed());
+        meanwhile().await;
+
+        hoarder = Hoarder::connect(self.url, token).await.unwrap();
+        self.leave_bodies_unfinished(&mut hoarder, budget).await;
+        meanwhile().await;
+
+        let grown = peak_bytes(self.process) - self.bytes_at_rest;
+        eprintln!("with bodies, it has grown by {} MiB after {:?}", grown / MIB, began.elapsed());
+        assert!(grown <= budget + SLACK_BYTES, "the server has grown by {} MiB", grown / MIB);
+    }
+
+    /// Asks every route, and then the one with the longest reply. Returns the bytes that wait.
+    async fn leave_replies_unread(&self, hoarder: &mut Hoarder, budget: usize) -> usize {
+        let bytes = |replies: &[Unread]| replies.iter().map(|it| it.bytes).sum::<usize>();
+        let mut sums = Vec::new();
+        for route in &self.routes {
+            sums.push(bytes(&hoarder.ask(&route.method, &route.path, 8).await.unwrap()));
+        }
+        let (longest, _) = self.routes.iter().zip(&sums).max_by_key(|&(_, sum)| sum).unwrap();
+        let mut unread = sums.iter().sum();
+        while unread <= budget
+            && let Ok(replies) = hoarder.ask(&longest.method, &longest.path, 128).await
+            && replies.iter().all(|it| it.status != 429)
+        {
+            unread += bytes(&replies);
+        }
+        unread
+    }
+
+    /// Goes round the routes that read a body, until a whole body is refused. Bodies time out, so on
+    /// a slow machine that may never be.
+    async fn leave_bodies_unfinished(&self, hoarder: &mut Hoarder, budget: usize) {
+        let mut routes = self.routes.clone();
+        let mut offered = 0;
+        while offered < 2 * (budget + SLACK_BYTES) {
+            let mut reading = Vec::new();
+            for route in routes {
+                let body = Bytes::from_static(&BODY);
+                if hoarder.begin(&route.method, &route.path, body).await.unwrap() {
+                    reading.push(route);
+                }
+            }
+            offered += reading.len() * BODY.len();
+            let Some(Route { method, path }) = reading.first() else { return };
+            if hoarder.upload(method, path, Bytes::from_static(&BODY)).await.unwrap().status == 429
+            {
+                return;
+            }
+            routes = reading.iter().cycle().take(reading.len().max(16)).cloned().collect();
+        }
+    }
+}
+
+fn filled_in(path: &str) -> String {
+    let segments = path.split('/').map(|it| if it.starts_with('{') { "Users" } else { it });
+    segments.collect::<Vec<_>>().join("/")
+}
+
+/// The most memory that the process has ever had.
+fn peak_bytes(process: &Process) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid().unwrap()));
+    let status = status.unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+fn bulky(row: usize) -> Change {
+    Grant::new(&format!("{row:0>200}"), "read", &format!("{row:0>200}")).unwrap().grant()
+}
+
+/// A new client is let in and suspends somebody within 1 s, and a health probe is answered. The
+/// attacker holds its memory throughout, so the median of 5 only spares a busy machine's hiccups.
+async fn others_get_through(cluster: &Cluster, token: &str) {
+    let url = &cluster.nodes()[0].url;
+    let mut waits = Vec::new();
+    for _ in 0..5 {
+        let suspend = Change::Suspend { subject: "leaver".parse().unwrap() };
+        let request = WriteRequest::new(vec![suspend]);
+        let request = http(Method::POST, format!("{url}/v1/changes")).json(&request);
+        let began = Instant::now();
+        assert_eq!(request.bearer_auth(token).send().await.unwrap().status(), 200);
+        waits.push(began.elapsed());
+    }
+    waits.sort();
+    assert!(waits[2] < Duration::from_secs(1), "suspensions took {waits:?}");
+    assert_eq!(http(Method::GET, format!("{url}/readyz")).send().await.unwrap().status(), 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_kind_of_caller_fills_a_node_or_keeps_a_suspension_out_by_any_route() {
+    let cluster = Cluster::start(0).await;
+    cluster.write((0..1_000).map(bulky)).await;
+    let dean = cluster.appoint("dean", "--change").await;
+    let suspended = cluster.appoint("fred", "--read --change --operate").await;
+    cluster.write([Change::Suspend { subject: "fred".parse().unwrap() }]).await;
+    let callers = [
+        ("wrong".to_owned(), STRANGERS_BYTES),
+        (suspended, STRANGERS_BYTES),
+        (cluster.appoint("nurse", "").await, ADMINISTRATOR_BYTES),
+        (cluster.appoint("auditor", "--read").await, ADMINISTRATOR_BYTES),
+        (cluster.appoint("okta", "--provision").await, ADMINISTRATOR_BYTES),
+        (cluster.appoint("ward", "--change-under ward").await, ADMINISTRATOR_BYTES),
+        (cluster.token().to_owned(), ADMINISTRATOR_BYTES),
+    ];
+    let settings = inforce_console::Settings { idle_timeout_ms: 0, provider: None };
+    let console = inforce_console::router(settings).unwrap();
+    let table = format!("{} {console:?}", inforce_node::http::routing_table());
+    let node = &cluster.nodes()[0];
+    let target = Target::new(&node.url, node, &table).await;
+    for path in ["/v1/export", "/stores/Users/check", "/scim/v2/Users", "/console/"] {
+        assert!(target.routes.iter().any(|it| it.path == path), "{path} is not in the table");
+    }
+    for (token, budget) in &callers {
+        target.attack(token, *budget, async || others_get_through(&cluster, &dean).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_fills_an_agent_or_keeps_a_check_out_by_any_route() {
+    let cluster = Cluster::start_with(|config| {
+        let token_file = config.dir.join("agent.token");
+        std::fs::write(&token_file, "the workers' token").unwrap();
+        config.servers = 1;
+        config.server.http = true;
+        config.server.args = vec!["--http-token-file".into(), token_file.display().to_string()];
+    })
+    .await;
+    let server = cluster.server(0);
+    let url = server.url.as_deref().unwrap();
+    let target = Target::new(url, &server, &inforce_agent::routing_table()).await;
+    let check = async || {
+        let check =
+            json!({"subject": "ana", "action": "read", "resource": "it", "wait_ms": 30_000});
+        let request = http(Method::POST, format!("{url}/v1/check")).json(&check);
+        assert_eq!(request.bearer_auth("the workers' token").send().await.unwrap().status(), 200);
+    };
+    target.attack("wrong", STRANGERS_BYTES / 2, check).await;
+    target.attack("the workers' token", WORKER_BYTES, check).await;
+}
+
+#[tokio::test]
+async fn readers_do_not_keep_a_backup_out_and_an_export_ends_with_its_readers_right() {
+    let cluster = Cluster::start(0).await;
+    // Far more than the sockets between them can hold.
+    cluster.write((0..60_000).map(bulky)).await;
+    let url = &cluster.nodes()[0].url;
+    let token = cluster.appoint("auditor", "--read").await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/whoami").await, 200);
+    let export = http(Method::GET, format!("{url}/v1/export")).bearer_auth(&token);
+    let export = export.send().await.unwrap().error_for_status().unwrap();
+
+    let mut hoarders = Vec::new();
+    for name in ["a", "b", "c", "d"] {
+        let token = cluster.appoint(name, "--read").await;
+        assert_eq!(cluster.status_for(&token, Method::GET, "/v1/whoami").await, 200);
+        let mut hoarder = Hoarder::connect(url, &token).await.unwrap();
+        let replies = hoarder.ask(&Method::GET, "/v1/export", 8).await.unwrap();
+        assert!(replies.iter().any(|it| it.status == 429));
+        hoarders.push(hoarder);
+    }
+    assert_eq!(cluster.http(0, Method::GET, "/v1/backup").send().await.unwrap().status(), 200);
+
+    cluster.inforce("admin appoint auditor").run().await.succeeded();
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/stores").await, 403);
+    assert!(export.bytes().await.is_err());
+}
