@@ -45,4 +45,7 @@ Debug builds, on 32 cores with a load average of 100 to 160, so times are rough.
 | unfinished bodies: deactivations that fail | 234 of 238 | 0 of 173 |
 | a dismissed auditor's exports | read to the end, and `backup` fails | 0 of 12 end, and `backup` succeeds |
 
+In another trial, an administrator sent requests of 250,000 changes back to back on 6 connections, and one alone took 4 s. Another's suspensions waited for a median of 4.9 s without
+the leader's window (5 samples), and 1.6 s with it (9 samples). **The longest wait hardly moved**, from 8.0 to 7.5 s, and we have not found out why. As many large requests applied: 24 and 23.
+
 The `impostor` of [admission control](admission-control.md#a-budget-for-each-name) is not of this class. It holds no memory and sends no request: it takes a lease with a stolen certificate and stalls, as an honest server may.
