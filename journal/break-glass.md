@@ -36,6 +36,7 @@ The review of a6aca4c found that the reply said "in force" while the store denie
 | What is the right on? | The relation that is written | A right on `reader` would let `via` be anything that implies it, with all else that this gives |
 | How do nurses get it for every patient? | A grant on `patient:*` | Otherwise each of millions of patients needs a `set-parent` |
 | Which store, if none is named? | The one that could answer the check | Writing a grant was the defect. Refusing would ask a nurse for a name that she does not know. It costs one lookup for each store, after the right is proved |
+| Who may give the right? | Only an administrator without a scope, who may put it in a role | At first any scope sufficed. A second reader saw that the manager of a ward could then give `break-glass:owner`, and so write tuples with no scope for the store. Asking whether a store has that relation would miss a right that is given before the model is written |
 | Apply, check, and undo? | No. The ledger's batch is evaluated without being applied | A refusal must leave no trace in the caches |
 | A tuple with a condition on the way? | It counts as undecided, as a tombstone does | The log has no context, and must not run CEL. Giving up at any condition, as receipts do, would refuse the nurse whose shift had just ended |
 

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fmt::Display;
 
-use inforce_api::Name;
+use inforce_api::{BREAK_GLASS_PREFIX, Name};
 use inforce_ledger::{Ledger, Op, Request, TupleKey};
 
 use crate::Refusal;
@@ -23,6 +23,8 @@ pub(crate) fn check(
         return Err(Refusal::OutOfScope(format!("precondition {index}")));
     }
     let outside = request.changes.iter().position(|change| match *change {
+        // That right holds in every store too, for whichever relation it names.
+        Op::Grant { grant, .. } if grant.action.starts_with(BREAK_GLASS_PREFIX) => true,
         Op::Grant { grant, .. } | Op::Revoke { grant } => !within(grant.resource),
         // Both must be within. Otherwise anyone could adopt any resource, and then grant on it.
         Op::SetParent { resource, parent } | Op::UnsetParent { resource, parent } => {
@@ -77,4 +79,31 @@ impl<'a> Relations<'a> {
 
 fn needs_no_scope(error: impl Display) -> Refusal {
     Refusal::Invalid(format!("{error}: that needs the right `change`, without a scope"))
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_ledger::Triple;
+
+    use super::*;
+
+    fn judge(change: Op<'_>) -> Result<(), Refusal> {
+        let request = Request {
+            id: "once",
+            actor: "maria",
+            reason: None,
+            preconditions: Vec::new(),
+            changes: vec![change],
+        };
+        check(&request, &[Name::new("patient:17").unwrap()], &Ledger::new().unwrap())
+    }
+
+    #[test]
+    fn a_scope_takes_away_the_right_to_break_the_glass_but_does_not_give_it() {
+        let grant = |action| Triple { subject: "maria", action, resource: "patient:17" };
+        let give = |action| judge(Op::Grant { grant: grant(action), expires_unix_ms: None });
+        assert_eq!(give("owner"), Ok(()));
+        assert_eq!(give("break-glass:owner"), Err(Refusal::OutOfScope("change 0".to_owned())));
+        assert_eq!(judge(Op::Revoke { grant: grant("break-glass:owner") }), Ok(()));
+    }
 }
