@@ -47,9 +47,9 @@ pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
 pub use size::Growth;
 pub use snapshot::Snapshot;
 pub use stores::{
-    ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_LISTED, MAX_MODELS,
-    MAX_STORES, Model, Selection, Store, StoredTuple, TupleCursor, UserIds, UserKind,
-    condition_bytes, type_check,
+    ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_COPIED_AHEAD, MAX_LABELS,
+    MAX_LISTED, MAX_MODELS, MAX_STORES, Model, Selection, Store, StoredTuple, TupleCursor, UserIds,
+    UserKind, condition_bytes, type_check,
 };
 pub use subtree::Subtree;
 pub use suspensions::{Suspensions, also_covered};

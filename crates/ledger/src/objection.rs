@@ -110,7 +110,8 @@ impl Ledger {
         let (hazard, change) = joins
             .or_else(|| self.first_to_replace_too_much(changes))
             .or_else(|| self.first_unfit(changes))
-            .or_else(|| self.first_unsafe(changes, safeguards, exists))?;
+            .or_else(|| self.first_unsafe(changes, safeguards, exists))
+            .or_else(|| Some((Hazard::Copying, self.first_to_await_copy(changes)?)))?;
         Some(Objection { hazard, change: change as u32 })
     }
 

@@ -6,7 +6,7 @@ use inforce_model::Plan;
 use crate::{Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey};
 
 impl Outcome {
-    /// Whether a model was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
+    /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
     pub fn must_wait(self) -> bool {
         matches!(self, Self::Refused(Objection { hazard: Hazard::Copying, .. }))
     }
@@ -100,6 +100,9 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         }
         (Hazard::Copying, Some(Op::BindGroups { .. })) => {
             (Unavailable, "the store's memberships are being copied or removed; send it again")
+        }
+        (Hazard::Copying, Some(Op::Join { .. })) => {
+            (Unavailable, "memberships are being copied to a store; send it again, or in parts")
         }
         (Hazard::LiftsBlock, _) => (
             ProblemKind::LiftsLockout,

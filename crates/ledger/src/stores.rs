@@ -26,7 +26,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::binding::Binding;
-pub use self::binding::MAX_BOUND_STORES;
+pub use self::binding::{MAX_BOUND_STORES, MAX_COPIED_AHEAD};
 pub use self::judge::type_check;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
 pub use self::pages::{Selection, TupleCursor};

@@ -54,6 +54,12 @@ impl Error {
         Problem::new(ProblemKind::Unavailable, detail).into()
     }
 
+    /// Its joins must wait for a store's copy of the memberships. The provider may retry.
+    pub(crate) fn copying() -> Self {
+        let detail = "memberships are being copied to a store; send this again";
+        Problem::new(ProblemKind::Unavailable, detail).into()
+    }
+
     /// A rename could not take this tuple along.
     pub(crate) fn unspellable(StoredTuple { user, relation, object, .. }: &StoredTuple) -> Self {
         let tuple = format!("{user} {relation} {object}");

@@ -16,13 +16,16 @@ use serde::{Deserialize, Serialize};
 use super::Stores;
 use crate::batch::Batch;
 use crate::pin::name_of;
-use crate::{Op, TupleKey};
+use crate::{Ledger, Op, TupleKey};
 
 /// The most stores that follow the directory. Each adds to the cost of every `join` and `leave`.
 pub const MAX_BOUND_STORES: usize = 2;
 
 /// The records and edges that one entry reads. It may take as many again to finish a subject.
 const READS: usize = 10_000;
+
+/// The memberships that the joins of one request may read in order to copy them ahead.
+pub const MAX_COPIED_AHEAD: usize = 50_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Binding {
@@ -184,27 +187,42 @@ impl Binding {
         tuples
     }
 
-    /// The tuples that the copy still owes to the memberships above both ends of each `join`.
-    fn owed_to(&self, view: View<'_>, ops: &[Op<'_>]) -> Vec<Edge> {
-        let ends = ops.iter().filter_map(|op| match *op {
-            Op::Join { subject, group } if group.starts_with("group/") => Some([subject, group]),
-            _ => None,
-        });
-        let ids = ends.flatten().filter_map(|name| view.id(Space::Subject, name));
-        let mut unvisited = Vec::from_iter(ids);
+    /// The tuple of each membership above both ends of each `join`, or `None` if it has no tuple.
+    fn above_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> impl Iterator<Item = Option<Edge>> {
+        let ends = ops.iter().filter_map(bound_ends).flatten();
+        let mut unvisited = Vec::from_iter(ends.filter_map(|name| view.id(Space::Subject, name)));
         let mut seen = HashSet::default();
-        let mut owed = Vec::new();
-        while let Some(member) = unvisited.pop() {
-            if !seen.insert(member) {
-                continue;
+        let mut memberships = None;
+        std::iter::from_fn(move || {
+            loop {
+                if let Some(membership) = memberships.as_mut().and_then(Iterator::next) {
+                    let tuple = self.tuple_in(view, membership);
+                    unvisited.extend(tuple.map(|_| membership.to));
+                    return Some(tuple);
+                }
+                let member = unvisited.pop()?;
+                memberships = seen.insert(member).then(|| view.edges(Relation::Groups, member));
             }
-            for membership in view.edges(Relation::Groups, member) {
-                let Some(tuple) = self.tuple_in(view, membership) else { continue };
-                owed.extend((!view.contains(tuple)).then_some(tuple));
-                unvisited.push(membership.to);
-            }
-        }
-        owed
+        })
+    }
+}
+
+/// The member and the group of a `join` that a binding may follow.
+fn bound_ends<'a>(op: &Op<'a>) -> Option<[&'a str; 2]> {
+    match *op {
+        Op::Join { subject, group } if group.starts_with("group/") => Some([subject, group]),
+        _ => None,
+    }
+}
+
+impl Ledger {
+    /// The first `join` of `changes`, if they would copy too much ahead, and so must wait until the
+    /// bindings have been filled.
+    pub fn first_to_await_copy(&self, changes: &[Op<'_>]) -> Option<usize> {
+        let copying = self.stores.bindings.values().filter(|it| it.is_copying());
+        let mut reads = copying.flat_map(|it| it.above_joins(self.index.view(), changes));
+        reads.nth(MAX_COPIED_AHEAD)?;
+        changes.iter().position(|op| bound_ends(op).is_some())
     }
 }
 
@@ -252,7 +270,8 @@ impl Batch<'_> {
     /// before the first of `ops`, any of which may undo it.
     pub(crate) fn copy_ahead(&mut self, view: View<'_>, ops: &[Op<'_>]) {
         let copying = self.stores.bindings.values().filter(|it| it.is_copying());
-        let owed = Vec::from_iter(copying.flat_map(|it| it.owed_to(view, ops)));
+        let tuples = copying.flat_map(|it| it.above_joins(view, ops)).flatten();
+        let owed = Vec::from_iter(tuples.filter(|&tuple| !view.contains(tuple)));
         owed.into_iter().for_each(|tuple| self.add(tuple));
     }
 }

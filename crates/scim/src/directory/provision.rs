@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use inforce_api::{Change, Name, TypedId};
-use inforce_ledger::Ledger;
+use inforce_ledger::{Ledger, Op};
 use serde_json::Value;
 
 use super::{Directory, Record, Resource, paired};
@@ -63,7 +63,11 @@ impl Directory {
             Operation::Delete(id) => directory.delete(id, entry, &mut access).map(|()| None)?,
         };
         let is_partial = access.is_partial;
-        Ok(Provisioned { directory, changes: access.finish(), resource, is_partial })
+        let changes = access.finish();
+        if ledger.first_to_await_copy(&Vec::from_iter(changes.iter().map(Op::from))).is_some() {
+            return Err(Error::copying());
+        }
+        Ok(Provisioned { directory, changes, resource, is_partial })
     }
 
     fn revise(

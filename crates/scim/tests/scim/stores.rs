@@ -1,6 +1,7 @@
 //! What the provider's deletions and renames do under a model in which a permission also denies.
 
 use inforce_index::relate::Scope;
+use inforce_ledger::MAX_COPIED_AHEAD;
 use inforce_model::Tuple;
 use inforce_scim::{Id, Kind, MAX_UNLISTED, Operation};
 use serde_json::{Value, json};
@@ -163,4 +164,17 @@ fn a_group_that_takes_its_parents_name_is_not_put_in_itself() {
     hospital.change(json!({"op": "join", "subject": "group/doctors", "group": "scim/adoptable"}));
     hospital.rename_to(locums, "displayName", "doctors");
     assert_eq!(hospital.ledger.pin().tuples_on("group/doctors").count(), 0);
+}
+
+#[test]
+fn a_member_who_would_copy_too_much_ahead_must_wait_but_a_deactivation_does_not() {
+    let mut hospital = pharmacy(true);
+    let ana = hospital.user("ana");
+    let join = |n| json!({"op": "join", "subject": "group/all", "group": format!("group/{n}")});
+    hospital.write(serde_json::from_value((0..MAX_COPIED_AHEAD).map(join).collect()).unwrap());
+    hospital.change(json!({"op": "join", "subject": "ana", "group": "group/all"}));
+    let group = json!({"displayName": "night", "members": [{"value": ana.to_string()}]});
+    assert_eq!(hospital.create(Kind::Group, group).unwrap_err().status(), 503);
+    hospital.put(ana, json!({"userName": "anna", "active": false})).unwrap();
+    assert!(hospital.ledger.locks_out("ana"));
 }

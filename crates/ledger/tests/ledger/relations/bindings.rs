@@ -1,7 +1,7 @@
 //! A bound relation is a view of the directory, even while it is being filled or emptied.
 
 use inforce_api::Safeguard::LiftsLockout;
-use inforce_ledger::{Hazard, Op};
+use inforce_ledger::{Hazard, MAX_COPIED_AHEAD, Op};
 use serde_json::{Value, json};
 
 use super::naive::Model;
@@ -153,4 +153,16 @@ fn an_imported_store_takes_its_memberships_from_its_new_directory() {
         new.settle();
     }
     assert!(!new.reads("ana") && new.reads("bo"));
+}
+
+#[test]
+fn a_join_that_would_copy_too_much_ahead_waits_for_the_copy() {
+    let mut node = ward();
+    let teams = (0..=MAX_COPIED_AHEAD).map(|n| join("group/all", &format!("group/{n}")));
+    node.send(teams.chain([join("ana", "group/all")]).collect()).unwrap();
+    node.bind_to(Some("member")).unwrap();
+    assert_eq!(node.send(json!([join("ana", "group/ward")])), Err(Hazard::Copying));
+    node.send(json!([join("bo", "group/ward"), join("ana", "locked-out")])).unwrap();
+    node.settle();
+    node.send(json!([join("ana", "group/ward")])).unwrap();
 }
