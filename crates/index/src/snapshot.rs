@@ -115,7 +115,8 @@ fn write_leaf(leaf: Leaf, frames: &mut FrameWriter<impl Write>) -> Result<(), Wr
         let shape = node.shape.to_word() | more;
         return Ok(frames.put([shape].into_iter().chain(node.payload.iter().map(Word::get)))?);
     }
-    let entries = Vec::from_iter(node.entries().map(|entry| entry.until(limit)));
+    let mut entries = Vec::new();
+    node.append_entries(limit, &mut entries);
     let mut words = Vec::new();
     node::encode(node.shape.relation, 0, &entries, &mut words);
     words[0] |= more;

@@ -164,8 +164,24 @@ impl<'a> Node<'a> {
         words.get(1 + earlier).map_or(Deadline::ENDED, |word| Deadline::at(word.get()))
     }
 
-    pub(crate) fn entries(self) -> impl Iterator<Item = Entry> {
-        (0..self.len()).map(move |nth| self.entry(nth))
+    /// Appends every entry, ending no later than `limit`. Applying a burst spends its time here, so
+    /// a leaf's keys come first, and then only the deadlines that it has.
+    pub(crate) fn append_entries(self, limit: Deadline, out: &mut Vec<Entry>) {
+        if self.shape.height > 0 {
+            return out.extend((0..self.len()).map(|nth| self.entry(nth).until(limit)));
+        }
+        let first = out.len();
+        out.extend((0..self.len()).map(|nth| Entry {
+            key: self.key(nth),
+            child: 0,
+            deadline: limit,
+        }));
+        let [having, deadlines @ ..] = &self.payload[self.shape.key_words()..] else { return };
+        let having = having.get();
+        let ending = (0..).zip(&mut out[first..]).filter(|(nth, _)| having >> nth & 1 == 1);
+        for ((_, entry), word) in ending.zip(deadlines) {
+            entry.deadline = limit.min(Deadline::at(word.get()));
+        }
     }
 
     /// How many keys come before the first that fails `is_before`.
@@ -189,12 +205,15 @@ impl<'a> Node<'a> {
 
 /// Appends a node of `entries`, which are sorted, and between one and its capacity.
 pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mut Vec<u64>) {
-    let used = Key(entries.iter().fold(0, |used, entry| used | entry.key.0));
+    let mut used = Key(0);
+    let mut deadlines = 0;
+    for entry in entries {
+        used.0 |= entry.key.0;
+        deadlines += u8::from(entry.deadline != Deadline::NEVER);
+    }
     let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
     let (to_bits, action_bits) = (bits(used.to()).max(1), bits(used.action()));
-    let ending = entries.iter().enumerate().filter(|(_, entry)| entry.deadline != Deadline::NEVER);
     let count = entries.len() as u8;
-    let deadlines = ending.clone().count() as u8;
     let shape = Shape { relation, height, count, to_bits, action_bits, deadlines };
     out.push(shape.to_word());
     if height > 0 {
@@ -203,6 +222,7 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
         pack_keys(shape, entries, out);
     }
     if deadlines > 0 {
+        let ending = entries.iter().enumerate().filter(|(_, it)| it.deadline != Deadline::NEVER);
         out.push(ending.clone().map(|(nth, _)| 1 << nth).sum());
         out.extend(ending.map(|(_, entry)| entry.deadline.unix_ms()));
     }

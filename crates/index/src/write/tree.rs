@@ -54,7 +54,7 @@ impl<'b> Tree<'_, 'b> {
         };
         match root {
             Some(root) => self.pour(root, limit, changes)?,
-            None => merge(std::iter::empty(), changes, self.levels.at(0)),
+            None => edit(self.levels.at(0), 0, changes),
         }
         self.finish(root.map_or(0, |root| root.shape.height), out)
     }
@@ -75,7 +75,10 @@ impl<'b> Tree<'_, 'b> {
     ) -> Result<(), WriteError> {
         let height = node.shape.height;
         let Some(below) = height.checked_sub(1) else {
-            merge(node.entries().map(|entry| entry.until(limit)), changes, self.levels.at(0));
+            let loose = self.levels.at(0);
+            let first = loose.len();
+            node.append_entries(limit, loose);
+            edit(loose, first, changes);
             return Ok(());
         };
         for nth in 0..node.len() {
@@ -132,7 +135,7 @@ impl<'b> Tree<'_, 'b> {
             self.levels.at(height).clear();
             let child = self.retire(only, height)?;
             height -= 1;
-            self.levels.at(height).extend(child.entries().map(|entry| entry.until(only.deadline)));
+            child.append_entries(only.deadline, self.levels.at(height));
         }
         let loose = self.levels.at(height);
         if !loose.is_empty() {
@@ -151,24 +154,16 @@ impl<'b> Tree<'_, 'b> {
     }
 }
 
-/// Appends the keys of a leaf as they are after `changes`.
-fn merge(old: impl Iterator<Item = Entry>, mut changes: &[Change], out: &mut Vec<Entry>) {
-    let added = |change: &Change| match change.assignment {
-        Assignment::Until(deadline) => Some(Entry { key: change.key, child: 0, deadline }),
-        Assignment::Absent | Assignment::EndSet => None,
-    };
-    for entry in old {
-        let mut replaced = false;
-        while let [change, later @ ..] = changes
-            && change.key <= entry.key
-        {
-            out.extend(added(change));
-            replaced = change.key == entry.key;
-            changes = later;
-        }
-        if !replaced {
-            out.push(entry);
+/// Makes `changes` to the keys of one leaf, which `entries` has from `place` on.
+fn edit(entries: &mut Vec<Entry>, mut place: usize, changes: &[Change]) {
+    for &Change { key, assignment, .. } in changes {
+        place += entries[place..].partition_point(|entry| entry.key < key);
+        let is_there = entries.get(place).is_some_and(|entry| entry.key == key);
+        match assignment {
+            Assignment::Until(deadline) if is_there => entries[place].deadline = deadline,
+            Assignment::Until(deadline) => entries.insert(place, Entry { key, child: 0, deadline }),
+            Assignment::Absent if is_there => _ = entries.remove(place),
+            Assignment::Absent | Assignment::EndSet => {}
         }
     }
-    out.extend(changes.iter().filter_map(added));
 }
