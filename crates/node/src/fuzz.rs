@@ -13,6 +13,10 @@ use std::env;
 use std::ops::Range;
 
 use inforce_api::MAX_CHANGES;
+// The counting allocator calls `malloc`, which this replaces. The system's charges a small request
+// tens of milliseconds for tidying what the generator has freed.
+#[cfg(feature = "mimalloc")]
+use mimalloc as _;
 
 use self::requests::Generator;
 use self::runner::Runner;
