@@ -8,7 +8,7 @@ use inforce_index::relate::plan;
 use inforce_index::{Deadline, Edge, Id, Pinned, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
-use crate::expiries::Expiries;
+use crate::expiries::ExpiryByGrant;
 use crate::names::mentioned_by;
 use crate::pin::name_of;
 use crate::stores::from_user;
@@ -68,7 +68,7 @@ pub(crate) enum Ending {
     /// The grants of a subject, but for those that the same position wrote or removed itself.
     Grants(Id),
     /// Those that expire within these Unix times.
-    Due(Expiries, RangeInclusive<u64>),
+    Due(ExpiryByGrant, RangeInclusive<u64>),
 }
 
 impl Ending {
@@ -84,7 +84,8 @@ impl Ending {
                 Box::new(grants.filter(move |&it| deadline(it) == Some(Deadline::ENDED)))
             }
             Self::Due(expiries, times) => {
-                Box::new(expiries.within(times.clone()).filter(move |&it| before.contains(it)))
+                let due = expiries.iter().filter(|&(_, time)| times.contains(time));
+                Box::new(due.map(|(&edge, _)| edge).filter(move |&it| before.contains(it)))
             }
         }
     }

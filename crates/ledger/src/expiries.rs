@@ -1,8 +1,8 @@
 //! The expiry times of grants, indexed by grant and by time.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use imbl::{OrdMap, OrdSet};
 use inforce_index::{Deadline, Edge, Id, Relation};
 
 /// The sets that are the homes of edges which expire. A mirror or a tombstone goes with its tuple.
@@ -10,14 +10,13 @@ pub(crate) const EXPIRING: [Relation; 3] =
     [Relation::Grants, Relation::Objects, Relation::Usersets];
 
 /// A Unix time in milliseconds for each expiring grant. A clone shares them.
-pub(crate) type ExpiryByGrant = OrdMap<Edge, u64>;
+pub(crate) type ExpiryByGrant = imbl::OrdMap<Edge, u64>;
 
-/// A grant stays here until it is removed, which for one that has ended is the sweep's work. A clone
-/// shares everything.
-#[derive(Clone, Default)]
+/// A grant stays here until it is removed, which for one that has ended is the sweep's work.
+#[derive(Default)]
 pub(crate) struct Expiries {
     by_grant: ExpiryByGrant,
-    by_time: OrdSet<(u64, Edge)>,
+    by_time: BTreeSet<(u64, Edge)>,
 }
 
 impl Expiries {
@@ -27,12 +26,15 @@ impl Expiries {
 
     /// Replaces the grant's expiry, so that a renewed grant is not removed by its old one.
     pub(crate) fn set(&mut self, grant: Edge, unix_ms: Option<u64>) {
+        if !EXPIRING.contains(&grant.relation) {
+            return;
+        }
         // Removing even an absent key would copy the nodes that a pin shares.
         if let Some(&old) = self.by_grant.get(&grant) {
             self.by_grant.remove(&grant);
             self.by_time.remove(&(old, grant));
         }
-        if let Some(new) = unix_ms.filter(|_| EXPIRING.contains(&grant.relation)) {
+        if let Some(new) = unix_ms {
             self.by_grant.insert(grant, new);
             self.by_time.insert((new, grant));
         }

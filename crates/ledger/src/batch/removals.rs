@@ -6,7 +6,6 @@
 //! removes it, or until a write of the same edge takes its place.
 
 use imbl::OrdMap;
-use inforce_api::{MAX_REQUEST_BYTES, Name};
 use inforce_index::{Deadline, Delta, Edge, Id, Relation, View};
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +14,8 @@ use crate::Effects;
 use crate::effects::Ending;
 use crate::expiries::Expiries;
 
-/// The edges that one entry removes unasked, which takes a few tens of milliseconds. Their names fit
-/// in a request however long they are.
-pub(crate) const MAX_REMOVALS: usize = MAX_REQUEST_BYTES / (3 * Name::MAX_BYTES);
+/// The edges that one entry removes unasked, which takes about 10 ms.
+pub(crate) const MAX_REMOVALS: usize = 5_000;
 
 /// The sets that have ended, and still store edges. These types are part of a snapshot's format.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,7 +72,7 @@ impl Batch<'_> {
         let times = self.clock.unix_ms() + 1..=unix_ms;
         if !self.remove_if_few(expiries.within(times.clone())) {
             self.new_clock = Some(Deadline::at(unix_ms));
-            self.endings.push(Ending::Due(expiries.clone(), times));
+            self.endings.push(Ending::Due(expiries.by_grant().clone(), times));
         }
     }
 

@@ -16,8 +16,8 @@ use super::{Binding, HOMES, MAX_LABELS, Mirror, Stores};
 use crate::batch::{Batch, MAX_REMOVALS};
 use crate::{Error, Ledger, Op};
 
-/// The records and tuples that one entry reads: a few tens of milliseconds.
-const READS: usize = 200_000;
+/// The records and tuples that one entry reads: about 10 ms.
+const READS: usize = 50_000;
 
 /// An entry erases no further plan once it has erased this many edges.
 const ERASED: usize = 10_000;

@@ -16,6 +16,9 @@ use crate::state::command::Command;
 /// expiries of a busy moment into one entry.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The rest between two pieces of a sweep, which leaves the log to writes most of the time.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(15);
+
 /// A stamp is logged alone once no request has come for this long, or up to twice as long.
 const QUIET: Duration = Duration::from_millis(200);
 
@@ -38,7 +41,7 @@ pub(crate) async fn expire_grants(writer: Arc<Writer>, next_expiry: NextExpiry) 
         {
             tracing::warn!(%error, "cannot sweep the stores");
         }
-        sleep(POLL_INTERVAL).await;
+        sleep(if next_expiry.needs_sweep() { SWEEP_INTERVAL } else { POLL_INTERVAL }).await;
     }
 }
 

@@ -150,7 +150,7 @@ fn a_deleted_store_stops_at_once_and_leaves_nothing_behind() {
         node.sweep();
         node.restart();
     }
-    assert_eq!(node.sweeps, 3, "2 for the tuples, and 1 for the model");
+    assert_eq!(node.sweeps, 8, "7 for the tuples, and 1 for the model");
     let mut left = Vec::new();
     node.ledger.pin().write_cache_snapshot(&mut left).unwrap();
     assert!(left.len() < 100, "{} bytes", left.len());
