@@ -43,6 +43,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Walks with no bound](unbounded-walks.md) | How does a check stay quick among 10,000 roles, whatever a ward's administrator does? |
 | [The ledger](ledger.md) | How do all nodes arrive at the same ids, and remember an hour of retries? |
 | [Bounded entries](bounded-entries.md) | What stops one request from costing every node too much? |
+| [Large removals](large-removals.md) | How do millions of grants end at one position, without holding the log? |
 | [Starting](starting.md) | Where does the time go after a power cut, and why do leases wait for the ledger? |
 | [The log's engine](log-engine.md) | Which Raft, and which files? |
 | [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |

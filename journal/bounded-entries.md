@@ -83,8 +83,5 @@ Where 4 million names are freed, the next write takes 0.3 to 0.6 s to reclaim th
 
 ## What is missed
 
-- **A removal is still linear, with no bound**, so a large enough `revoke_all` holds the log for over 1 s. Refusing it would be worse. To sweep
-  lazily, the subject could move to a fresh id, but each of its members holds the old one, and a group with millions of grants has many members.
-  Or a delta could say "empty this set", but caches would need a new format, and ids, expiries, the reverse index and questions about the
-  past would each have to know of grants that are gone and not yet swept. We have built neither.
+- **A removal was still linear, with no bound.** [Ending edges, and sweeping them later](large-removals.md), has since closed most of that.
 - A SCIM rename of the first edition still costs what it did.
