@@ -5,6 +5,7 @@
 
 use std::io;
 use std::mem;
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -104,12 +105,24 @@ impl Standalone {
         }
     }
 
-    /// Appends what a leader would by itself: expiries, and sweeps until none is needed.
+    /// Makes small removals go [the way of large ones](inforce_ledger::Ledger::limit_removals).
+    pub fn limit_removals(&mut self, limit: NonZeroUsize) {
+        self.state.ledger.limit_removals(limit);
+    }
+
+    /// Sweeps until nothing is left that has ended.
+    pub fn reclaim(&mut self) {
+        while self.state.ledger.needs_sweep() {
+            self.append(Command::Sweep(InForceStamp::default()).encode());
+        }
+    }
+
+    /// Appends what a leader would by itself: expiries, and the sweeps that stores wait for.
     pub fn keep_house(&mut self) {
         while self.state.ledger.next_expiry().is_some_and(|first| first <= self.now_ms) {
             self.append(Command::Expire(InForceStamp::default()).encode());
         }
-        while self.state.ledger.needs_sweep() {
+        while self.state.ledger.needs_sweep_of_stores() {
             self.append(Command::Sweep(InForceStamp::default()).encode());
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
+use std::num::NonZeroUsize;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use inforce_api::{Receipt, WriteRequest};
@@ -14,7 +15,7 @@ use crate::coverage::{Coverage, Seen};
 use crate::names::StoreName;
 use crate::product::{Product, read};
 use crate::statements::{self, Scene};
-use crate::step::{Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
+use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
 use crate::world::{Check, Context, Duty, Venue, World};
 
 /// Early in a day, so that the audit trail's first segment stays open.
@@ -64,6 +65,7 @@ impl Trial {
     }
 
     pub(crate) fn take(&mut self, step: &Step, salt: u64) -> Result<()> {
+        self.vary_the_sweep(step, salt);
         let mut world = self.world().clone();
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
@@ -101,6 +103,19 @@ impl Trial {
         });
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
         statements::judge(scene, receipt.as_ref())
+    }
+
+    /// Half of the histories end edges as large removals do, and leave them unswept for some steps.
+    fn vary_the_sweep(&mut self, step: &Step, salt: u64) {
+        if self.moments.len() == 1 && salt.is_multiple_of(2) {
+            self.product.node.limit_removals(NonZeroUsize::MIN);
+        }
+        // A relation cannot be bound until the tuples of it that have ended are swept.
+        let is_binding = |change: &Change| matches!(change, Change::BindGroups { .. });
+        let binds = matches!(step, Step::Write(request) if request.changes.iter().any(is_binding));
+        if binds || salt.is_multiple_of(5) {
+            self.product.node.reclaim();
+        }
     }
 
     fn write(&mut self, request: &Request, world: &mut World) -> Result<Option<Receipt>> {

@@ -80,9 +80,13 @@ impl Sweep {
 impl Ledger {
     /// Whether [`sweep`](Self::sweep) has work to do.
     pub fn needs_sweep(&self) -> bool {
-        let Stores { sweep, remains, bindings, .. } = &self.stores;
-        remains.are_left(self.index.view())
-            || sweep.has_labels()
+        self.stores.remains.are_left(self.index.view()) || self.needs_sweep_of_stores()
+    }
+
+    /// Whether it has any besides reclaiming what has ended.
+    pub fn needs_sweep_of_stores(&self) -> bool {
+        let Stores { sweep, bindings, .. } = &self.stores;
+        sweep.has_labels()
             || !sweep.retired.is_empty()
             || bindings.values().any(Binding::needs_sweep)
     }
