@@ -76,15 +76,15 @@ impl Places {
     /// The strangers' oldest connection. But an eighth of the places is theirs, so that anybody can
     /// sign in. Short of that, the caller with the most connections loses the one it needs least.
     pub(super) fn victim(&self, now: Instant) -> Option<ConnectionId> {
-        let victim = if self.strangers() > self.max / 8 {
-            self.by_owner[&Payer::Stranger].first()
+        let has_had_grace = |id: &ConnectionId| now >= self.open[id].opened + GRACE;
+        if self.strangers() > self.max / 8 {
+            self.by_owner[&Payer::Stranger].first().copied().filter(has_had_grace)
         } else {
             let most = self.by_owner.values().map(BTreeSet::len).max()?;
             let theirs = self.by_owner.values().filter(|ids| ids.len() == most).flatten();
             let need = |place: &Place| (place.requests > 0, place.last_use.unwrap_or(now));
-            theirs.min_by_key(|id| need(&self.open[id]))
-        };
-        victim.copied().filter(|id| now >= self.open[id].opened + GRACE)
+            theirs.copied().filter(has_had_grace).min_by_key(|id| need(&self.open[id]))
+        }
     }
 
     fn strangers(&self) -> usize {
@@ -128,5 +128,17 @@ mod tests {
         assert_eq!(places.victim(now + GRACE), Some(ids[5]));
         places.note_use(ids[5], 1, now);
         assert_eq!(places.victim(now + GRACE), Some(ids[1]));
+    }
+
+    /// Waiting for it would let its owner hold up every connection that is yet to be accepted.
+    #[test]
+    fn a_callers_idle_newcomer_does_not_shield_their_busy_connections() {
+        let start = Instant::now();
+        let mut places = Places::new(2);
+        let busy = places.open(start);
+        let idle = places.open(start + GRACE);
+        [busy, idle].into_iter().for_each(|id| places.assign(id, &Payer::Caller("hog".into())));
+        places.note_use(busy, 1, start);
+        assert_eq!(places.victim(start + GRACE), Some(busy));
     }
 }
