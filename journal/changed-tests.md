@@ -1,6 +1,6 @@
 # A second reader's check of changed tests
 
-**Verdict: no fault test lost a run or became more lenient, except where the product's rule was changed on purpose.** One promise was narrowed, which [the last table](#promise-11) sets out.
+**Verdict: no fault test lost a run or became more lenient, except where the product's rule was changed on purpose.** One promise was narrowed, which [a table below](#promise-11) sets out.
 
 A second reader, who wrote none of the changes, went through what happened to existing tests between a6aca4c and 871effa. This check was made by reading: the fault tests were not run again for it.
 
@@ -51,5 +51,32 @@ A second reader, who wrote none of the changes, went through what happened to ex
 | `resume scim:deactivated` got past the safeguard that refuses `resume scim/deactivated`. | fixed |
 | `store migrate` from another cluster of inforce lost the tombstones, and so their blocks. | fixed: it refuses such a source. Other clients of OpenFGA's API still get no warning. |
 | A contextual tuple with a tombstone's names | no defect: it counts as live, and the block stays if its condition is false. A test now says so. |
-| While a binding is being copied, a `join` copies every membership above both its ends in one entry. | **open**: only the directory's size bounds that. |
-| The right to break the glass is a grant, and holds in every store. So whoever may grant under a parent of `patient:17` can give out any of its relations that cannot deny, with no scope for that store. | **open**: each use still expires, and is reviewed. |
+| While a binding is being copied, a `join` copies every membership above both its ends in one entry. | fixed: past 50,000 memberships the request waits for the copy, or gets a 503. |
+| The right to break the glass is a grant, and holds in every store. So whoever may grant under a parent of `patient:17` can give out any of its relations that cannot deny, with no scope for that store. | fixed: granting it by name needs the right `change`. [SECURITY.md](../SECURITY.md#what-is-not-covered) says what a role or a move can still do. |
+
+## From 871effa to aaf2f5f
+
+A third reader, who wrote none of these changes either, checked them in the same way, by reading. **No fault test lost a run, a seed or a limit.** docs/guarantees.md gave up no promise:
+its bound on the time for which a request holds the log now has fewer exceptions.
+
+| change | verdict | why |
+| --- | --- | --- |
+| The ledger's random histories let a search of names list more, and `next_expiry` be early, while a sweep is pending | as strict | With the usual limit, a history of 6 names never leaves a sweep, so the earlier test draws the same numbers and asserts the same. Only the added test is more lenient, as [the guarantee](../docs/guarantees.md#large-removals) is. Neither a missing name nor a late expiry passes. |
+| The trail's histories may sweep, and the test of damage may end some grants | as strict | Likewise, only the added tests do. |
+| The test that a mass expiry is split was deleted | deliberate, and **gives up a property** | An expiry now takes one position, so its entry in the trail can be larger than a request. After about a million facts, a watcher is told `effects_omitted`. If those are tuples, OpenFGA's `ReadChanges` fails at that position, for every store. |
+| The fuzzer repeats a provider's partial operation | stricter | Each part has a budget for 50,000 members, where the whole had one for all. No constant changed. **Its budget of time still grows with what is removed**, so a large removal's constant time is tested only by the length of its delta. |
+| An agent that lacks shared memory no longer has to exit | deliberate | It must still refuse and name the whole size, and now also recover. An agent that starts empty with too little room is no longer tried. |
+| The harnesses pass `--force` to `init` | as strict | That is the earlier behaviour. One test of the log and one of the cluster use the default. |
+| A block whose condition is no longer admitted denies | stricter, and deliberate | The test used to demand an allow. |
+| The test of `lifts_lockout` asks `locks_out` | as strict | The function that it asked before differed only for a provider's deactivation, which its 6 names never have. |
+| An auditor's fifth unread segment is no longer refused | deliberate, and **allows more** | The pool of 4 is gone. The test demands a 429 within the caller's 384 MiB, and an export for somebody else, where it used to be for the same caller. |
+| The tests of bodies' memory go through a real server | deliberate | Their pools are gone. Each still demands a bound, and room for a small request. |
+| The tests of admission and the throttle name a lane | as strict | The numbers are the same. A lock-out now has its lane only if every change of its request is protective. |
+| The SDKs' `receipt` takes its changes as words; the alerts' test runs a probe; `hostile` has more attackers | as strict or stricter | No assertion was removed. |
+
+| finding | state |
+| --- | --- |
+| With every place taken, a caller whose newest connection was idle shielded their busy ones. The node would then accept only one connection in 250 ms, from anybody. | fixed |
+| While a clock that was ahead has ended grants and the sweep has not finished, breaking the glass under grants can say "in force" for a grant that has already ended. | open: it needs a leader's clock to have been ahead by more than the access lasts. |
+| Over HTTP/2, a body with no stated length is charged 1 MiB, which is more than a caller's reserve. | open: it matters only once several callers have filled the pool. |
+| Ended edges, SCIM's parts, the empty append before a leader's first entries, the refusal of `init`, and replaced agents | no defect found |
