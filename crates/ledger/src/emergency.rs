@@ -59,6 +59,10 @@ impl Ledger {
         if !has_own_right && !has_right_on_type {
             return Err(Obstacle::NoRight(right));
         }
+        // After a mass expiry by a clock that was ahead, what it wrote would have ended already.
+        if unix_ms(access.expires_at) <= self.index.view().clock().unix_ms() {
+            return Err(Obstacle::StillDenied);
+        }
         match self.store_for(access)? {
             Some(store) => self.opening_in(store, access),
             None if access.via.is_some() => Err(Obstacle::NoStore),

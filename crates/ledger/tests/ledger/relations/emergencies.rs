@@ -1,5 +1,7 @@
 //! Breaking the glass in a store: it opens the check that was asked for, or it writes nothing.
 
+use std::num::NonZeroUsize;
+
 use inforce_api::{EmergencyAccess, time};
 use inforce_ledger::{Obstacle, Op};
 use serde_json::{Value, json};
@@ -165,4 +167,17 @@ fn one_imported_tombstone_closes_a_relation_to_emergencies() {
     tombstone["tombstone"] = true.into();
     node.send(json!([tombstone])).unwrap();
     assert_eq!(read(&mut node), Err(Obstacle::CanDeny));
+}
+
+#[test]
+fn it_is_refused_while_a_clock_that_was_ahead_would_end_its_grant_at_once() {
+    let mut node = hospital(&[]);
+    node.ledger.limit_removals(NonZeroUsize::MIN);
+    let brief = |subject| json!({"op": "grant", "subject": subject, "action": "read", "resource": "ward/5", "expires_at": time(1)});
+    node.send(json!([right("ana", "read", "ward/4"), brief("bo"), brief("cy")])).unwrap();
+    expire(&mut node, 2 * HOUR_MS);
+    let access = access("ana read ward/4", None);
+    assert_eq!(open(&mut node, &access), Err(Obstacle::StillDenied));
+    node.settle();
+    assert_eq!(open(&mut node, &access), Ok(true));
 }
