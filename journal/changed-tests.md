@@ -63,7 +63,7 @@ its bound on the time for which a request holds the log now has fewer exceptions
 | --- | --- | --- |
 | The ledger's random histories let a search of names list more, and `next_expiry` be early, while a sweep is pending | as strict | With the usual limit, a history of 6 names never leaves a sweep, so the earlier test draws the same numbers and asserts the same. Only the added test is more lenient, as [the guarantee](../docs/guarantees.md#large-removals) is. Neither a missing name nor a late expiry passes. |
 | The trail's histories may sweep, and the test of damage may end some grants | as strict | Likewise, only the added tests do. |
-| The test that a mass expiry is split was deleted | deliberate, and **gives up a property** | An expiry now takes one position, so its entry in the trail can be larger than a request. After about a million facts, a watcher is told `effects_omitted`. If those are tuples, OpenFGA's `ReadChanges` fails at that position, for every store. |
+| The test that a mass expiry is split was deleted | deliberate, and **gives up a property** | An expiry now takes one position, so its entry in the trail can be larger than a request. After about a million facts, a watcher is told `effects_omitted`. If those are tuples, OpenFGA's `ReadChanges` fails at that position. It did so for every store, and now does only for theirs. |
 | The fuzzer repeats a provider's partial operation | stricter | Each part has a budget for 50,000 members, where the whole had one for all. No constant changed. **Its budget of time still grows with what is removed**, so a large removal's constant time is tested only by the length of its delta. |
 | An agent that lacks shared memory no longer has to exit | deliberate | It must still refuse and name the whole size, and now also recover. An agent that starts empty with too little room is no longer tried. |
 | The harnesses pass `--force` to `init` | as strict | That is the earlier behaviour. One test of the log and one of the cluster use the default. |
@@ -77,6 +77,6 @@ its bound on the time for which a request holds the log now has fewer exceptions
 | finding | state |
 | --- | --- |
 | With every place taken, a caller whose newest connection was idle shielded their busy ones. The node would then accept only one connection in 250 ms, from anybody. | fixed |
-| While a clock that was ahead has ended grants and the sweep has not finished, breaking the glass under grants can say "in force" for a grant that has already ended. | open: it needs a leader's clock to have been ahead by more than the access lasts. |
+| While a clock that was ahead had ended grants and the sweep had not finished, breaking the glass under grants said "in force" for a grant that had already ended. | fixed: it is refused until then. |
 | Over HTTP/2, a body with no stated length is charged 1 MiB, which is more than a caller's reserve. | open: it matters only once several callers have filled the pool. |
 | Ended edges, SCIM's parts, the empty append before a leader's first entries, the refusal of `init`, and replaced agents | no defect found |

@@ -101,9 +101,10 @@ pub struct AuditQuery {
     pub limit: PageSize,
     /// The most changes, and effects, to show of each entry. All of them, unless given.
     pub changes_each: Option<usize>,
-    /// Leaves out every effect but those on tuples. Only a node's own searches can ask for this.
+    /// Leaves out every effect but those on the tuples of the store with this id. Only a node's own
+    /// searches can ask for this.
     #[serde(skip)]
-    pub only_tuples: bool,
+    pub only_tuples_of: Option<String>,
 }
 
 /// Entries of the trail. A page can be short or empty and not be the last: each takes a bounded time.

@@ -57,12 +57,18 @@ fn covered(wanted: &Name) -> Vec<Name> {
     std::iter::once(wanted).chain(&object).flat_map(Name::spellings).collect()
 }
 
+/// A tuple's label starts with the id of its store.
+fn is_tuple_of(fact: &Fact<&str>, store_id: &str) -> bool {
+    fact.kind == FactKind::Tuple && fact.action.starts_with(store_id)
+}
+
 /// The entry and its [`weight`], if it has the filter's actor, subject and resource.
 pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
     let changes = || record.request.changes.iter().filter(|op| change_matches(op, filter));
+    let store = filter.query.only_tuples_of.as_deref();
     let is_wanted = |fact: &Fact<&str>| {
-        (fact.kind == FactKind::Tuple || !filter.query.only_tuples) && fact_matches(fact, filter)
+        store.is_none_or(|store| is_tuple_of(fact, store)) && fact_matches(fact, filter)
     };
     let effects = || record.effects().filter(|(fact, _)| is_wanted(fact));
     let matches = is_among(filter.query.actor.as_slice(), &[record.request.actor])

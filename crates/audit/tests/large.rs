@@ -4,10 +4,11 @@ use inforce_api::{AuditOutcome, AuditQuery, Change, Grant, Name, WriteRequest};
 use inforce_audit::{Event, EventKind, InForceStamp, Reader, TrailWriter};
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 /// The trail of these requests, and the directory that holds it.
-fn trail_of(requests: [Vec<Change>; 2]) -> (Reader, TempDir) {
+fn trail_of<const N: usize>(requests: [Vec<Change>; N]) -> (Reader, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
     let mut ledger = Ledger::new().unwrap();
@@ -56,4 +57,30 @@ fn long_roles_with_many_actions_are_sealed_verified_and_read_in_bounded_pages() 
     let shown = entry.effects.as_ref().unwrap().len();
     assert!(shown < 32_768, "{shown} effects of 1 kB each");
     assert_eq!((shown + entry.effects_omitted, page.next), (50_000, Some(Position(2))));
+}
+
+#[test]
+fn a_search_for_one_stores_tuples_leaves_out_the_other_effects_of_their_entry() {
+    let ids = ["1", "2"].map(|digit| digit.repeat(26));
+    let users = json!({"directly_related_user_types": [{"type": "user"}]});
+    let chart = json!({"type": "chart", "relations": {"reader": {"this": {}}}, "metadata": {"relations": {"reader": users}}});
+    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, chart]});
+    let request = |changes: Value| serde_json::from_value(changes).unwrap();
+    let create = |id: &str| request(json!([{"op": "create_store", "name": &id[..1], "id": id}]));
+    let define = |id| request(json!([{"op": "write_model", "store": id, "definition": model}]));
+    let write = |id| json!({"op": "write_tuple", "store": id, "user": "user:ana", "relation": "reader", "object": "chart:1"});
+    let grant = json!({"op": "grant", "subject": "ana", "action": "read", "resource": "ward"});
+    let [own, other] = &ids;
+    let (trail, _dir) = trail_of([
+        create(own),
+        create(other),
+        define(own),
+        define(other),
+        request(json!([write(own), write(other), grant])),
+        request(json!([{"op": "revoke_all", "subject": "user:ana"}])),
+    ]);
+    for (only_tuples_of, count) in [(None, 3), (Some(own.clone()), 1)] {
+        let page = trail.search(&AuditQuery { only_tuples_of, ..AuditQuery::default() }).unwrap();
+        assert_eq!(page.entries[0].effects.as_ref().unwrap().len(), count);
+    }
 }

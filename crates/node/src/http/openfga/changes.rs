@@ -89,9 +89,16 @@ impl Search<'_> {
     fn after(&self, position: Position) -> AuditQuery {
         let since = self.query.start_time.filter(|_| self.query.continuation_token.is_none());
         let (after, limit) = (Some(position), PageSize::default());
-        // Millions of grants that end together would otherwise make their entry too large to list.
-        let only_tuples = true;
-        AuditQuery { since, after, limit, only_tuples, oldest_first: true, ..AuditQuery::default() }
+        // What ends with them, such as another store's tuples, could make their entry too large to list.
+        let only_tuples_of = Some(self.store.id.to_string());
+        AuditQuery {
+            since,
+            after,
+            limit,
+            only_tuples_of,
+            oldest_first: true,
+            ..AuditQuery::default()
+        }
     }
 
     /// Adds as many of an entry's changes as fit, and moves the cursor past them.
