@@ -33,6 +33,7 @@ A request is known to be protective only once its body has been read. So the res
 - **One suspension made a request urgent**, even beside 249,999 grants. Now every change must be protective, and the request small.
 - **No node can keep the log short alone.** A quota at each of 3 nodes still lets 3 huge entries in. So long commands wait at the leader, outside the log.
 - **A wrong guess: that an agent's workers are one caller**, since they share a token. The test of every route showed one hoarding worker turning the others' checks into 429s. Each connection is now a caller there.
+- **The code grew.** We expected one mechanism to be shorter than the pools that it replaced, but they had covered neither replies nor whose connection is whose.
 
 ## Measured
 
@@ -47,5 +48,13 @@ Debug builds, on 32 cores with a load average of 100 to 160, so times are rough.
 
 In another trial, an administrator sent requests of 250,000 changes back to back on 6 connections, and one alone took 4 s. Another's suspensions waited for a median of 4.9 s without
 the leader's window (5 samples), and 1.6 s with it (9 samples). **The longest wait hardly moved**, from 8.0 to 7.5 s, and we have not found out why. As many large requests applied: 24 and 23.
+
+`inforce-lab bench steady burst-singles hostile --servers 4 --workers 1 --grants 100000 --checks 2000`, for 6 or 10 s. The load on the machine moved these more than the change did.
+
+| | without budgets | with them |
+| --- | --- | --- |
+| 20,000 single revocations, 3 runs | 1.4, 2.6 and 1.4 s | 3.0, 1.2 and 0.6 s |
+| `steady`: wait p50 and p99 | 6 and 39 ms | 15 and 50 ms |
+| `hostile`, with 3 hoarders at each node: wait p50 and p99 | not run | 24 and 85 ms, and no check refused |
 
 The `impostor` of [admission control](admission-control.md#a-budget-for-each-name) is not of this class. It holds no memory and sends no request: it takes a lease with a stolen certificate and stalls, as an honest server may.
