@@ -55,6 +55,6 @@ the leader's window (5 samples), and 1.6 s with it (9 samples). **The longest wa
 | --- | --- | --- |
 | 20,000 single revocations, 3 runs | 1.4, 2.6 and 1.4 s | 3.0, 1.2 and 0.6 s |
 | `steady`: wait p50 and p99 | 6 and 39 ms | 15 and 50 ms |
-| `hostile`, with 3 hoarders at each node: wait p50 and p99 | not run | 24 and 85 ms, and no check refused |
+| `hostile`, with 3 hoarders at each node: wait p50 and p99 | not run | 24 and 85 ms, then 10 and 142 ms (`steady` in that run: 11 and 53). No check was refused |
 
-The `impostor` of [admission control](admission-control.md#a-budget-for-each-name) is not of this class. It holds no memory and sends no request: it takes a lease with a stolen certificate and stalls, as an honest server may.
+The `impostor` of [admission control](admission-control.md#a-budget-for-each-name) is not of this class. It holds no memory and sends no request: it takes a lease with a stolen certificate and stalls, as an honest server may. It still holds the p99 at 859 ms.
