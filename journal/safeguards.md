@@ -13,12 +13,15 @@ its suspended firm, and so gave the team's members their own grants back.
 | The client asks first, and then writes | Another write can come in between. |
 | **Refuse at the request's own position, unless it is meant** | Chosen. The request names what it wants refused, so a program's offboarding is never rejected for one stale name. |
 
+That still holds for `leave`. **`revoke_all` has since taken the second option**, because a program that does not ask for the safeguard could give access by
+removing somebody. [The oracle's page](oracle.md#an-offboarding-ends-no-lock-out) has the reasons.
+
 ## Judging a request
 
 Comparing everybody before and after costs as much as the firm is large. But if somebody is freed, so is the first subject on
 their way to the suspension who lost a membership. So only the subjects of `leave` and `revoke_all` are judged. One walk up from
 all of them visits each group once, and the suspensions that it meets are then passed down, once for the memberships before
-and once for those after. A test compares the verdict with what 2,000 random requests really do.
+and once for those after. A test compares the verdict with what 4,000 random requests really do.
 
 Measured on 250,000 `leave`s by people in 3 groups each, all locked out, in a debug build on an overloaded machine:
 

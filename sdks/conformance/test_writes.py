@@ -47,7 +47,8 @@ def test_a_write_is_refused_for_the_mistakes_that_it_names(sdk, cluster, ana):
     cluster.write(
         {"op": "join", "subject": f"new {ana}", "group": firm}, {"op": "suspend", "subject": firm}
     )
-    assert sdk.write(cluster.urls, cluster.token, firm, empty) == ["not_applied", "lifts_lockout"]
+    leave = {**empty, "op": "leave", "resource": firm}
+    assert sdk.write(cluster.urls, cluster.token, firm, leave) == ["not_applied", "lifts_lockout"]
 
 
 def test_a_dry_run_and_its_write_say_what_happened(sdk, cluster, ana):

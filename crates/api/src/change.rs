@@ -64,6 +64,7 @@ pub enum Change {
     /// Removes every grant and membership of `subject`. Its own members and any suspension stay,
     /// and so does an identity provider's deactivation. In every store it removes the tuples whose
     /// user it is. Each that can deny stays as a tombstone, which still blocks and grants nothing.
+    /// If one of its groups locked it out, it is suspended in its own name.
     RevokeAll { subject: Name },
     /// Locks `subject` out whatever it holds, and all its members, however deeply nested.
     Suspend { subject: Name },

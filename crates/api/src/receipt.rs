@@ -86,7 +86,8 @@ pub struct Receipt {
     /// Each `revoke`, `leave`, `revoke_all` or `unset_parent` after which the access remains another
     /// way. Likewise each tuple that was deleted, or written as a block.
     pub still_allowed: Vec<Finding>,
-    /// Each `grant`, `join` or `resume` whose subject a suspension still locks out.
+    /// Each `grant`, `join` or `resume` whose subject a suspension still locks out, and each
+    /// `revoke_all` that has suspended its subject to keep it so.
     /// Likewise each tuple that was written, or deleted as a block, whose user is still denied.
     pub still_denied: Vec<Finding>,
     /// Each removal of a tuple that gave access, because the tuple was a block. Without a `check`,

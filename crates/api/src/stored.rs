@@ -214,7 +214,7 @@ pub struct RosterChange {
 pub enum Safeguard {
     /// A `suspend` or `revoke_all` of a name that nothing mentions, which locks out nobody.
     UnknownSubject,
-    /// A `leave` or `revoke_all` that frees somebody from a suspension which stays in place.
+    /// A `leave` that frees somebody from a suspension which stays in place.
     LiftsLockout,
 }
 

@@ -21,6 +21,7 @@ pub(crate) use self::preview::Preview;
 pub(crate) use self::removals::{MAX_REMOVALS, Remains};
 use crate::effects::{Ending, Implication, kind_of};
 use crate::expiries::Expiries;
+use crate::lockouts::{Kept, kept_locked_out};
 use crate::names::{Names, mentioned_by};
 use crate::pin::prefetched;
 use crate::request::{Op, Triple, TupleKey};
@@ -137,9 +138,16 @@ impl<'a> Batch<'a> {
         }
         self.copy_ahead(self.view, ops);
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
+        let mut kept = kept_locked_out(self.view, ops).into_iter().peekable();
+        let mut indices = 0..;
         for ops in ops.chunks(STRIDE) {
             Op::prefetch(self.view, ops);
-            ops.iter().for_each(|op| self.push(op, unix_ms));
+            for (op, index) in ops.iter().zip(&mut indices) {
+                while let Some(Kept { name, .. }) = kept.next_if(|it| it.change == index) {
+                    self.suspension(&name, Presence::Present);
+                }
+                self.push(op, unix_ms);
+            }
         }
     }
 
@@ -287,7 +295,7 @@ impl<'a> Batch<'a> {
         Some(edge)
     }
 
-    fn suspension(&mut self, subject: &'a str, outcome: Presence) {
+    fn suspension(&mut self, subject: &str, outcome: Presence) {
         for edge in suspensions::edges_of(subject, |name| self.built_id(Space::Subject, &name)) {
             self.step(edge, outcome);
         }

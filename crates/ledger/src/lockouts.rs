@@ -4,12 +4,16 @@
 //! the first subject on their way to that suspension who loses a membership. So only the subjects
 //! of `leave` and `revoke_all` need judging, however many members they have.
 
+mod offboarding;
+
 use std::borrow::Cow;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::{DEACTIVATED, Safeguard};
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+use self::offboarding::Locks;
+pub(crate) use self::offboarding::{Kept, kept_locked_out};
 use crate::suspensions::{self, covered};
 use crate::{Hazard, Ledger, Op, STRIDE};
 
@@ -178,6 +182,9 @@ struct Draft<'a> {
     emptied: HashMap<Id, Time>,
     /// The subject of each change that could lift a lock-out.
     leavers: Vec<(Id, Time)>,
+    locks: Locks,
+    /// The subjects that a `revoke_all` suspends, in order.
+    kept: Vec<Kept<'a>>,
 }
 
 impl<'a> Draft<'a> {
@@ -189,7 +196,10 @@ impl<'a> Draft<'a> {
         };
         let (suspensions, joined, left, emptied, leavers) = Default::default();
         let deactivated = id(DEACTIVATED.into());
-        let mut draft = Self { view, deactivated, suspensions, joined, left, emptied, leavers };
+        let locks = Locks::new(STEPS + STEPS_PER_CHANGE * ops.len());
+        let kept = Vec::new();
+        let mut draft =
+            Self { view, deactivated, suspensions, joined, left, emptied, leavers, locks, kept };
         let mut times = 1..;
         for ops in ops.chunks(STRIDE) {
             view.prefetch_names(ops.iter().flat_map(Op::costly_names));
@@ -200,31 +210,46 @@ impl<'a> Draft<'a> {
 
     fn push(&mut self, op: &Op<'a>, time: Time, mut id: impl FnMut(Cow<'a, str>) -> Id) {
         match *op {
-            Op::Suspend { subject } => {
-                for edge in suspensions::edges_of(subject, id) {
-                    self.suspensions.insert(edge, self.since(edge).or(Some(time)));
-                }
-            }
+            Op::Suspend { subject } => self.suspend(suspensions::edges_of(subject, id), time),
             Op::Resume { subject } => {
+                self.locks.may_open();
                 let edges = suspensions::edges_of(subject, id);
                 self.suspensions.extend(edges.into_iter().map(|edge| (edge, None)));
             }
             Op::Join { subject, group } => {
-                self.joined.entry(id(subject.into())).or_default().push((id(group.into()), time));
+                let subject = id(subject.into());
+                self.locks.may_close(subject);
+                self.joined.entry(subject).or_default().push((id(group.into()), time));
             }
             Op::Leave { subject, group } => {
+                self.locks.may_open();
                 let subject = id(subject.into());
                 let group = id(group.into());
                 self.left.insert((subject, group), time);
                 self.leavers.extend((group != self.deactivated).then_some((subject, time)));
             }
             Op::RevokeAll { subject } => {
-                for subject in covered(subject).map(id) {
+                for name in covered(subject) {
+                    let subject = id(name.clone());
+                    if self.would_be_freed(subject) {
+                        let edges = suspensions::edges_of(&name, |it| id(it.into_owned().into()));
+                        // It only keeps up a lock-out, so it counts after the request and for no leaver's turn.
+                        self.suspend(edges, Time::MAX);
+                        self.kept.push(Kept { change: time as usize - 1, name });
+                    }
                     self.emptied.insert(subject, time);
                     self.leavers.push((subject, time));
                 }
             }
             _ => {}
+        }
+    }
+
+    fn suspend(&mut self, edges: Vec<Edge>, time: Time) {
+        for edge in edges {
+            self.locks.may_close(edge.from);
+            let since = self.since(edge).map_or(time, |since| since.min(time));
+            self.suspensions.insert(edge, Some(since));
         }
     }
 

@@ -165,10 +165,13 @@ impl<'a> Access<'a> {
         for HeldGrant { action, resource, expires_at, .. } in ledger.grants_of(old) {
             self.push(Change::Grant { subject: new.clone(), action, resource, expires_at })?;
         }
+        // `revoke_all` would leave a tombstone under the old name. In a cycle of groups, it would
+        // also give that name the new one's lock-out.
+        let must_leave = ledger.has_bound_stores()
+            || (ledger.members_of(old, 1).next().is_some() && ledger.locks_out(new));
         for group in ledger.groups_of(old).filter(|it| it != old && it.as_str() != DEACTIVATED) {
             self.join(new.clone(), group.clone())?;
-            if ledger.has_bound_stores() {
-                // `revoke_all` would leave a tombstone under the old name.
+            if must_leave {
                 self.push(Change::Leave { subject: old.clone(), group })?;
             }
         }

@@ -56,6 +56,12 @@ impl Model {
             Op::Revoke { grant } => _ = self.grants.remove(&grant),
             Op::RevokeAll { subject } => {
                 self.grants.retain(|grant, _| grant.subject() != subject);
+                // Whoever was locked out through a group stays so, in their own name.
+                if !widenings(&self.groups, SUBJECTS)[usize::from(subject)]
+                    .is_disjoint(&self.suspended)
+                {
+                    self.suspended.insert(subject);
+                }
                 self.groups.retain(|&(member, _)| member != subject);
             }
             Op::Suspend { subject } => _ = self.suspended.insert(subject),

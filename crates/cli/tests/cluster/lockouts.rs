@@ -18,13 +18,15 @@ async fn a_command_that_would_miss_or_lift_a_lockout_needs_a_flag() {
     cluster.run_all(&["suspend firm"]).await;
     cluster.inforce("suspend starts-monday --allow-unknown").run().await.ended(3, "reached nobody");
 
-    for line in ["revoke-all days", "leave pat days --allow-unknown", "apply -"] {
+    for line in ["leave pat days --allow-unknown", "apply -"] {
         let change = r#"{"op": "leave", "subject": "days", "group": "firm"}"#;
         cluster.inforce(line).feed(change).await.ended(1, "add --lift-lockout");
         assert_eq!(worker.check(&reader("pat")).await, Deny, "{line}");
     }
     let trail = cluster.client.audit(&AuditQuery::default()).await.unwrap();
     assert_eq!(trail.entries[0].outcome, AuditOutcome::Rejected);
+    cluster.inforce("revoke-all days").run().await.ended(0, "stays locked out");
+    assert_eq!(worker.check(&reader("pat")).await, Deny);
     cluster.run_all(&["leave pat days --lift-lockout"]).await;
     assert_eq!(worker.check(&reader("pat")).await, Allow);
 }

@@ -31,8 +31,8 @@ pub(super) enum Intent {
     Detach { resource: Id, parent: Id },
     /// No suspension overrides the access that the subject was given.
     Admit(Id),
-    /// Everybody under this subject is locked out.
-    Suspend(Id),
+    /// This suspension locks out everybody under its subject.
+    Suspend(Edge),
     /// The relations that read this tuple, which is at its home, move as writing or removing it suggests.
     Tuple { tuple: Edge, is_written: bool },
     /// The user lacks the relation, although the store has no such kind of tuple to delete.
@@ -72,12 +72,16 @@ fn intent(state: &Overlay<'_>, op: &Op<'_>, &Step { edge, outcome, .. }: &Step) 
         (Relation::Grants | Relation::Groups, _) if matches!(op, Op::RevokeAll { .. }) => {
             return None;
         }
+        // The sender has to learn that the subject stays locked out, and now by its own name.
+        (Relation::Suspended, true) if matches!(op, Op::RevokeAll { .. }) => {
+            Intent::Admit(edge.from)
+        }
         (Relation::Grants | Relation::Groups, true) | (Relation::Suspended, false) => {
             Intent::Admit(edge.from)
         }
         (Relation::Grants, false) => Intent::Revoke(edge),
         (Relation::Groups, false) => Intent::Leave { subject: edge.from, source: edge.to },
-        (Relation::Suspended, true) => Intent::Suspend(edge.from),
+        (Relation::Suspended, true) => Intent::Suspend(edge),
         (Relation::Parents, false) => Intent::Detach { resource: edge.from, parent: edge.to },
         (Relation::Parents | Relation::Roles, true) => return None,
         // A role is emptied before it is filled, so only an action that it had and lacks is dropped.
@@ -122,7 +126,7 @@ pub(super) fn select<'c>(
         Intent::Revoke(Edge { from: subject, .. })
         | Intent::Leave { subject, .. }
         | Intent::Admit(subject)
-        | Intent::Suspend(subject) => (Space::Subject, subject),
+        | Intent::Suspend(Edge { from: subject, .. }) => (Space::Subject, subject),
         _ => (Space::Subject, Id(0)),
     });
     prefetched(state.before, claims, |claim| match claim.intent {

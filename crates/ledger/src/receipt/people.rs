@@ -31,8 +31,10 @@ pub(super) fn count_people(
     let mut census = Census { state, seen: HashSet::default(), people: 0, has_met_team: false };
     let mut reached_somebody = HashSet::default();
     for claim in select(state, claims, |it| matches!(it, Intent::Suspend(_))) {
-        let Intent::Suspend(subject) = claim.intent else { continue };
-        let is_suspended = state.is_suspended(subject);
+        let Intent::Suspend(suspension) = claim.intent else { continue };
+        let subject = suspension.from;
+        // If the request has resumed it, one under the subject's other name does not make up for it.
+        let is_suspended = state.contains(suspension);
         let has_members = state.edges(Relation::Members, subject).next().is_some();
         let is_known = || !known.is_empty() && known.contains(&state.name(Space::Subject, subject));
         let is_person =

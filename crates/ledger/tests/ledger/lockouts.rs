@@ -49,7 +49,7 @@ fn a_request_is_refused_exactly_if_it_frees_somebody_without_a_resume() {
     const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
     let mut refusals = 0;
     let mut ledger = Ledger::new().unwrap();
-    for seed in 0..2_000 {
+    for seed in 0..4_000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut pick = || NAMES[random.random_range(0..NAMES.len())];
         let clear =
@@ -82,13 +82,16 @@ fn a_request_is_judged_as_a_whole() {
     apply(&mut ledger, &firms);
     apply(&mut ledger, &[join("cy", DEACTIVATED), suspend(DEACTIVATED)]);
     apply(&mut ledger, &[join("cy", "nights"), join("renamed", DEACTIVATED)]);
-    let cases: [(&[Op], _); 16] = [
-        (&[revoke_all("days")], Some((LiftsLockout, 0))),
+    let cases: [(&[Op], _); 19] = [
+        (&[revoke_all("days")], None),
+        (&[revoke_all("days"), Op::Resume { subject: "days" }], Some((LiftsLockout, 0))),
         (&[leave("bo", "agency"), leave("pat", "days")], Some((LiftsLockout, 1))),
         (&[revoke_all("firm")], None),
         (&[leave("pat", "days"), join("pat", "new"), suspend("new")], None),
         (&[leave("pat", "days"), Op::Resume { subject: "firm" }], None),
-        (&[suspend("agency"), revoke_all("bo")], Some((LiftsLockout, 1))),
+        (&[suspend("agency"), revoke_all("bo")], None),
+        (&[join("agency", "firm"), revoke_all("agency"), leave("bo", "agency")], None),
+        (&[suspend("agency"), leave("bo", "agency")], Some((LiftsLockout, 1))),
         (&[leave("bo", "agency"), suspend("agency")], None),
         (&[revoke_all("cy")], None),
         (&[revoke_all("cy"), leave("cy", DEACTIVATED)], None),
@@ -103,6 +106,37 @@ fn a_request_is_judged_as_a_whole() {
     for (changes, expected) in cases {
         assert_eq!(objection(&ledger, changes), expected, "{changes:?}");
     }
+}
+
+#[test]
+fn an_offboarding_keeps_whom_it_takes_out_of_a_suspended_group_locked_out() {
+    let mut ledger = Ledger::new().unwrap();
+    let firm = [join("pat", "days"), join("days", "firm"), join("bo", "firm"), suspend("firm")];
+    apply(&mut ledger, &firm);
+    apply(&mut ledger, &[revoke_all("days")]);
+    assert!(ledger.locks_out("pat"));
+
+    // Each is judged when its turn comes, and only its own `resume` ends its lock-out.
+    apply(&mut ledger, &[Op::Resume { subject: "firm" }, revoke_all("bo")]);
+    assert!(ledger.locks_out("pat") && !ledger.locks_out("bo"));
+    apply(&mut ledger, &[Op::Resume { subject: "days" }]);
+    assert!(!ledger.locks_out("pat") && !ledger.is_member("days", "firm"));
+}
+
+#[test]
+fn a_burst_of_offboardings_suspends_just_those_who_were_locked_out() {
+    let people = Vec::from_iter((0..20_000).map(|number| format!("person/{number}")));
+    let groups = Vec::from_iter((0..500).map(|number| format!("group/{number}")));
+    let mut ledger = Ledger::new().unwrap();
+    let mut facts = vec![join("agency", "firm"), suspend("firm")];
+    facts.extend(groups.iter().flat_map(|group| [join("agency", group), join("staff", group)]));
+    let employers = || people.iter().zip(["agency", "staff"].into_iter().cycle());
+    facts.extend(employers().map(|(person, employer)| join(person, employer)));
+    apply(&mut ledger, &facts);
+    apply(&mut ledger, &Vec::from_iter(people.iter().map(|person| revoke_all(person))));
+    assert!(
+        employers().all(|(person, employer)| ledger.locks_out(person) == (employer == "agency"))
+    );
 }
 
 #[test]

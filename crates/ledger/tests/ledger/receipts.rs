@@ -12,10 +12,15 @@ use crate::reference::{Links, Model, above};
 pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, receipt: &Receipt) {
     let mut after = before.facts();
     let mut unchanged = Vec::new();
+    let mut kept_out = Vec::new();
     for (index, change) in (0..).zip(changes) {
         let earlier = after.facts();
         after.change(change.clone(), now);
         unchanged.extend((after == earlier).then_some(index));
+        kept_out.push(match change {
+            Change::RevokeAll { subject } if after.suspended != earlier.suspended => Some(subject),
+            _ => None,
+        });
     }
     assert_eq!(receipt.changed as usize, changes.len() - unchanged.len(), "{changes:?}");
     assert_eq!(receipt.unchanged, unchanged, "{changes:?}");
@@ -29,7 +34,7 @@ pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, recei
             let Finding { change, check, because } = allowed.next().unwrap().clone();
             assert!(change == index && kept.contains(check.as_ref().unwrap()), "{changes:?}");
             assert_reason(&after, &check.unwrap(), because.unwrap());
-        } else if let Some(subject) = admitted(change, now)
+        } else if let Some(subject) = admitted(change, now).or(kept_out[index as usize])
             && !above(&after.groups, subject).is_disjoint(&after.suspended)
         {
             let Finding { change, because, .. } = denied.next().unwrap().clone();

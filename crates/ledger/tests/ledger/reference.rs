@@ -96,6 +96,9 @@ impl Model {
             }
             Change::RevokeAll { subject } => {
                 self.grants.retain(|grant, _| grant.subject != subject);
+                if !above(&self.groups, &subject).is_disjoint(&self.suspended) {
+                    self.suspended.insert(subject.clone());
+                }
                 self.groups.retain(|(member, _)| *member != subject);
             }
             Change::Suspend { subject } => _ = self.suspended.insert(subject),

@@ -69,6 +69,15 @@ fn suspending_a_group_locks_out_its_members_own_grants() {
 }
 
 #[test]
+fn revoke_all_keeps_a_subject_locked_out_in_its_own_name() {
+    let mut ops = vec![grant(CHART), join(0, 1), join(1, 2), Op::Suspend { subject: 2 }];
+    ops.extend([Op::RevokeAll { subject: 1 }, Op::Resume { subject: 2 }]);
+    assert_allowed(false, &ops);
+    ops.push(Op::Resume { subject: 1 });
+    assert_allowed(true, &ops);
+}
+
+#[test]
 fn revoke_all_takes_grants_and_memberships_but_leaves_a_suspension() {
     for subject in 0..3 {
         assert_allowed(false, &roundabout(Op::RevokeAll { subject }));

@@ -85,6 +85,9 @@ impl Hospital {
             }
             7 => {
                 self.grants.retain(|&(holder, ..), _| holder != subject);
+                if reach(&self.groups, subject).iter().any(|it| self.suspended.contains(it)) {
+                    self.suspended.insert(subject);
+                }
                 self.groups.retain(|&(member, _)| member != subject);
                 Op::RevokeAll { subject }
             }

@@ -132,17 +132,19 @@ fn the_safeguard_against_lifting_a_lock_out_knows_both_spellings() {
     node.send(json!([{"op": "join", "subject": "ana", "group": "firm/x"}])).unwrap();
     node.send(of("suspend", "firm:x")).unwrap();
     assert_eq!(node.check(READS), Ok(false));
-    let offboard = Op::RevokeAll { subject: "user:ana" };
+    let leave = Op::Leave { subject: "ana", group: "firm/x" };
     let cases = [
         (Op::Resume { subject: "firm/x" }, Some(Hazard::LiftsLockout)),
         (Op::Resume { subject: "firm:x" }, None),
         (Op::Suspend { subject: "user:ana" }, None),
     ];
     for (first, hazard) in cases {
-        let ops = [first, offboard.clone()];
+        let ops = [first, leave.clone()];
         let objection = node.ledger.objection(&ops, &[LiftsLockout], |_| false, |_| false);
         assert_eq!(objection.map(|it| it.hazard), hazard, "{ops:?}");
     }
+    node.send(of("revoke_all", "user:ana")).unwrap();
+    assert!(node.ledger.locks_out("ana"));
 }
 
 #[test]

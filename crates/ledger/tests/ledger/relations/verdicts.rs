@@ -142,6 +142,27 @@ fn revoke_all_changes_nothing_if_an_earlier_change_has_removed_the_only_block() 
 }
 
 #[test]
+fn leaving_an_offboarded_group_is_judged_for_somebody_who_is_in_it_only_through_another() {
+    let mut node = hospital(&["group:nurses#member blocked patient:1"]);
+    let link = |op, subject, group| json!({"op": op, "subject": subject, "group": group});
+    let joins = [link("join", "group/locums", "group/nurses"), link("join", "bo", "group/locums")];
+    node.send(joins.into()).unwrap();
+    node.send(json!([{"op": "bind_groups", "store": "s", "relation": "member"}])).unwrap();
+    node.settle();
+    let offboard = json!({"op": "revoke_all", "subject": "group/nurses"});
+    let receipt = node.receipt(json!([offboard, link("leave", "bo", "group/nurses")]));
+    assert_eq!(checks(&receipt.still_allowed), ["user:bo member group:nurses"]);
+}
+
+#[test]
+fn a_suspension_that_its_own_request_resumes_is_unverified_whatever_else_is_suspended() {
+    let mut node = hospital(&["user:ana treats patient:1"]);
+    node.send(of_subject("suspend", "ana")).unwrap();
+    let changes = ["suspend", "resume"].map(|op| json!({"op": op, "subject": "user:ana"}));
+    assert_eq!(node.receipt(changes.into()).verdict(), Unverified);
+}
+
+#[test]
 fn a_binding_that_is_as_asked_is_unchanged() {
     let mut node = hospital(&[]);
     let receipt = node.receipt(json!([{"op": "bind_groups", "store": "s"}]));
