@@ -56,8 +56,32 @@ The oracle's first demands went further than the product in these cases. We judg
 | that `revoke_all` makes way for a write with no condition, in the same request | The write is refused, which fails closed. |
 | `reached_nobody` only if nothing is lost | It means that no known person is locked out. A team's own grant, or what `user:*` gave, does not count. |
 
-**One exception to "a removal never gives access" stands.** `revoke_all` takes a name out of its groups, and so out of the reach of a group's suspension. A team's members then have their own grants again,
-and a person has what `user:*` gives. The safeguard `lifts_lockout` refuses that, and the oracle demands that it does, but over HTTP it is off unless asked for. A provider's deletion has no such exception.
+Somebody who had not written the oracle then went through those six, and asked of each whether it hides an untrue statement.
+
+| relaxed demand | judgement |
+| --- | --- |
+| `excluded` | It stays. The commands and the console say only that the rule excludes the user, which the oracle proves. Neither says that lifting the block would give access. |
+| a userset's own check | It stays. No person's access is left out. |
+| a larger team | It stays. She is in that team by a way that the change did not name, and the demand still covers all that the smaller team gave. |
+| what a later change puts back | **It is restored for `suspend`, and found a defect** (below). It stays for `revoke_all` followed by grants, which is the documented way to replace what somebody holds. |
+| `revoke_all` making way | It stays. The refusal is true of the state before the request, and nothing applies. |
+| `reached_nobody` | It stays. It errs towards `unverified`, and is still refused if a known person loses anything of their own. |
+
+With `ana` suspended, the request `suspend user:ana; resume user:ana` was `verified`, although the grants of the literal name `user:ana` still worked. The receipt asked
+whether the subject had any suspension, and now asks for the one that the change made.
+
+## An offboarding ends no lock-out
+
+At first the oracle exempted one case from "a removal never gives access". `revoke_all` took a name out of its groups, and so out of the reach of a group's suspension. A team's members then had their own grants again,
+and a person had what `user:*` gives. Only the safeguard `lifts_lockout` refused that, and over HTTP it is off unless asked for. The exemption is gone. We weighed these options, and built only the last.
+
+| option | why not, or why |
+| --- | --- |
+| Always refuse such a `revoke_all`. | A removal must not fail, and one such name would reject a whole offboarding. |
+| Spare the membership, as for a provider's deactivation. | The group's `resume` would give a removed person the group's grants back. |
+| **Suspend the subject in its own name.** | A provider's deletion does so already. The price is a suspension that outlasts the group's, so the receipt reports it in `still_denied`. |
+
+Each `revoke_all` is judged when its turn comes, on the draft of memberships that the safeguard already had. A request that has one therefore looks up its names once more. We have not measured that.
 
 ## The defects put back
 
@@ -93,7 +117,17 @@ These 5 are out of its reach:
 
 ## The long run
 
-The run of seeds 0 to 100,000 was made in parts of 1,000, in a release build, before large removals were left to the sweep. **It is not complete, and it is not clean.** When this was written, 46 parts had passed and 3 had failed, on a machine whose load was over 150.
-Seed 44958 showed a silent receipt for a `leave` after `revoke_all` of the same group, by somebody who was in it only through another group. In seed 45821 the reference model
-forgot that importing a tombstone marks its kind as one that can deny. Both have a fix that has not been run. The failure in part 50 is open. So the test is ignored for now, and the run has to be made again. Three earlier attempts were stopped at their failures, which are in the tables above. One more
-was the reference model's own: it lacked the rule that a tuple whose condition is no longer admitted still blocks, which had just come in.
+Three early attempts were stopped at their failures, which are in the tables above. One more was the reference model's own: it lacked the rule that a tuple whose condition is
+no longer admitted still blocks. The fourth was a release build on a machine whose load was over 150, and was given up after 46 parts of 1,000 seeds had passed and 3 had failed.
+The later runs were of the test profile, on 6 machines of 8 cores, where a history took 55 to 70 ms. Half of their seeds take the way of large removals, which showed no defect.
+
+| run | seed | what failed | whose mistake, and the fix |
+| --- | --- | --- | --- |
+| 4 | 44958 | The receipt was silent about a `leave` after `revoke_all` of the same group, by somebody who was in it only through another group. | The product's. That `leave` is now judged. |
+| 4 | 45821 | A deletion left a tombstone where none was expected. | The reference model's. Importing a tombstone marks its kind as one that can deny. |
+| 4 | 50332 | A profile showed `can_deny: false` for a kind that a retired model had subtracted. | The documents', and so the reference model's. A store forgets a kind that has no tuples and that no model admits, which keeps its kinds bounded. No answer depends on such a kind. |
+| 5 and 6 | 5862 | A binding that was as asked was `unchanged`, and the oracle expected a change. | The reference model's. It counted that forgetting as a change of the facts. |
+| 6 | 22651, 35706, 47999, 60800, 67955 | A suspension that its own request resumed was `verified`. | The product's, as told above. |
+| 6 | 81154 | A role was emptied twice in one request, and only the first change was `unchecked`. | The oracle's. It now holds the change that dropped an action to account, and not a later one that dropped nothing. |
+
+Run 5 was of seeds 0 to 14,400, and run 6 of seeds 0 to 100,000, in which a failure ended its part of 100.

@@ -110,11 +110,15 @@ impl Standalone {
         self.state.ledger.limit_removals(limit);
     }
 
-    /// Sweeps until nothing is left that has ended.
-    pub fn reclaim(&mut self) {
-        while self.state.ledger.needs_sweep() {
+    /// Reclaims what has ended in at most so many `sweeps`, and says whether any is left.
+    pub fn reclaim(&mut self, sweeps: usize) -> bool {
+        for _ in 0..sweeps {
+            if !self.state.ledger.needs_sweep() {
+                break;
+            }
             self.append(Command::Sweep(InForceStamp::default()).encode());
         }
+        self.state.ledger.needs_sweep()
     }
 
     /// Appends what a leader would by itself: expiries, and the sweeps that stores wait for.

@@ -25,6 +25,8 @@ pub(crate) enum Seen {
     ExpiryLiftedBlock,
     RemovalTookAccess,
     RemovalLeftWildcard,
+    RemovalKeptLockout,
+    JudgedBeforeSweep,
     TombstoneBlocked,
     TombstoneImported,
     BoundTuple,

@@ -8,7 +8,7 @@ use anyhow::{Error, Result, anyhow};
 use crate::Coverage;
 use crate::generate::Generator;
 use crate::step::Step;
-use crate::trial::Trial;
+use crate::trial::{Removals, Trial};
 
 /// The first 8 only furnish the world.
 const STEPS: usize = 28;
@@ -30,7 +30,7 @@ pub struct Failure {
 
 pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
     let mut generator = Generator::new(seed);
-    let mut trial = Trial::new();
+    let mut trial = Trial::new(removals(seed));
     let mut turns = Vec::new();
     for nth in 0..STEPS {
         turns.push(Turn { step: generator.step(nth, trial.world()), salt: generator.salt() });
@@ -39,6 +39,10 @@ pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
         }
     }
     Ok(trial.coverage)
+}
+
+fn removals(seed: u64) -> Removals {
+    if seed.is_multiple_of(2) { Removals::Small } else { Removals::Large }
 }
 
 impl Turn {
@@ -61,7 +65,7 @@ impl Failure {
     }
 
     fn replay(&self, mut turns: Vec<Turn>) -> Option<Self> {
-        let mut trial = Trial::new();
+        let mut trial = Trial::new(removals(self.seed));
         let fails = |(nth, turn): (usize, &Turn)| Some((nth, turn.take(&mut trial).err()?));
         let (last, error) = turns.iter().enumerate().find_map(fails)?;
         turns.truncate(last + 1);
@@ -89,7 +93,7 @@ fn simplifications(turns: &[Turn]) -> impl Iterator<Item = Vec<Turn>> {
 impl Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "SEEDS={}..{}: {:#}", self.seed, self.seed + 1, self.error)?;
-        writeln!(f, "after this much of that history:")?;
+        writeln!(f, "after this much of that history, with {:?} removals:", removals(self.seed))?;
         for (turn, nth) in self.turns.iter().zip(1..) {
             writeln!(f, "{nth:>3}. {}", turn.step)?;
         }

@@ -107,6 +107,11 @@ impl Model {
         self.definitions.get(&key).is_some_and(|it| it.admits.contains(&admission))
     }
 
+    /// Whether it admits that kind of tuple, with a condition or without.
+    pub(crate) fn has_label(&self, Label { key, user }: Label) -> bool {
+        self.definitions.get(&key).is_some_and(|it| it.admits.iter().any(|it| it.user == user))
+    }
+
     /// Whether the tuple can be written: its context may hold only the condition's parameters.
     pub(crate) fn takes(&self, tuple: Tuple, condition: Option<Shift>) -> bool {
         let has_until = condition.is_some_and(|it| it.until.is_some());

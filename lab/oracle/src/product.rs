@@ -50,15 +50,17 @@ impl Product {
         Self { cache: cache_of(&pin), node, pin, full_context, ids: BTreeMap::new() }
     }
 
-    /// Lets the node finish its work in the background, and the cache catch up.
-    pub(crate) fn settle(&mut self) -> Result<()> {
+    /// Lets the node finish its work in the background, and the cache catch up. What has ended gets
+    /// at most so many `sweeps`, and it says whether any of that is left.
+    pub(crate) fn settle(&mut self, sweeps: usize) -> Result<bool> {
         self.node.keep_house();
+        let is_behind = self.node.reclaim(sweeps);
         self.pin = self.node.pin();
         let delta = self.node.take_delta();
         if !delta.is_empty() {
             self.cache.apply(&delta.encode(), self.node.position())?;
         }
-        Ok(())
+        Ok(is_behind)
     }
 
     pub(crate) fn restart(&mut self) -> Result<()> {

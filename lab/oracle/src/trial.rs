@@ -16,13 +16,25 @@ use crate::names::StoreName;
 use crate::product::{Product, read};
 use crate::statements::{self, Scene};
 use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
-use crate::world::{Check, Context, Duty, Venue, World};
+use crate::world::{Check, Context, Duty, Store, Venue, World};
 
 /// Early in a day, so that the audit trail's first segment stays open.
 const START_MS: u64 = 1_799_971_200_000 + 3_600_000;
 
 /// Each step has a time of its own, by which the audit trail can be asked about it.
 const STEP_MS: u64 = 1_000;
+
+/// How many sweeps may follow a step that leaves ended facts. Each reclaims one of them.
+const SWEEPS: [usize; 6] = [0, 0, 0, 1, 3, usize::MAX];
+
+/// How the product treats a removal of a few facts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Removals {
+    /// It deletes them, as a node does.
+    Small,
+    /// It only ends them, as a node does with many thousands, and the sweep lags behind.
+    Large,
+}
 
 pub(crate) struct Trial {
     product: Product,
@@ -44,7 +56,7 @@ pub(crate) struct Moment {
 }
 
 impl Trial {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(removals: Removals) -> Self {
         let first = Moment {
             world: World { now_ms: START_MS, ..World::default() },
             allowed: BTreeSet::new(),
@@ -53,11 +65,11 @@ impl Trial {
             mentions: Vec::new(),
             position: Position::ZERO,
         };
-        Self {
-            product: Product::new(START_MS),
-            moments: vec![first],
-            coverage: Coverage::default(),
+        let mut product = Product::new(START_MS);
+        if removals == Removals::Large {
+            product.node.limit_removals(NonZeroUsize::MIN);
         }
+        Self { product, moments: vec![first], coverage: Coverage::default() }
     }
 
     pub(crate) fn world(&self) -> &World {
@@ -65,11 +77,13 @@ impl Trial {
     }
 
     pub(crate) fn take(&mut self, step: &Step, salt: u64) -> Result<()> {
-        self.vary_the_sweep(step, salt);
         let mut world = self.world().clone();
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
         self.product.node.now_ms = world.now_ms;
+        if needs_swept_state(step, &world) {
+            self.product.node.reclaim(usize::MAX);
+        }
         let mut next = world.clone();
         let mut receipt = None;
         let is_applied = match *step {
@@ -87,7 +101,9 @@ impl Trial {
             }
             Step::Namesake(store) => self.namesake(store)?,
         };
-        self.product.settle()?;
+        let sweeps = SWEEPS[salt as usize % SWEEPS.len()];
+        let is_behind = self.product.settle(sweeps)?;
+        self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
         let world = if is_applied { next } else { world };
         let position = self.product.node.position();
         let asked = if let Step::Write(request) = step { &request.changes[..] } else { &[] };
@@ -103,19 +119,6 @@ impl Trial {
         });
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
         statements::judge(scene, receipt.as_ref())
-    }
-
-    /// Half of the histories end edges as large removals do, and leave them unswept for some steps.
-    fn vary_the_sweep(&mut self, step: &Step, salt: u64) {
-        if self.moments.len() == 1 && salt.is_multiple_of(2) {
-            self.product.node.limit_removals(NonZeroUsize::MIN);
-        }
-        // A relation cannot be bound until the tuples of it that have ended are swept.
-        let is_binding = |change: &Change| matches!(change, Change::BindGroups { .. });
-        let binds = matches!(step, Step::Write(request) if request.changes.iter().any(is_binding));
-        if binds || salt.is_multiple_of(5) {
-            self.product.node.reclaim();
-        }
     }
 
     fn write(&mut self, request: &Request, world: &mut World) -> Result<Option<Receipt>> {
@@ -212,7 +215,7 @@ impl Trial {
         let create =
             json!({"op": "create_store", "name": store.to_string(), "allow_same_name": true});
         let id = self.product.write(vec![read(&create)])?;
-        self.product.settle()?;
+        self.product.settle(usize::MAX)?;
         let answer = self.product.check(check, Context::Full);
         ensure!(answer == Err(Unanswerable::AmbiguousStore), "{check} gives {answer:?}");
         self.product.write(vec![read(&json!({"op": "delete_store", "store": id}))])?;
@@ -228,4 +231,16 @@ impl Trial {
         }
         Ok(reply.is_ok())
     }
+}
+
+/// Until the sweep, a kind of tuple counts as having those that have ended. The reference model knows
+/// nothing of that, which shows when a relation is bound and when a store forgets a kind.
+fn needs_swept_state(step: &Step, world: &World) -> bool {
+    let Step::Write(request) = step else { return false };
+    let mut next = world.clone();
+    next.request(request);
+    let forgets = |(name, store): (_, &Store)| {
+        next.stores.get(name).is_some_and(|it| !it.denying.is_superset(&store.denying))
+    };
+    matches!(request.changes[..], [Change::BindGroups { .. }]) || world.stores.iter().any(forgets)
 }

@@ -38,7 +38,7 @@ pub(crate) struct Store {
     /// Those that answer, the newest last.
     pub(crate) models: Vec<Model>,
     pub(crate) tuples: BTreeMap<Tuple, Terms>,
-    /// The kinds of tuple that any model of the store has ever subtracted.
+    /// The kinds of tuple that any model of the store has ever subtracted, unless forgotten since.
     pub(crate) denying: BTreeSet<Label>,
     pub(crate) is_bound: bool,
 }
@@ -87,6 +87,13 @@ impl World {
         let definitions =
             self.stores.values().flat_map(|it| &it.models).flat_map(|it| it.definitions.values());
         definitions.flat_map(|it| &it.admits).any(|it| it.is_conditional)
+    }
+
+    /// All but what the stores remember of their earlier models, which no change spells.
+    pub(crate) fn facts(&self) -> Self {
+        let mut world = self.clone();
+        world.stores.values_mut().for_each(|it| it.denying.clear());
+        world
     }
 
     /// The facts as the audit trail has them, which keeps no expiries.

@@ -10,7 +10,6 @@ const HISTORIES: u64 = 1_000;
 const THREADS: usize = 4;
 
 #[test]
-#[ignore = "it has an open failure, which journal/oracle.md names; run it with --ignored"]
 fn every_tool_agrees_with_brute_force() {
     let seeds = seeds();
     let histories = seeds.end - seeds.start;

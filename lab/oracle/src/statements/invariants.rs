@@ -16,12 +16,12 @@ impl Scene<'_> {
     pub(super) fn invariants(&mut self) -> Result<()> {
         match self.after.step {
             Step::Write(ref request) => match request.changes[..] {
-                [Change::RevokeAll(name)] => self.removal(name, true),
+                [Change::RevokeAll(name)] => self.removal(name),
                 [Change::Suspend(name)] => self.suspension(name),
                 [Change::Resume(name)] => self.resumption(name),
                 _ => Ok(()),
             },
-            Step::Provision(Provision::Delete(old)) => self.removal(old.plain(), false),
+            Step::Provision(Provision::Delete(old)) => self.removal(old.plain()),
             Step::Provision(Provision::Deactivate(person)) => self.suspension(person.plain()),
             Step::Provision(Provision::Create(new)) => self.newcomer(new),
             Step::BreakGlass(emergency) => {
@@ -41,14 +41,13 @@ impl Scene<'_> {
         }
     }
 
-    /// Removing a person or a group gives no access, and leaves none but through `user:*`. Only an
-    /// administrator's `revoke_all` `may_end_lockout`, by taking a name out of a suspended group.
-    fn removal(&mut self, name: Name, may_end_lockout: bool) -> Result<()> {
-        let was_locked_out =
-            |it: &Check| may_end_lockout && self.before.world.is_locked_out(it.subject());
-        if let Some(check) = self.gained().find(|it| !was_locked_out(it)) {
+    /// Removing a person or a group gives no access, and leaves none but through `user:*`.
+    fn removal(&mut self, name: Name) -> Result<()> {
+        if let Some(check) = self.gained().next() {
             bail!("the removal has allowed {check}");
         }
+        let is_kept = self.after.world.is_suspended(name) && !self.before.world.is_suspended(name);
+        self.coverage.note_if(is_kept, Seen::RemovalKeptLockout);
         let is_left = self.has_only_wildcards(name)?;
         self.coverage.note_if(is_left, Seen::RemovalLeftWildcard);
         self.coverage.note_if(self.lost().next().is_some(), Seen::RemovalTookAccess);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use inforce_api::{Finding, Receipt, WriteVerdict};
+use inforce_api::{Because, Finding, Receipt, WriteVerdict};
 
 use super::explanations::reason;
 use super::{Scene, same};
@@ -20,7 +20,7 @@ impl Scene<'_> {
         self.unchanged(changes, receipt)?;
         self.findings(changes, receipt)?;
         for (change, nth) in changes.iter().zip(0..) {
-            self.is_not_silent(change, nth, receipt).with_context(|| format!("of `{change}`"))?;
+            self.is_not_silent(changes, nth, receipt).with_context(|| format!("of `{change}`"))?;
         }
         self.lifted_blocks(changes, receipt)?;
         self.people_reached(changes, receipt)?;
@@ -42,7 +42,7 @@ impl Scene<'_> {
         for (change, nth) in changes.iter().zip(0..) {
             let before = world.clone();
             world.change(change, &changes[..nth as usize]);
-            unchanged.extend((world == before).then_some(nth));
+            unchanged.extend((world.facts() == before.facts()).then_some(nth));
         }
         self.coverage.count(Seen::Unchanged, unchanged.len());
         ensure!(
@@ -91,8 +91,14 @@ impl Scene<'_> {
     /// What a finding may be about. It does not name its store, so that can be any, or the grants.
     fn checks_meant(&self, finding: &Finding, changes: &[Change]) -> Vec<Check> {
         let Some(inforce_api::Grant { subject, action, resource }) = &finding.check else {
-            let name =
-                admitted(&changes[finding.change as usize]).filter(|_| finding.because.is_some());
+            let name = match changes[finding.change as usize] {
+                Change::RevokeAll(name)
+                    if matches!(finding.because, Some(Because::Suspended { .. })) =>
+                {
+                    Some(name)
+                }
+                ref change => admitted(change).filter(|_| finding.because.is_some()),
+            };
             return name
                 .into_iter()
                 .flat_map(|it| [it, it.entity.plain()])
@@ -113,10 +119,11 @@ impl Scene<'_> {
     }
 
     /// If a change has not had the effect that it suggests, the receipt says so, or that it does not know.
-    fn is_not_silent(&self, change: &Change, nth: u32, receipt: &Receipt) -> Result<()> {
+    fn is_not_silent(&self, changes: &[Change], nth: u32, receipt: &Receipt) -> Result<()> {
+        let change = &changes[nth as usize];
         let names = |findings: &[Finding]| findings.iter().any(|it| it.change == nth);
         let is_unchecked = receipt.unchecked.contains(&nth);
-        if let Some(check) = self.remaining(change) {
+        if let Some(check) = self.remaining(change, &changes[..nth as usize]) {
             let is_named = is_unchecked
                 || names(&receipt.still_allowed)
                 || receipt.reached_nobody.contains(&nth);
@@ -150,8 +157,8 @@ impl Scene<'_> {
         }
     }
 
-    /// An access that `change` was meant to take, and that is still allowed.
-    fn remaining(&self, change: &Change) -> Option<Check> {
+    /// An access that `change` was meant to take after the `earlier` ones, and that is still allowed.
+    fn remaining(&self, change: &Change, earlier: &[Change]) -> Option<Check> {
         let world = &self.after.world;
         let mut allowed =
             self.after.allowed.iter().copied().filter(|it| !it.is_pinned() && !it.is_trivial());
@@ -171,10 +178,10 @@ impl Scene<'_> {
             Change::RevokeAll(name) => {
                 allowed.find(|it| name.covers(it.subject()) && self.was_held(*it))
             }
-            // That the same request has resumed it is no surprise.
-            Change::Suspend(name) if !world.suspended.contains(&name) => None,
             Change::Suspend(name) => allowed.find(|it| self.is_under(name, *it)),
-            Change::DefineRole { role, .. } => allowed.find(|it| self.is_dropped_from(role, *it)),
+            Change::DefineRole { role, .. } => {
+                allowed.find(|it| self.is_dropped_from(role, earlier, *it))
+            }
             Change::DeleteTuple(store, tuple) => self
                 .left_on_object(store, tuple, false)
                 .or_else(|| allowed.find(|it| self.is_given_by(store, tuple, *it))),
@@ -206,10 +213,18 @@ impl Scene<'_> {
     }
 
     /// Whether `check` is of an action that `role` has just dropped, by somebody who holds the role.
-    fn is_dropped_from(&self, role: Action, check: Check) -> bool {
+    fn is_dropped_from(&self, role: Action, earlier: &[Change], check: Check) -> bool {
         let Check::Grant(grant) = check else { return false };
+        // If an earlier change has dropped it, that is the one which has to say so.
+        let was_kept = earlier.iter().rev().find_map(|it| match it {
+            Change::DefineRole { role: it, actions } if *it == role => {
+                Some(actions.contains(&grant.action))
+            }
+            _ => None,
+        });
         let link = Link { below: grant.action, above: role };
         self.before.world.roles.contains(&link)
+            && was_kept != Some(false)
             && !self.after.world.roles.contains(&link)
             && self.after.allowed.contains(&Check::Grant(Grant { action: role, ..grant }))
     }

@@ -161,11 +161,22 @@ impl World {
 
     pub(super) fn revoke_all(&mut self, name: Name) {
         self.grants.retain(|grant, _| !name.covers(grant.subject));
-        self.memberships
-            .retain(|it| !name.covers(it.below) || *it == super::deactivation(name.entity));
+        self.leave_all(name);
+        self.leave_all(name.entity.plain());
         for store in self.stores.values_mut() {
             store.bury(|tuple| tuple.user.subject().is_some_and(|it| name.covers(it)));
         }
+    }
+
+    /// Whoever is taken out of a group that is locked out stays so, by a suspension of their own.
+    fn leave_all(&mut self, name: Name) {
+        let is_left = |it: &Link| it.below == name && *it != super::deactivation(name.entity);
+        let was_held =
+            self.memberships.iter().any(|it| is_left(it) && self.is_locked_out(it.above));
+        if was_held && !self.is_suspended(name) {
+            self.suspended.insert(name);
+        }
+        self.memberships.retain(|it| !is_left(it));
     }
 
     fn in_store(&mut self, store: StoreName, change: impl FnOnce(&mut Store) -> Duty) -> Duty {
@@ -201,6 +212,7 @@ impl Store {
     fn remodel(&mut self, model: &Model) -> Duty {
         self.denying.extend(model.denying_labels());
         self.models.push(model.clone());
+        self.forget_unused();
         match model.condition {
             Expression::Malformed => Duty::Refuse,
             _ => Duty::Accept,
@@ -210,16 +222,28 @@ impl Store {
     fn retire_oldest(&mut self) -> Duty {
         let is_newest = self.models.len() < 2;
         self.models.drain(..usize::from(!is_newest));
+        self.forget_unused();
         refuse_if(is_newest)
     }
 
+    /// Each change to the models or the binding forgets the kinds of tuple that no model admits and
+    /// that have no tuple.
+    fn forget_unused(&mut self) {
+        self.denying.retain(|&label| {
+            self.models.iter().any(|it| it.has_label(label))
+                || self.tuples.keys().any(|&it| Label::of(it) == label)
+        });
+    }
+
     fn bind(&mut self) -> Duty {
+        self.forget_unused();
         let has_tuples = self.tuples.keys().any(|&it| Key::of(it) == Key::BOUND);
         let was_bound = std::mem::replace(&mut self.is_bound, true);
         refuse_if(self.models.is_empty() || has_tuples && !was_bound)
     }
 
     fn unbind(&mut self) -> Duty {
+        self.forget_unused();
         if std::mem::take(&mut self.is_bound) {
             self.tuples.retain(|&tuple, _| Key::of(tuple) != Key::BOUND);
         }
