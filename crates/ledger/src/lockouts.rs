@@ -248,6 +248,8 @@ impl<'a> Draft<'a> {
     fn suspend(&mut self, edges: Vec<Edge>, time: Time) {
         for edge in edges {
             self.locks.may_close(edge.from);
+            // A suspension that the request ends and makes again has stayed.
+            let time = if self.view.contains(edge) { 0 } else { time };
             let since = self.since(edge).map_or(time, |since| since.min(time));
             self.suspensions.insert(edge, Some(since));
         }

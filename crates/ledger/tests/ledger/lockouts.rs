@@ -82,13 +82,17 @@ fn a_request_is_judged_as_a_whole() {
     apply(&mut ledger, &firms);
     apply(&mut ledger, &[join("cy", DEACTIVATED), suspend(DEACTIVATED)]);
     apply(&mut ledger, &[join("cy", "nights"), join("renamed", DEACTIVATED)]);
-    let cases: [(&[Op], _); 19] = [
+    let cases: [(&[Op], _); 20] = [
         (&[revoke_all("days")], None),
         (&[revoke_all("days"), Op::Resume { subject: "days" }], Some((LiftsLockout, 0))),
         (&[leave("bo", "agency"), leave("pat", "days")], Some((LiftsLockout, 1))),
         (&[revoke_all("firm")], None),
         (&[leave("pat", "days"), join("pat", "new"), suspend("new")], None),
         (&[leave("pat", "days"), Op::Resume { subject: "firm" }], None),
+        (
+            &[leave("pat", "days"), Op::Resume { subject: "firm" }, suspend("firm")],
+            Some((LiftsLockout, 0)),
+        ),
         (&[suspend("agency"), revoke_all("bo")], None),
         (&[join("agency", "firm"), revoke_all("agency"), leave("bo", "agency")], None),
         (&[suspend("agency"), leave("bo", "agency")], Some((LiftsLockout, 1))),
