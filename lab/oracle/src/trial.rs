@@ -16,7 +16,7 @@ use crate::names::StoreName;
 use crate::product::{Product, read};
 use crate::statements::{self, Scene};
 use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
-use crate::world::{Check, Context, Duty, Store, Venue, World};
+use crate::world::{Check, Context, Duty, Venue, World};
 
 /// Early in a day, so that the audit trail's first segment stays open.
 const START_MS: u64 = 1_799_971_200_000 + 3_600_000;
@@ -81,7 +81,7 @@ impl Trial {
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
         self.product.node.now_ms = world.now_ms;
-        if needs_swept_state(step, &world) {
+        if needs_swept_state(step) {
             self.product.node.reclaim(usize::MAX);
         }
         let mut next = world.clone();
@@ -234,13 +234,11 @@ impl Trial {
 }
 
 /// Until the sweep, a kind of tuple counts as having those that have ended. The reference model knows
-/// nothing of that, which shows when a relation is bound and when a store forgets a kind.
-fn needs_swept_state(step: &Step, world: &World) -> bool {
+/// nothing of that, and it shows in a change to a store's models or its binding.
+fn needs_swept_state(step: &Step) -> bool {
     let Step::Write(request) = step else { return false };
-    let mut next = world.clone();
-    next.request(request);
-    let forgets = |(name, store): (_, &Store)| {
-        next.stores.get(name).is_some_and(|it| !it.denying.is_superset(&store.denying))
-    };
-    matches!(request.changes[..], [Change::BindGroups { .. }]) || world.stores.iter().any(forgets)
+    matches!(
+        request.changes[..],
+        [Change::WriteModel(..) | Change::RetireModel(_) | Change::BindGroups { .. }]
+    )
 }
