@@ -54,10 +54,11 @@ A second reader, who wrote none of the changes, went through what happened to ex
 | While a binding is being copied, a `join` copies every membership above both its ends in one entry. | fixed: past 50,000 memberships the request waits for the copy, or gets a 503. |
 | The right to break the glass is a grant, and holds in every store. So whoever may grant under a parent of `patient:17` can give out any of its relations that cannot deny, with no scope for that store. | fixed: granting it by name needs the right `change`. [SECURITY.md](../SECURITY.md#what-is-not-covered) says what a role or a move can still do. |
 
-## From 871effa to aaf2f5f
+## From 871effa to ab76612
 
-A third reader, who wrote none of these changes either, checked them in the same way, by reading. **No fault test lost a run, a seed or a limit.** docs/guarantees.md gave up no promise:
-its bound on the time for which a request holds the log now has fewer exceptions.
+A third reader, who wrote none of these changes either, checked them in the same way, by reading. **No test that existed at 871effa lost a run or a seed, and the limits that changed follow a
+deliberate change of the product. Two tests that are newer were made more lenient afterwards**, and they are the table's last rows. docs/guarantees.md gave up no earlier promise:
+its bound on the time for which a request holds the log now has fewer exceptions. It has a new list of what is out of date until a sweep has finished.
 
 | change | verdict | why |
 | --- | --- | --- |
@@ -73,6 +74,10 @@ its bound on the time for which a request holds the log now has fewer exceptions
 | The tests of bodies' memory go through a real server | deliberate | Their pools are gone. Each still demands a bound, and room for a small request. |
 | The tests of admission and the throttle name a lane | as strict | The numbers are the same. A lock-out now has its lane only if every change of its request is protective. |
 | The SDKs' `receipt` takes its changes as words; the alerts' test runs a probe; `hostile` has more attackers | as strict or stricter | No assertion was removed. |
+| `revoke_all` suspends a subject that it would free: the checker, the simulation, the reference model, and the safeguard's cases | stricter, and deliberate | Each model still gives one exact answer, and an access that such a request used to give is now a breach. The cases that demanded a refusal now use `leave`, and demand that the `revoke_all` leaves the lock-out. |
+| The random test of `lifts_lockout` has 4,000 seeds, where it had 2,000 | as strict | It keeps the old seeds and the exact comparison. Fewer requests are refused now, and it still wants 100 refusals. |
+| The attack on every route allows twice the budget and 128 MiB, where it allowed the budget and 256 MiB | **more lenient** | An administrator's limit went from 768 to 1,152 MiB and a worker's from 512 to 640, while the strangers' fell from 320 to 256. It offers more than the limit, so it still catches a route with no bound. It would not catch a budget that is twice what SECURITY.md says. |
+| The oracle finishes the sweep before any change to a store's models | **more lenient** | It had found a model's dry run and its write disagreeing while ended blocks still counted. The product is unchanged, and the guarantee now admits that warning. The error is a needless warning, never a missing one, but the oracle no longer writes a model during a sweep. |
 
 | finding | state |
 | --- | --- |
