@@ -117,9 +117,12 @@ These 5 are out of its reach:
 
 ## The long run
 
+**The ninth run was clean: all 288,000 histories of seeds 0 to 288,000 agreed**, in parts of 1,000 that each met every kind of change and of statement. It was of the commit
+`oracle: let the sweep catch up before a store's models change`. Its seeds include those that had failed, so it does not show that no other seed can.
+
 Three early attempts were stopped at their failures, which are in the tables above. One more was the reference model's own: it lacked the rule that a tuple whose condition is
 no longer admitted still blocks. The fourth was a release build on a machine whose load was over 150, and was given up after 46 parts of 1,000 seeds had passed and 3 had failed.
-The later runs were of the test profile, on 6 machines of 8 cores, where a history took 55 to 70 ms. Half of their seeds take the way of large removals, which showed no defect.
+The later runs were of the test profile, on 6 machines of 8 cores, where a history took 55 to 70 ms. Half of their seeds take the way of large removals.
 
 | run | seed | what failed | whose mistake, and the fix |
 | --- | --- | --- | --- |
@@ -129,5 +132,8 @@ The later runs were of the test profile, on 6 machines of 8 cores, where a histo
 | 5 and 6 | 5862 | A binding that was as asked was `unchanged`, and the oracle expected a change. | The reference model's. It counted that forgetting as a change of the facts. |
 | 6 | 22651, 35706, 47999, 60800, 67955 | A suspension that its own request resumed was `verified`. | The product's, as told above. |
 | 6 | 81154 | A role was emptied twice in one request, and only the first change was `unchecked`. | The oracle's. It now holds the change that dropped an action to account, and not a later one that dropped nothing. |
+| 7 | 268507 | The safeguard let `leave` free somebody, if the request then resumed the group and suspended it again. | The product's. Such a suspension counts as one that stays. |
+| 8 | 24241, 87499, 107253, 119147, 125359 | A model's dry run warned of blocks that had expired and were not yet swept. The request waited for the sweep, and did not warn. | The oracle compared two states, and now lets the sweep catch up before a store's models change. **The needless warning remains**, and the documents say so. |
 
-Run 5 was of seeds 0 to 14,400, and run 6 of seeds 0 to 100,000, in which a failure ended its part of 100.
+Run 5 was of seeds 0 to 14,400, and run 6 of seeds 0 to 100,000, in which a failure ended its part of 100. Run 7 was of seeds 0 to 300,000, and had that one failure.
+Run 8 was the first to write models while ended facts were unswept, and was stopped at about 140,000.
