@@ -118,7 +118,7 @@ fn write_leaf(leaf: Leaf, frames: &mut FrameWriter<impl Write>) -> Result<(), Wr
     let mut entries = Vec::new();
     node.append_entries(limit, &mut entries);
     let mut words = Vec::new();
-    node::encode(node.shape.relation, 0, &entries, &mut words);
+    node::encode(node.shape.relation(), 0, &entries, &mut words);
     words[0] |= more;
     Ok(frames.put(words)?)
 }

@@ -43,46 +43,65 @@ impl Entry {
     }
 }
 
-/// What a node's first word says.
+/// A node's first word, once it is known to be valid. It stays one word, because a copy of separate
+/// bytes stalls the processor at every seek.
 #[derive(Clone, Copy)]
-pub(crate) struct Shape {
-    pub(crate) relation: Relation,
-    pub(crate) height: u8,
-    count: u8,
-    to_bits: u8,
-    action_bits: u8,
+pub(crate) struct Shape(u64);
+
+/// The bytes of a shape, from the lowest on.
+enum Field {
+    Relation,
+    Height,
+    Count,
+    ToBits,
+    ActionBits,
     /// How many entries have a deadline.
-    deadlines: u8,
+    Deadlines,
 }
 
 impl Shape {
     #[inline]
     pub(crate) fn from_word(word: u64) -> Result<Self, Damaged> {
-        let [relation, height, count, to_bits, action_bits, deadlines, ..] = word.to_le_bytes();
-        let relation = *Relation::ALL.get(usize::from(relation)).ok_or(Damaged)?;
-        let valid = height <= MAX_HEIGHT
+        let [relation, height, count, to_bits, action_bits, ..] = word.to_le_bytes();
+        let valid = usize::from(relation) < Relation::ALL.len()
+            && height <= MAX_HEIGHT
             && (1..=capacity(height)).contains(&usize::from(count))
             && (1..=MAX_ID_BITS).contains(&to_bits)
             && action_bits <= MAX_ID_BITS;
-        let shape = Self { relation, height, count, to_bits, action_bits, deadlines };
-        valid.then_some(shape).ok_or(Damaged)
+        valid.then_some(Self(word)).ok_or(Damaged)
     }
 
+    /// Its two highest bytes are zero.
     pub(crate) fn to_word(self) -> u64 {
-        let Self { relation, height, count, to_bits, action_bits, deadlines } = self;
-        u64::from_le_bytes([relation as u8, height, count, to_bits, action_bits, deadlines, 0, 0])
+        self.0 & u64::MAX >> 16
+    }
+
+    #[inline]
+    fn get(self, field: Field) -> usize {
+        usize::from((self.0 >> (8 * field as u32)) as u8)
+    }
+
+    #[inline]
+    pub(crate) fn relation(self) -> Relation {
+        Relation::ALL[self.get(Field::Relation)]
+    }
+
+    #[inline]
+    pub(crate) fn height(self) -> u8 {
+        self.get(Field::Height) as u8
     }
 
     /// How many words follow the shape.
     #[inline]
     pub(crate) fn payload_words(self) -> usize {
-        self.key_words() + usize::from(self.deadlines > 0) + usize::from(self.deadlines)
+        let deadlines = self.get(Field::Deadlines);
+        self.key_words() + usize::from(deadlines > 0) + deadlines
     }
 
     #[inline]
     fn key_words(self) -> usize {
-        let count = usize::from(self.count);
-        if self.height == 0 { (count * self.key_bits()).div_ceil(64) } else { 2 * count }
+        let count = self.get(Field::Count);
+        if self.height() == 0 { (count * self.key_bits()).div_ceil(64) } else { 2 * count }
     }
 
     /// The first key of a leaf whose payload starts with `word`.
@@ -92,7 +111,7 @@ impl Shape {
 
     /// When the last key ends, of a leaf that has this `payload`.
     pub(crate) fn last_deadline(self, payload: &[u64]) -> Deadline {
-        if self.deadlines < self.count {
+        if self.get(Field::Deadlines) < self.get(Field::Count) {
             return Deadline::NEVER;
         }
         Deadline::at(payload[self.key_words() + 1..].iter().copied().fold(0, u64::max))
@@ -100,14 +119,14 @@ impl Shape {
 
     #[inline]
     fn key_bits(self) -> usize {
-        usize::from(self.to_bits + self.action_bits)
+        self.get(Field::ToBits) + self.get(Field::ActionBits)
     }
 
     /// The key in the lowest bits of `bits`.
     #[inline]
     fn unpack(self, bits: u64) -> Key {
-        let action = bits & ((1 << self.action_bits) - 1);
-        let to = (bits >> self.action_bits) & ((1 << self.to_bits) - 1);
+        let action = bits & ((1 << self.get(Field::ActionBits)) - 1);
+        let to = (bits >> self.get(Field::ActionBits)) & ((1 << self.get(Field::ToBits)) - 1);
         Key(to << 32 | action)
     }
 }
@@ -129,13 +148,13 @@ impl<'a> Node<'a> {
 
     #[inline]
     pub(crate) fn len(self) -> usize {
-        usize::from(self.shape.count)
+        self.shape.get(Field::Count)
     }
 
     /// The key of entry `nth`, which must be below `len`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn key(self, nth: usize) -> Key {
-        if self.shape.height > 0 {
+        if self.shape.height() > 0 {
             return Key(self.payload[2 * nth].get());
         }
         let bit = nth * self.shape.key_bits();
@@ -144,15 +163,15 @@ impl<'a> Node<'a> {
         self.shape.unpack(((u128::from(high) << 64 | u128::from(low)) >> (bit % 64)) as u64)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn entry(self, nth: usize) -> Entry {
-        let child = if self.shape.height > 0 { self.payload[2 * nth + 1].get() } else { 0 };
+        let child = if self.shape.height() > 0 { self.payload[2 * nth + 1].get() } else { 0 };
         Entry { key: self.key(nth), child: child as Address, deadline: self.deadline(nth) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn deadline(self, nth: usize) -> Deadline {
-        if self.shape.deadlines == 0 {
+        if self.shape.get(Field::Deadlines) == 0 {
             return Deadline::NEVER;
         }
         let words = &self.payload[self.shape.key_words()..];
@@ -167,7 +186,7 @@ impl<'a> Node<'a> {
     /// Appends every entry, ending no later than `limit`. Applying a burst spends its time here, so
     /// a leaf's keys come first, and then only the deadlines that it has.
     pub(crate) fn append_entries(self, limit: Deadline, out: &mut Vec<Entry>) {
-        if self.shape.height > 0 {
+        if self.shape.height() > 0 {
             return out.extend((0..self.len()).map(|nth| self.entry(nth).until(limit)));
         }
         let first = out.len();
@@ -185,7 +204,7 @@ impl<'a> Node<'a> {
     }
 
     /// How many keys come before the first that fails `is_before`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn partition_point(self, is_before: impl Fn(Key) -> bool) -> usize {
         let (mut base, mut size) = (0, self.len());
         while size > 1 {
@@ -214,7 +233,8 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
     let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
     let (to_bits, action_bits) = (bits(used.to()).max(1), bits(used.action()));
     let count = entries.len() as u8;
-    let shape = Shape { relation, height, count, to_bits, action_bits, deadlines };
+    let bytes = [relation as u8, height, count, to_bits, action_bits, deadlines, 0, 0];
+    let shape = Shape(u64::from_le_bytes(bytes));
     out.push(shape.to_word());
     if height > 0 {
         out.extend(entries.iter().flat_map(|entry| [entry.key.0, u64::from(entry.child)]));
@@ -231,7 +251,8 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
 fn pack_keys(shape: Shape, entries: &[Entry], out: &mut Vec<u64>) {
     let (mut word, mut filled) = (0, 0);
     for Entry { key, .. } in entries {
-        let packed = u64::from(key.to().0) << shape.action_bits | u64::from(key.action().0);
+        let packed =
+            u64::from(key.to().0) << shape.get(Field::ActionBits) | u64::from(key.action().0);
         word |= packed << filled;
         filled += shape.key_bits();
         if filled >= 64 {

@@ -19,7 +19,7 @@ use crate::region::{Address, Region};
 pub(crate) fn child(region: &Region, at: Address, above: u8) -> Result<Node<'_>, Damaged> {
     let node = Node::split_off(&mut block::read(region, at, Kind::Node)?)?;
     // Heights fall on the way down, so no descent can loop.
-    if node.shape.height + 1 == above { Ok(node) } else { Err(Damaged) }
+    if node.shape.height() + 1 == above { Ok(node) } else { Err(Damaged) }
 }
 
 /// A leaf, and what the path to it says.
@@ -34,10 +34,10 @@ pub(crate) struct Leaf<'a> {
 
 impl<'a> Leaf<'a> {
     /// The leaf in which `key` belongs.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of(region: &'a Region, root: Node<'a>, key: Key) -> Result<Self, Damaged> {
         let mut leaf = Self { node: root, limit: Deadline::NEVER, following: None };
-        while leaf.node.shape.height > 0 {
+        while leaf.node.shape.height() > 0 {
             let branch = leaf.node;
             let nth = branch.partition_point(|first| first <= key).saturating_sub(1);
             if nth + 1 < branch.len() {
@@ -45,7 +45,7 @@ impl<'a> Leaf<'a> {
             }
             let entry = branch.entry(nth);
             leaf.limit = leaf.limit.min(entry.deadline);
-            leaf.node = child(region, entry.child, branch.shape.height)?;
+            leaf.node = child(region, entry.child, branch.shape.height())?;
         }
         // Keys rise from leaf to leaf, so no scan can loop.
         if leaf.following.is_some_and(|next| next <= key) { Err(Damaged) } else { Ok(leaf) }
@@ -53,6 +53,7 @@ impl<'a> Leaf<'a> {
 }
 
 /// The keys of a set in ascending order, from a given one on.
+#[derive(Clone)]
 pub(crate) struct Keys<'a> {
     state: State<'a>,
     root: Node<'a>,
@@ -69,16 +70,21 @@ impl<'a> Keys<'a> {
     }
 
     /// The next key that has not ended. Only one that has a deadline pays for a look at the clock.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn next(&mut self) -> Result<Option<Key>, Damaged> {
-        match self.next_stored()? {
-            Some(entry) if entry.deadline != Deadline::NEVER => self.pass_ended(entry),
-            entry => Ok(entry.map(|entry| entry.key)),
+        let Some(entry) = self.next_stored()? else { return Ok(None) };
+        if entry.deadline == Deadline::NEVER {
+            return Ok(Some(entry.key));
         }
+        // Lending the cursor itself would force it out of the registers, in every seek.
+        let mut copy = self.clone();
+        let key = copy.pass_ended(entry);
+        *self = copy;
+        key
     }
 
     /// The next key, whether it has ended or not.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn next_stored(&mut self) -> Result<Option<Entry>, Damaged> {
         if self.nth == self.leaf.node.len() {
             let Some(first) = self.leaf.following else { return Ok(None) };
@@ -118,11 +124,11 @@ fn first_live(
     let start = node.partition_point(|key| key <= first).saturating_sub(1);
     let onward = (start..node.len()).map(|nth| node.entry(nth));
     let mut live = onward.filter(|entry| entry.deadline.is_after(clock));
-    if node.shape.height == 0 {
+    if node.shape.height() == 0 {
         return Ok(live.map(|entry| entry.key).find(|&key| key >= first));
     }
     let search = |entry: Entry| {
-        first_live(region, child(region, entry.child, node.shape.height)?, first, clock)
+        first_live(region, child(region, entry.child, node.shape.height())?, first, clock)
     };
     // The live keys of one child may all come before `first`, but not those of the next.
     match live.next().map(search).transpose()?.flatten() {

@@ -115,10 +115,11 @@ impl<'a> Source for State<'a> {
     fn plan_keys(&self, (id, record): (Id, Stored<'a>), nth: u32) -> Result<[Edge; 2], Damaged> {
         let root = record.0.set(Relation::Plan)?.ok_or(Damaged)?;
         let place = (nth * plan::EDGES_PER_ENTRY) as usize;
-        if root.shape.height > 0 || place + 1 >= root.len() {
+        if root.shape.height() > 0 || place + 1 >= root.len() {
             return plan::search(self, (id, record), nth);
         }
-        Ok([place, place + 1].map(|it| Edge::with_key(Relation::Plan, id, root.key(it))))
+        let edge = |key| Edge::with_key(Relation::Plan, id, key);
+        Ok([edge(root.key(place)), edge(root.key(place + 1))])
     }
 
     #[inline]

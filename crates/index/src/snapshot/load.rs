@@ -134,7 +134,7 @@ impl<R: Read> Loader<'_, R> {
         loop {
             let (shape, more) = self.read_leaf()?;
             if !more && leaves.is_empty() {
-                return Ok(shape.relation);
+                return Ok(shape.relation());
             }
             let leaf = &self.body[start..];
             let child = self.batch.heap.put(self.batch.region, Kind::Node, leaf)?;
@@ -143,8 +143,9 @@ impl<R: Read> Loader<'_, R> {
             self.body.truncate(start);
             if !more {
                 let (batch, levels) = (&mut self.batch, &mut Levels::default());
-                Tree { batch, levels, relation: shape.relation }.build(&leaves, &mut self.body)?;
-                return Ok(shape.relation);
+                Tree { batch, levels, relation: shape.relation() }
+                    .build(&leaves, &mut self.body)?;
+                return Ok(shape.relation());
             }
         }
     }
@@ -152,7 +153,7 @@ impl<R: Read> Loader<'_, R> {
     /// Appends a leaf to the record, and says whether its set has another.
     fn read_leaf(&mut self) -> Result<(Shape, bool), WriteError> {
         let word = self.frames.word()?;
-        let shape = Shape::from_word(word).ok().filter(|shape| shape.height == 0);
+        let shape = Shape::from_word(word).ok().filter(|shape| shape.height() == 0);
         let shape = shape.ok_or_else(malformed)?;
         let payload = self.frames.take(shape.payload_words())?;
         self.body.push(shape.to_word());

@@ -111,8 +111,8 @@ impl<'b> Rewriter<'_, 'b, '_> {
         for changes in changes.chunk_by(|a, b| a.part == b.part) {
             let Part::Set(relation) = changes[0].part else { return Err(WriteError::BadDelta) };
             let mut root = None;
-            while let Some(set) = next.filter(|set| set.shape.relation <= relation) {
-                if set.shape.relation == relation {
+            while let Some(set) = next.filter(|set| set.shape.relation() <= relation) {
+                if set.shape.relation() == relation {
                     root = Some(set);
                 } else {
                     set.copy_to(self.body);

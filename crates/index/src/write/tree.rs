@@ -56,7 +56,7 @@ impl<'b> Tree<'_, 'b> {
             Some(root) => self.pour(root, limit, changes)?,
             None => edit(self.levels.at(0), 0, changes),
         }
-        self.finish(root.map_or(0, |root| root.shape.height), out)
+        self.finish(root.map_or(0, |root| root.shape.height()), out)
     }
 
     /// Builds a set over leaves that are already in the region, and appends its root.
@@ -73,7 +73,7 @@ impl<'b> Tree<'_, 'b> {
         limit: Deadline,
         mut changes: &[Change],
     ) -> Result<(), WriteError> {
-        let height = node.shape.height;
+        let height = node.shape.height();
         let Some(below) = height.checked_sub(1) else {
             let loose = self.levels.at(0);
             let first = loose.len();
