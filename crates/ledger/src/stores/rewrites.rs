@@ -12,6 +12,8 @@ use crate::{Hazard, Ledger, Op};
 /// where an import cuts its file into requests.
 pub(super) struct Rewrites<'a> {
     ledger: &'a Ledger,
+    /// A request that only deletes has nothing to follow, and its burst should not pay for it.
+    has_writes: bool,
     /// Whether any write is to leave an existing tuple as it is.
     has_keeps: bool,
     /// What the request has made of each tuple so far, by its label, its user and its object.
@@ -29,13 +31,15 @@ impl<'a> Rewrites<'a> {
     pub(super) fn new(ledger: &'a Ledger, changes: &[Op<'_>]) -> Self {
         let keeps =
             |op: &Op<'_>| matches!(op, Op::WriteTuple { old_condition: OldCondition::Keep, .. });
-        Self { ledger, has_keeps: changes.iter().any(keeps), earlier: HashMap::default() }
+        let has_writes = changes.iter().any(|op| matches!(op, Op::WriteTuple { .. }));
+        let has_keeps = changes.iter().any(keeps);
+        Self { ledger, has_writes, has_keeps, earlier: HashMap::default() }
     }
 
     /// Takes the request's next change to a tuple.
     pub(super) fn judge(&mut self, op: &Op<'a>) -> Result<(), Hazard> {
         let Ledger { stores, index, .. } = self.ledger;
-        let Some(key) = op.tuple() else { return Ok(()) };
+        let Some(key) = op.tuple().filter(|_| self.has_writes) else { return Ok(()) };
         let matters = |it: &Home| self.has_keeps || stores.labels[&it.label.0].has_conditions;
         let Some(home) = stores.home(index.view(), key).filter(matters) else { return Ok(()) };
         let place = (home.label, key.user, key.object);
