@@ -60,6 +60,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | [Safeguards](safeguards.md) | How is a typo, or tidying up, kept from undoing a lock-out? |
 | [Relations](relations.md) | How do OpenFGA's models run on the same shared memory, with no new format? |
 | [Linear checks](linear-checks.md) | How is a check kept from failing because of a cycle, a condition or a crowd that somebody else wrote? |
+| [The cost of a seek](seeks.md) | Why did checks and bursts get slower, when they took no more instructions? |
 | [Tombstones](tombstones.md) | How does removing a person give no access, and leave none? |
 | [OpenFGA's API](openfga.md) | How are clients that retry without an id kept from undoing a revocation, and how is a list made? |
 | [Lists that cover stores](lists-cover-stores.md) | How does a list say "no access" only when that is true, at a bounded cost? |
