@@ -23,8 +23,8 @@ const STRANGERS_BYTES: usize = 64 * MIB;
 const ADMINISTRATOR_BYTES: usize = 512 * MIB;
 const WORKER_BYTES: usize = 256 * MIB;
 
-/// For the work in progress.
-const SLACK_BYTES: usize = 128 * MIB;
+/// For what the allocator keeps, and for the work in progress.
+const SLACK_BYTES: usize = 256 * MIB;
 
 /// More than flow control lets through unread, and less than any route's limit.
 static BODY: [u8; 3 * MIB] = [b' '; 3 * MIB];
@@ -75,8 +75,7 @@ impl<'a> Target<'a> {
 
         let grown = peak_bytes(self.process) - self.bytes_at_rest;
         eprintln!("with bodies, it has grown by {} MiB after {:?}", grown / MIB, began.elapsed());
-        // The allocator may not have given back yet what the attack before had taken.
-        assert!(grown <= 2 * budget + SLACK_BYTES, "the server has grown by {} MiB", grown / MIB);
+        assert!(grown <= budget + SLACK_BYTES, "the server has grown by {} MiB", grown / MIB);
     }
 
     /// Asks every route, and then the one with the longest reply. Returns the bytes that wait.
@@ -102,7 +101,7 @@ impl<'a> Target<'a> {
     async fn leave_bodies_unfinished(&self, hoarder: &mut Hoarder, budget: usize) {
         let mut routes = self.routes.clone();
         let mut offered = 0;
-        while offered < 3 * (budget + SLACK_BYTES) {
+        while offered < 2 * (budget + SLACK_BYTES) {
             let mut reading = Vec::new();
             for route in routes {
                 let body = Bytes::from_static(&BODY);
