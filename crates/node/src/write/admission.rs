@@ -83,6 +83,9 @@ pub(crate) struct Admission {
     small: Lane,
     large: Lane,
     throttle: Arc<Throttle>,
+    /// A large request fills a window alone. If emergencies shared that window, they would wait for
+    /// it to empty, and then race the next large request for it, again and again.
+    emergency_throttle: Arc<Throttle>,
 }
 
 struct Lane {
@@ -100,10 +103,12 @@ impl Default for Lane {
 }
 
 impl Admission {
-    /// Admission control whose throttle follows the fleet, on `runtime`.
+    /// Admission control whose throttles follow the fleet, on `runtime`.
     pub(crate) fn start(runtime: &Handle, leases: &Leases, feed: Arc<Feed>) -> Self {
         let admission = Self::default();
-        runtime.spawn(Arc::clone(&admission.throttle).follow(leases.watch_fleet_lag(), feed));
+        for throttle in [&admission.throttle, &admission.emergency_throttle] {
+            runtime.spawn(Arc::clone(throttle).follow(leases.watch_fleet_lag(), Arc::clone(&feed)));
+        }
         admission
     }
 
@@ -117,6 +122,8 @@ impl Admission {
             Purpose::Revocation => &self.revocations,
             Purpose::Ordinary => &self.small,
         };
+        let is_emergency = demand.purpose == Purpose::Emergency && size <= SMALL_REQUEST;
+        let throttle = if is_emergency { &self.emergency_throttle } else { &self.throttle };
         let share = if demand.is_open_ended { QUOTA } else { size.max(LEAST_WEIGHT) };
         let weight = (size + size * caches / CACHES_PER_DOUBLING).clamp(LEAST_WEIGHT, CAPACITY);
         let acquire = async {
@@ -126,7 +133,7 @@ impl Admission {
                 None => None,
             };
             let capacity = lane.capacity.clone().acquire_many_owned(weight as u32).await.ok()?;
-            let slot = self.throttle.enter(demand.changes, &lane.line).await;
+            let slot = throttle.enter(demand.changes, &lane.line).await;
             Some(Permit { capacity, quota, slot })
         };
         timeout(TIMEOUT, acquire).await.ok()?
@@ -135,6 +142,8 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use inforce_protocol::policy::FleetLag;
+
     use super::*;
 
     fn demand(purpose: Purpose, changes: usize) -> Demand {
@@ -172,6 +181,17 @@ mod tests {
             held.push(fill(&admission, &demand, 0).await);
         }
         assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [2, 6_250, 6_250, 6_250]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn while_the_fleet_lags_only_other_lock_outs_slow_a_lock_out() {
+        let admission = Admission::default();
+        let lag = FleetLag { behind: Duration::from_secs(1), ..FleetLag::default() };
+        admission.throttle.observe(lag, false);
+        admission.emergency_throttle.observe(lag, false);
+        let large = fill(&admission, &demand(Purpose::Emergency, MAX_CHANGES), 0).await;
+        let small = fill(&admission, &demand(Purpose::Emergency, 1), 0).await;
+        assert_eq!([large.len(), small.len()], [1, 100]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -32,8 +32,12 @@ impl Throttle {
     ) {
         while lag.changed().await.is_ok() {
             let (lag, burst) = (*lag.borrow_and_update(), feed.is_in_burst());
-            self.window.send_modify(|window| window.observe(clock::now(), lag, burst));
+            self.observe(lag, burst);
         }
+    }
+
+    pub(super) fn observe(&self, lag: FleetLag, burst: bool) {
+        self.window.send_modify(|window| window.observe(clock::now(), lag, burst));
     }
 
     /// Waits in `line` until there is room for this many `changes`. An open window needs no slot, and nor
