@@ -63,7 +63,7 @@ impl inforce_log::Machine for Machine {
         self.follow_version(&state)?;
         let position = state.ledger.position();
         // First, so that a change of rights counts here by the time that it is in force here.
-        self.rights.send_modify(|rights| {
+        self.rights.update(|rights| {
             (rights.applied, rights.administrators) = (position, state.administrators.clone());
             rights.accounts = state.accounts.clone();
             rights.size = state.size();
@@ -107,7 +107,7 @@ impl inforce_log::Machine for Machine {
         let mut state = self.state.lock();
         *state = restored;
         self.revocations.add(&state.head.membership.revoked);
-        self.rights.send_replace(state.applied_rights());
+        self.rights.update(|rights| *rights = state.applied_rights());
         self.stamper.expect(trail.unstamped());
         self.trail_writer.replace(trail);
         self.leases.advance(&state.head, &state.rosters);

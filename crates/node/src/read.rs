@@ -34,8 +34,8 @@ pub(crate) struct StateReader {
 impl StateReader {
     /// The administrators as this node has applied them so far, and the position that is.
     pub(crate) fn administrators(&self) -> (Position, Arc<Administrators>) {
-        let rights = self.rights.borrow();
-        (rights.applied, rights.administrators.clone())
+        let rights = self.rights.get();
+        (rights.applied, rights.administrators)
     }
 
     /// Returns once the rights include every change acknowledged before the call.
@@ -60,9 +60,8 @@ impl StateReader {
 
     /// Waits until this node has applied `position`.
     pub(crate) async fn apply_through(&self, position: Position) -> Result<(), WriteError> {
-        let mut rights = self.rights.subscribe();
-        let caught_up = timeout(APPLY_TIMEOUT, rights.wait_for(|it| it.applied >= position));
-        caught_up.await.map(drop).map_err(|_| WriteError::NotInForce(position))
+        let caught_up = timeout(APPLY_TIMEOUT, self.rights.wait_for(position));
+        caught_up.await.map_err(|_| WriteError::NotInForce(position))
     }
 
     /// The grants at one position, which is in force and includes every write acknowledged before

@@ -10,6 +10,7 @@ pub(crate) mod enrolments;
 mod execute;
 pub(crate) mod mode;
 pub(crate) mod provision;
+mod shared_rights;
 mod skip;
 pub(crate) mod snapshot;
 
@@ -20,10 +21,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::StateSize;
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
-use inforce_ledger::{Ledger, Pin, Suspensions};
+use inforce_ledger::{Ledger, Pin};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
     Author, CertificateId, Head, Membership, NodeAddress, NodeName, Position, Roster, Rosters,
@@ -32,12 +32,12 @@ use inforce_protocol::{
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use self::accounts::Accounts;
 use self::capacity::Ceiling;
 use self::enrolments::Enrolments;
 use self::mode::Mode;
+pub(crate) use self::shared_rights::{AppliedRights, SharedRights};
 use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -78,19 +78,6 @@ impl Consequences {
         })
     }
 }
-
-/// All that an administrator's rights and allowances depend on, at the last position applied.
-#[derive(Clone)]
-pub(crate) struct AppliedRights {
-    pub(crate) applied: Position,
-    pub(crate) administrators: Arc<Administrators>,
-    pub(crate) suspensions: Suspensions,
-    pub(crate) accounts: Accounts,
-    pub(crate) size: StateSize,
-}
-
-/// Where requests can be judged without waiting for the state.
-pub(crate) type SharedRights = watch::Sender<AppliedRights>;
 
 /// Locked for as long as a batch takes to apply, so never lock it on an async thread.
 pub(crate) type SharedState = Arc<Mutex<State>>;

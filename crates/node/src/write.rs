@@ -287,7 +287,7 @@ impl Writer {
         let Some(sender) = decoded.and_then(|(it, rest)| it.sender(rest)) else { return Ok(()) };
         let now_ms = self.leases.wall_clock.unix_ms();
         let is_protective = proposal.demand.purpose != Purpose::Ordinary;
-        let may_log = self.rights.borrow().may_log(&sender, is_protective, now_ms);
+        let may_log = self.rights.get().may_log(&sender, is_protective, now_ms);
         may_log.then_some(()).ok_or(WriteError::Overdrawn)
     }
 

@@ -55,8 +55,7 @@ pub(super) async fn log(
     }
     api.metrics.archived(&end);
     let (reader, after) = (&api.node.reader, end.after);
-    let mut applied = reader.rights.subscribe();
-    if timeout(HEARTBEAT, applied.wait_for(|it| it.applied > after)).await.is_err() {
+    if timeout(HEARTBEAT, reader.rights.wait_for(after.next())).await.is_err() {
         reader.refresh_rights().await.map_err(unavailable)?;
     }
     let history = with_state(reader.state.clone(), |state| state.head.history.clone()).await;

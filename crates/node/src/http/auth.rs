@@ -153,8 +153,7 @@ impl Api {
 
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        let AppliedRights { administrators, suspensions, .. } =
-            self.node.reader.rights.borrow().clone();
+        let AppliedRights { administrators, suspensions, .. } = self.node.reader.rights.get();
         let (now_ms, locked_out) =
             (self.leases.wall_clock.unix_ms(), &|it: &str| suspensions.lock_out(it));
         administrators.admit(actor, need, Context { now_ms, locked_out }).cloned()

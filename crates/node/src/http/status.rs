@@ -25,9 +25,7 @@ impl Api {
         let membership = self.leases.membership();
         let excuse = self.advice_to_excuse(&log, &membership.roster);
         let emptied = emptied(self.node.name(), &log);
-        // In the literal below its read lock would be held to the end, and `administrators` takes
-        // that lock again: a writer that came in between would deadlock the node.
-        let size = self.node.reader.rights.borrow().size;
+        let rights = self.node.reader.rights.get();
         let (state, waiting_for) = match log.phase {
             Phase::Running => (self.state_of(&self.node.name()), Vec::new()),
             Phase::WaitingFor(nodes) | Phase::RulingOutLeader(nodes) => {
@@ -70,10 +68,10 @@ impl Api {
                 .map(delay)
                 .collect(),
             version: self.node.credentials.cluster_version(),
-            size: Some(size),
+            size: Some(rights.size),
             upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
             token_warnings: self.token_expiry.warnings(
-                &self.node.reader.administrators().1,
+                &rights.administrators,
                 inforce_api::time(self.leases.wall_clock.unix_ms()),
             ),
         }

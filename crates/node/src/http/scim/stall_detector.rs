@@ -66,7 +66,7 @@ impl StallDetector {
 impl Tick {
     fn now(rights: &SharedRights) -> Self {
         // The position first, so that a pause in between makes it too old, and never too new.
-        let applied = rights.borrow().applied;
+        let applied = rights.get().applied;
         Self { applied, at: Instant::now() }
     }
 

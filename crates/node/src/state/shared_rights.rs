@@ -1,0 +1,47 @@
+//! The rights as this node has applied them, so that requests are judged without waiting for the state.
+
+use std::sync::Arc;
+
+use inforce_api::StateSize;
+use inforce_ledger::Suspensions;
+use inforce_protocol::Position;
+use inforce_rights::Administrators;
+use tokio::sync::watch;
+
+use super::accounts::Accounts;
+
+/// All that an administrator's rights and allowances depend on, at the last position applied.
+/// Clones are cheap.
+#[derive(Clone)]
+pub(crate) struct AppliedRights {
+    pub(crate) applied: Position,
+    pub(crate) administrators: Arc<Administrators>,
+    pub(crate) suspensions: Suspensions,
+    pub(crate) accounts: Accounts,
+    pub(crate) size: StateSize,
+}
+
+/// Hands out copies, and never a guard. A reader that held one while it read again would deadlock
+/// the node if the state machine asked to write in between.
+#[derive(Clone)]
+pub(crate) struct SharedRights(watch::Sender<AppliedRights>);
+
+impl SharedRights {
+    pub(crate) fn new(rights: AppliedRights) -> Self {
+        Self(watch::Sender::new(rights))
+    }
+
+    pub(crate) fn get(&self) -> AppliedRights {
+        self.0.borrow().clone()
+    }
+
+    pub(crate) fn update(&self, change: impl FnOnce(&mut AppliedRights)) {
+        self.0.send_modify(change);
+    }
+
+    /// Returns once this node has applied `position`.
+    pub(crate) async fn wait_for(&self, position: Position) {
+        let mut rights = self.0.subscribe();
+        rights.wait_for(|it| it.applied >= position).await.expect("this holds the sender");
+    }
+}
