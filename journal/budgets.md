@@ -47,7 +47,7 @@ Debug builds, on 32 cores with a load average of 100 to 160, so times are rough.
 | a dismissed auditor's exports | read to the end, and `backup` fails | 0 of 12 end, and `backup` succeeds |
 
 In another trial, an administrator sent requests of 250,000 changes back to back on 6 connections, and one alone took 4 s. Another's suspensions waited for a median of 4.9 s without
-the leader's window (5 samples), and 1.6 s with it (9 samples). **The longest wait hardly moved**, from 8.0 to 7.5 s, and we have not found out why. As many large requests applied: 24 and 23.
+the leader's window (5 samples), and 1.6 s with it (9 samples). **The longest wait hardly moved**, from 8.0 to 7.5 s. [Release builds did not repeat that](#a-lock-out-behind-large-requests). As many large requests applied: 24 and 23.
 
 `inforce-lab bench steady burst-singles hostile --servers 4 --workers 1 --grants 100000 --checks 2000`, for 6 or 10 s. The load on the machine moved these more than the change did.
 
@@ -58,3 +58,56 @@ the leader's window (5 samples), and 1.6 s with it (9 samples). **The longest wa
 | `hostile`, with 3 hoarders at each node: wait p50 and p99 | not run | 24 and 85 ms, then 10 and 142 ms (`steady` in that run: 11 and 53). No check was refused |
 
 The `impostor` of [admission control](admission-control.md#a-budget-for-each-name) is not of this class. It holds no memory and sends no request: it takes a lease with a stolen certificate and stalls, as an honest server may. It still holds the p99 at 859 ms.
+
+## Measured with release builds
+
+These are of 79d9c92, on 32 cores that were shared with compilers and other clusters. The machine was never idle.
+
+### A lock-out behind large requests
+
+With 3 nodes and 2 agents, one administrator sent requests of 250,000 changes back to back on 6 connections, for 10 s. Another sent suspensions to all 3 nodes at once, so the samples come in threes.
+Every suspension succeeded, and the leader never changed. The last two runs had the quietest machine, with a load average of 21 and 25. Times are in seconds.
+
+| the sender has | the large requests | 250,000 new grants alone | suspensions | median | longest |
+| --- | --- | --- | --- | --- | --- |
+| `change` | repeat the same grants | 1.5 | 95 | 0.15 | 0.6 |
+| `change` | grant and revoke in turn | 1.5 | 24 | 1.1 | 2.2 |
+| `change` | only revoke | 1.2 | 27 | 0.7 | 2.3 |
+| a scope | grant and revoke in turn | 1.9 | 27 | 1.0 | 2.5 |
+| a scope | only revoke | 1.8 | 27 | 0.9 | 1.5 |
+| `change` | grant and revoke in turn | 1.2 | 37 | 0.7 | 1.6 |
+| a scope | grant and revoke in turn | 1.3 | 29 | 1.1 | 1.4 |
+
+So the longest wait is about 1 s more than one large request takes alone, or less. **It is not under 1 s**, even against a sender who has only a scope. The 7.5 s of the debug build did not recur, and its cause is still unknown.
+
+Reading for that cause found another way to wait. While the fleet lags, a large request fills [the write window](overload.md#slowing-the-writers) alone. A lock-out had a line of its own, but had to wait for the window
+to empty, and then raced the next large request for it. Lock-outs now have their own window, so that a flood of them is still slowed. A unit test shows the case. The figures above are from before that change.
+
+### What budgets cost
+
+Three alternating runs of each build, with 3 nodes and 2 agents, at a load average of 70 to 100. Other work moved the elapsed times by a factor of 3, so **only the CPU times can be compared**. They show no difference beyond their scatter.
+
+| | a6aca4c | 79d9c92 |
+| --- | --- | --- |
+| `inforce import` of 2 million grants, s | 5.7, 8.4, 5.6 | 9.7, 3.1, 8.8 |
+| the nodes' CPU time for it, s | 19.6, 18.8, 19.5 | 19.4, 19.8, 20.6 |
+| `POST /v1/check` at an agent, on 1 connection: p50, µs | 176, 65, 76 | 75, 177, 68 |
+| the same on 16 connections: checks a second | 6,867, 5,100, 3,670 | 4,797, 4,855, 3,800 |
+| and the agent's CPU time for each, µs | 38, 32, 42 | 31, 42, 42 |
+
+### The hostile benchmark misses its target
+
+The target is a p99 within twice that of `steady`, and no refusal on a healthy server. This is `inforce-lab bench steady hostile --servers 20 --grants 100000 --seconds 10`.
+Each build ran its own attackers, so only 79d9c92 met the hoarders. Seeds 1 to 3 alternated between the builds. Waits are in ms, and misses are in bold.
+
+| seed | a6aca4c: p99 of `steady`, `hostile` | its longest | 79d9c92: p99 of `steady`, `hostile` | its longest |
+| --- | --- | --- | --- | --- |
+| 1 | 43, 43 | 75 | 7.5, **75** | 173 |
+| 2 | 8.2, **42** | 82 | 52, 46 | 128 |
+| 3 | 25, 25 | 40 | 11, 16 | 31 |
+| 4 | | | 5.8, **36** | 134 |
+| 5 | | | 11.5, **71** | 166 |
+
+No check was refused, stale or wrong in any run. But **the p99 missed in 3 runs of 5**, and where `steady` is over 20 ms, a pass says more about the machine than about the attack.
+In those 3 runs, the longest wait is 100 ms over the p99, as it would be if all writes had stalled once, for 130 to 170 ms. We have not found out what stalls them. In the first run, the hoarders took the 3 nodes from 239 to 1,440 MiB in all.
+Three more runs of `hostile` alone, meant to catch the stall, had p99s of 51, 28 and 20 ms, and longest waits of 121, 49 and 41 ms.

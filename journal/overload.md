@@ -89,7 +89,7 @@ Earlier builds have both started and failed to, and we did not run one beside th
 ## Slowing the writers
 
 Once the fleet trails the log by 500 ms, a node lets only 100 changes be on their way to it, and the other writes wait in order of arrival, before they are committed.
-The window grows the faster the less the fleet lags, so a backlog is never released into a full link. Suspensions have a line of their own. A write that has waited
+The window grows the faster the less the fleet lags, so a backlog is never released into a full link. Lock-outs have [a window of their own](budgets.md#a-lock-out-behind-large-requests). A write that has waited
 for 5 s is turned away, `not_applied`. The lag of a large request does not count, so **bursts are not slowed, and can still swamp a starved link**.
 
 These runs were **at small size**: 45 agents with 1 worker each, a development build and a busy machine, in turns. At that size Raft's own traffic would fill a node's link first,
