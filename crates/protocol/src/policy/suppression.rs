@@ -269,24 +269,33 @@ impl Suppression {
             let (heard_at, outage) = (record.heard_at(), OUTAGE.at(watched.scale));
             if !may_judge {
                 watched.spells.excuse();
-            } else if now.since(heard_at) >= outage && last_heard.since(heard_at) > outage / 2 {
-                self.charge_silence(now, record, watched);
+            } else if now.since(heard_at) >= outage
+                && last_heard.since(heard_at) > outage / 2
+                && let Some(silence) = self.charge_silence(now, record, watched)
+            {
+                // Whether a pause passes for a silence depends on the scale, which shrinks as the
+                // server's credit does. So a silence counts among the cache's pauses as well.
+                watched.penalty.charge_pause(now, silence);
             }
         }
     }
 
     /// Charges a cache's server for the present silence, once, if writes have had to wait for it.
-    fn charge_silence(&mut self, now: Moment, record: &Record, watched: &mut Watched) {
+    /// Returns what was charged.
+    fn charge_silence(
+        &mut self,
+        now: Moment,
+        record: &Record,
+        watched: &mut Watched,
+    ) -> Option<Outage> {
         let scale = watched.scale;
-        if self.progress.behind_peers(now, record.applied()) > TOLERATED_LAG.at(scale)
-            && let Some(began) = watched.spells.take_silence(now)
-        {
-            let outage = Outage { began, lasted: now.since(began), scale };
-            self.servers.charge(now, watched.server, outage);
-            // Whether a pause passes for a silence depends on the scale, which shrinks as the
-            // server's credit does. So the silence counts among the cache's pauses as well.
-            watched.penalty.charge_pause(now, outage);
+        if self.progress.behind_peers(now, record.applied()) <= TOLERATED_LAG.at(scale) {
+            return None;
         }
+        let began = watched.spells.take_silence(now)?;
+        let outage = Outage { began, lasted: now.since(began), scale };
+        self.servers.charge(now, watched.server, outage);
+        Some(outage)
     }
 }
 
