@@ -256,3 +256,16 @@ tests:
       - expr: *tokens
         eval_time: 26h1m
         exp_samples: [{labels: '{alertname="InforceTokenExpired"}', value: 1}]
+
+  - name: the state grows past three quarters of its ceiling
+    interval: 1m
+    input_series:
+      - {series: inforce_state_bytes, values: 74x9 75x10}
+      - {series: inforce_state_ceiling_bytes, values: 100x20}
+    promql_expr_test:
+      - expr: &filling count(ALERTS{alertname="InforceStateFillingUp", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *filling
+        eval_time: 12m
+        exp_samples: [{value: 1}]
