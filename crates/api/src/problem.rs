@@ -98,7 +98,7 @@ impl ProblemKind {
             Self::Overloaded => (429, "Too many requests"),
             Self::Internal => (500, "Internal error"),
             Self::Unavailable => (503, "Unavailable"),
-            Self::NoRoom => (507, "No room"),
+            Self::NoRoom => (409, "No room"),
             Self::NotCurrent => (503, "Check refused"),
         }
     }

@@ -32,7 +32,7 @@ impl StateSize {
 pub struct CeilingRequest {
     /// The idempotency key. A repeat applies nothing, so a late retry cannot undo a later ceiling.
     pub id: RequestId,
-    /// The ceiling.
+    /// The ceiling, which is at least 1 MB.
     pub bytes: u64,
     /// Kept in the audit trail.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -110,12 +110,9 @@ pub enum Refusal {
     /// They may break the glass, but that would not give them the access.
     #[error("the glass was not broken, and nothing changed: {0}")]
     OpensNothing(String),
-    /// The state or the list of revoked certificates is full.
+    /// The state or the list of revoked certificates is full, or their share of it is used up.
     #[error("{0}")]
     NoRoom(String),
-    /// Their share of one of those is used up. Others are not affected.
-    #[error("{0}")]
-    ShareUsed(String),
 }
 
 impl Refusal {
@@ -134,7 +131,6 @@ impl Refusal {
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
             Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
             Self::NoRoom(_) => ProblemKind::NoRoom,
-            Self::ShareUsed(_) => ProblemKind::Conflict,
             Self::Sealed => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,

@@ -104,6 +104,7 @@ async fn an_agent_says_how_much_shared_memory_it_needs_and_refuses_until_the_sta
 #[tokio::test]
 async fn status_warns_before_the_ceiling_at_which_only_what_protects_applies() {
     let cluster = Cluster::start(1).await;
+    cluster.inforce("admin ceiling 0").run().await.ended(2, "at least 1000000 bytes");
     cluster.run_all(&["admin ceiling 4"]).await;
     let status = async || cluster.inforce("status").run().await.succeeded();
     assert!(status().await.contains("\nThe state takes 0 of 4 MB."));

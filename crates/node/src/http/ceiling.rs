@@ -10,6 +10,9 @@ use inforce_rights::Act;
 use super::Shared;
 use super::auth::Operator;
 
+/// A lower ceiling is a slip, such as megabytes given for bytes, and would stop every grant.
+const MIN_CEILING_BYTES: u64 = 1_000_000;
+
 /// Set the ceiling on the size of the state
 ///
 /// Needs the right `operate`. At the ceiling, only removals, lock-outs, blocks and breaking the glass
@@ -26,6 +29,10 @@ pub(super) async fn set_ceiling(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let CeilingRequest { id, bytes, reason } = api.bodies.json(body).await?;
+    if bytes < MIN_CEILING_BYTES {
+        let detail = format!("the ceiling must be at least {MIN_CEILING_BYTES} bytes");
+        return Err(Problem::bad_request(detail));
+    }
     let action = Administration::SetCeiling { bytes };
     api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
 }

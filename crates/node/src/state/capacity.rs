@@ -97,7 +97,7 @@ impl State {
         if at_most <= left || is_in_reserve() {
             return Ok(());
         }
-        Err(Refusal::ShareUsed(format!(
+        Err(Refusal::NoRoom(format!(
             "this could add {at_most} bytes to the state, and {left} are left of your daily share: \
              remove something, send less, or wait"
         )))

@@ -68,7 +68,7 @@ impl State {
         let left = MAX_REVOKED_BY_OPERATORS.saturating_sub(self.revoked_certificates.len());
         let has_no_share = |it: &&&Name| self.accounts.of(it).revocations * SHARE_DIVISOR >= left;
         if let Some(name) = operators.iter().find(has_no_share) {
-            return Err(Refusal::ShareUsed(format!(
+            return Err(Refusal::NoRoom(format!(
                 "{name:?} has used their share of the list of revoked certificates: \
                  ask another operator, or use the root token"
             )));

@@ -132,7 +132,7 @@ fn long(number: usize) -> String {
 }
 
 fn has_no_room<T>(reply: &Result<T, Refusal>) -> bool {
-    matches!(reply, Err(Refusal::NoRoom(_) | Refusal::ShareUsed(_)))
+    matches!(reply, Err(Refusal::NoRoom(_)))
 }
 
 #[test]
