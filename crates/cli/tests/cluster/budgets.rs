@@ -11,7 +11,7 @@ use inforce_local::Process;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Cluster, http};
+use crate::harness::{Cluster, eventually, http};
 
 const MIB: usize = 1 << 20;
 
@@ -127,9 +127,17 @@ fn filled_in(path: &str) -> String {
 
 /// The most memory that the process has ever had.
 fn peak_bytes(process: &Process) -> usize {
+    status_bytes(process, "VmHWM:")
+}
+
+fn resident_bytes(process: &Process) -> usize {
+    status_bytes(process, "VmRSS:")
+}
+
+fn status_bytes(process: &Process, field: &str) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid().unwrap()));
     let status = status.unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
     line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
 }
 
@@ -181,6 +189,13 @@ async fn no_kind_of_caller_fills_a_node_or_keeps_a_suspension_out_by_any_route()
     }
     for (token, budget) in &callers {
         target.attack(token, *budget, async || others_get_through(&cluster, &dean).await).await;
+        // Until then, the next caller's peak would count this one's memory too.
+        eventually("the node gives the memory back", async || {
+            // The allocator gives memory back only while the process is at work.
+            others_get_through(&cluster, &dean).await;
+            resident_bytes(node) <= target.bytes_at_rest + SLACK_BYTES
+        })
+        .await;
     }
 }
 
