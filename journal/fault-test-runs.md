@@ -120,6 +120,10 @@ The same change made the harness cheaper: a worker spells a ward's names once fo
 | the same | 1,200, on seed 43375345 | 1 | passed |
 | the library's alone | not recorded | 2 | 1 passed. **1 failed `Wait` by 220 ms, in a stall that is not explained** |
 
+We then made the documented run ourselves, on the seed that had failed, with a release build of 79d9c92 on 32 cores. **It passed**, with 82 faults, 284 million answers
+and 66,611 acknowledged writes. Of its 100 million refusals, 16,403 were on healthy servers and were excused by a stall of the machine.
+A compiler ran beside its first 33 s, and a third of the writes were sent over 100 ms late.
+
 ### By a second, independent checker
 
 Somebody who wrote none of the product recorded its clients with a driver and a checker of their own, which are not in this repository. Each run had a cluster of 5 and one of 3, with 4 agents, release builds and default
@@ -177,7 +181,19 @@ afterwards, from when each fault was made, on clocks that agreed within 50 ms. N
 
 ## The simulation
 
-**A million seeds passed** at commit `043294a`, by [the one command above](simulation.md#a-million-by-one-command), in 12 minutes on 20 cores. Earlier millions found [two bugs](bugs-found.md) that cost time, and none that gave a wrong answer.
+**A million seeds passed at `bd3fc7e`**, with adaptive leases and with fixed ones: 57 billion steps, in 9 minutes on 80 cores. That took 4 attempts.
+No seed gave a wrong answer. Each failure was a drill of the lease policy, which demands that a cache stops delaying writes, or answers again, in time.
+
+| attempt | failed seeds | cause | what we did |
+| --- | --- | --- | --- |
+| 1 | 43857, 128804, 370639, 478561, 521205, 626844, 779807 and 952595. Each stopped its eighth of the run. They fail at `a6aca4c` too. | The simulation was wrong. A late `Follow` from a dead incarnation took over its successor's feed, which a real node's separate connections rule out. | be85372 mends the simulation, and [a second reader](changed-tests.md) checked it. We first blamed a node's judgement that it is cut off, wrongly. |
+| 2 | 994072 | Short pauses were charged to the incarnation and silences to the server. A cache whose pauses came to pass for silences started afresh, and delayed a write once more. | cc6e4ed counts a silence among the pauses. The test is `short_and_long_pauses_add_up`. |
+| 3 | 314154 | That fix also charged a cache that left to reload. Its successor then refused for 0.1 ms over the promised 5 s. | bd3fc7e charges only silences. The case is not yet written out as a test. |
+| 4 | none | | |
+
+The first attempt also showed a weakness that remains. In a fleet of 2 whose healthy cache gets no grants from its feed, a crashing cache is suppressed late.
+
+**An earlier million passed** at commit `043294a`, by [the one command above](simulation.md#a-million-by-one-command), in 12 minutes on 20 cores. Earlier millions found [two bugs](bugs-found.md) that cost time, and none that gave a wrong answer.
 
 | count | of | count | of |
 | ---: | --- | ---: | --- |
