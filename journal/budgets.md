@@ -111,3 +111,12 @@ Each build ran its own attackers, so only 79d9c92 met the hoarders. Seeds 1 to 3
 No check was refused, stale or wrong in any run. But **the p99 missed in 3 runs of 5**, and where `steady` is over 20 ms, a pass says more about the machine than about the attack.
 In those 3 runs, the longest wait is 100 ms over the p99, as it would be if all writes had stalled once, for 130 to 170 ms. We have not found out what stalls them. In the first run, the hoarders took the 3 nodes from 239 to 1,440 MiB in all.
 Three more runs of `hostile` alone, meant to catch the stall, had p99s of 51, 28 and 20 ms, and longest waits of 121, 49 and 41 ms.
+
+## The allocator's delay
+
+The attack on every route failed once in 3 runs, when the node had grown by 805 MiB against a limit of 768. Its 7 callers attack one after another, and
+the peak of the process counted 2 attacks of about 410 MiB each, because the allocator had not yet given the first one's memory back.
+
+We first gave each attack a new node. A second reader found that this would miss a leak after a disconnection, and asked for a check that the memory comes back.
+That check alone is enough, so the test keeps its one node and its limit, and waits for the memory between callers. In 8 runs the node then grew by at most 430 MiB.
+Attacks that follow each other at once still take a node above one caller's budget for some seconds, within the node's own bound.

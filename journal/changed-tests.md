@@ -76,7 +76,7 @@ its bound on the time for which a request holds the log now has fewer exceptions
 | The SDKs' `receipt` takes its changes as words; the alerts' test runs a probe; `hostile` has more attackers | as strict or stricter | No assertion was removed. |
 | `revoke_all` suspends a subject that it would free: the checker, the simulation, the reference model, and the safeguard's cases | stricter, and deliberate | Each model still gives one exact answer, and an access that such a request used to give is now a breach. The cases that demanded a refusal now use `leave`, and demand that the `revoke_all` leaves the lock-out. |
 | The random test of `lifts_lockout` has 4,000 seeds, where it had 2,000 | as strict | It keeps the old seeds and the exact comparison. Fewer requests are refused now, and it still wants 100 refusals. |
-| The attack on every route allows twice the budget and 128 MiB, where it allowed the budget and 256 MiB | **more lenient** | An administrator's limit went from 768 to 1,152 MiB and a worker's from 512 to 640, while the strangers' fell from 320 to 256. It offers more than the limit, so it still catches a route with no bound. It would not catch a budget that is twice what SECURITY.md says. 3369777 restored the first limit. |
+| The attack on every route allows twice the budget and 128 MiB, where it allowed the budget and 256 MiB | **more lenient** | An administrator's limit went from 768 to 1,152 MiB and a worker's from 512 to 640, while the strangers' fell from 320 to 256. It offers more than the limit, so it still catches a route with no bound. It would not catch a budget that is twice what SECURITY.md says. 3369777 restored the first limit, which then [failed once](budgets.md#the-allocators-delay). |
 | The oracle finishes the sweep before any change to a store's models | **more lenient** | It had found a model's dry run and its write disagreeing while ended blocks still counted. The product is unchanged, and the guarantee now admits that warning. The error is a needless warning, never a missing one, but the oracle no longer writes a model during a sweep. |
 
 | finding | state |

@@ -159,6 +159,22 @@ Doctored records broke each of 26 rules. **No run gave a stale or wrong answer, 
 - The checker was wrong 3 times. It left out promise 18's allowance for loading, and now allows what the nodes took but fails a load of over 4 s; without that, the third run fails too. It overlooked that a `join` changes
   a store whose binding is still being copied. And it took writes for lost that its own starved watch had not yet reached.
 
+### By a third checker, after tombstones, budgets and large removals
+
+Somebody who had read only the documents wrote another driver and checker, which are not in this repository. Each run had default flags, a release build, 4 agents and 24 faults, on one virtual machine
+of 8 cores: kills, pauses, old and empty disks, a roster replacement, a restore, and floods by a stranger and a reader. The load raced large removals and mass expiries with later grants, in a bound store with blocks.
+The checker caught 15 of 15 doctored records. **No run gave a stale or wrong answer, or lost an acknowledged change. Both runs with 5 nodes failed a rule about time.**
+
+| build | nodes | answers | verdict |
+| --- | --- | --- | --- |
+| 6d5bb06 | 3 | 1.04 million | passed, once its reference model had gained the documented rule that no offboarding ends a lock-out |
+| 6d5bb06 | 5 | 1.02 million | **failed**: after every process was killed, servers refused for 6.4 and 6.0 s |
+| bd3fc7e | 3 | 1.06 million | passed |
+| bd3fc7e | 5 | 1.07 million | **failed** the same way: 5.5 and 6.4 s |
+
+In the first failed run the nodes spent 4.6 to 5.2 s loading a log that was full of large requests, with all 5 on one saturated machine. Promise 18 excludes loading, but puts it at 1 to 4 s,
+for a far larger state. This is not mended, and we have not compared it with a6aca4c. These runs had no partitions, clock faults or conditions.
+
 ## On separate machines
 
 Twenty virtual machines in two sites: five nodes, twelve servers with an agent, two with a private cache, and the administrator, who sent 500 requests

@@ -38,8 +38,21 @@ A figure's slowest round took 1.1 to 2.1 times as long as its quickest, so a dif
 | github | 2.62 | 3.04 | 2.54 | 69 | 80 | 72 |
 | gdrive | 2.08 | 2.56 | 2.25 | 75 | 81 | 71 |
 
+## On a quiet machine
+
+We then ran `bench models grants direct hospital github gdrive --tuples 1000000 --seed 1` on 32 idle cores, with 3 nodes: a6aca4c and bd3fc7e in turn, 3 times each.
+A check's figure is the median (and the worst) p50 of 9 rounds. A burst's figures are each run's p50.
+
+| dataset | check at a6aca4c, µs | at bd3fc7e | 20,000 deletions at a6aca4c, ms | at bd3fc7e |
+| --- | --- | --- | --- | --- |
+| grants | 0.53 (0.73) | 0.51 (0.64) | 75, 76, 71 | **92, 89, 90** |
+| direct | 0.88 (1.27) | 0.89 (0.97) | 97, 102, 95 | 102, 116, 111 |
+| hospital | 2.43 (3.21) | 2.54 (3.66) | 104, 95, 90 | 108, 109, 105 |
+| github | 2.48 (3.22) | 2.22 (2.90) | 102, 98, 89 | 100, 102, 93 |
+| gdrive | 1.86 (2.45) | 1.83 (2.36) | 103, 102, 95 | 101, 109, 104 |
+
 ## What is missed
 
-- Bursts of grants and gdrive's checks are still 8% above a6aca4c, and checks of grants 6%. These runs cannot tell that from noise, and we did not profile those datasets.
+- Checks are level with a6aca4c, but **bursts are slower**: by 19% for grants, and by 2 to 14% for tuples. We did not profile a burst of grants.
 - A request that writes tuples still parses each one once more than it did.
 - The code is about 30 lines longer, for the shape's accessors.
