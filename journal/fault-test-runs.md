@@ -124,6 +124,11 @@ We then made the documented run ourselves, on the seed that had failed, with a r
 and 66,611 acknowledged writes. Of its 100 million refusals, 16,403 were on healthy servers and were excused by a stall of the machine.
 A compiler ran beside its first 33 s, and a third of the writes were sent over 100 ms late.
 
+**A second run failed `Wait`**, with a release build of bd3fc7e, the same seed and an idle machine. It broke no other rule, with 109 faults and 345 million answers.
+The rule was broken 175 times. The 8 attempts that the report shows all waited between 39.2 and 40.1 s, for up to 820 ms, where 250 ms and a lease of 204 ms are allowed.
+That was 6 s after every node had been killed, and 3 s after a server was killed as it shared a snapshot. We have not found the cause, and do not know whether it is the review's stall.
+So at full size, `verify` has passed 1 of our 2 runs.
+
 ### By a second, independent checker
 
 Somebody who wrote none of the product recorded its clients with a driver and a checker of their own, which are not in this repository. Each run had a cluster of 5 and one of 3, with 4 agents, release builds and default
